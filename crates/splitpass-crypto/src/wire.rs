@@ -1,0 +1,101 @@
+//! Fixed-length byte strings as they are stored and transmitted. None is validated until it is used.
+
+/// Defines a newtype over a public byte array: raw in Borsh, hexadecimal in Serde and `Display`.
+#[macro_export]
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(&$crate::macro_support::hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                let prefix = $crate::macro_support::hex::encode(&self.0[..4]);
+                write!(formatter, "{}({prefix}..)", stringify!($name))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::macro_support::hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $length];
+                $crate::macro_support::hex::decode_to_slice(text, &mut bytes)?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <String as serde::Deserialize>::deserialize(deserializer)?
+                    .parse()
+                    .map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+
+define_byte_array!(
+    /// A truncated SHA-512 or HMAC-SHA-512 output.
+    Digest, 32
+);
+define_byte_array!(
+    /// A compressed ristretto255 element: a blinded password or a Diffie-Hellman public key.
+    Element, 32
+);
+define_byte_array!(
+    /// An Ed25519 public key.
+    PublicSigningKey, 32
+);
+define_byte_array!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+define_byte_array!(
+    /// An HPKE (RFC 9180) X25519 public key.
+    PublicSealingKey, 32
+);
+define_byte_array!(
+    /// One operator's key share and zero share, sealed with HPKE.
+    SealedShare, 112
+);
+define_byte_array!(
+    /// The RFC 9807 `RegistrationRecord`: client public key, masking key and envelope.
+    OpaqueRecord, 192
+);
+define_byte_array!(
+    /// The device key's seed, encrypted under the OPAQUE export key.
+    WrappedDeviceKey, 48
+);
+define_byte_array!(
+    /// The RFC 9807 `KE1` message.
+    Ke1, 96
+);
+define_byte_array!(
+    /// The RFC 9807 `KE2` message.
+    Ke2, 320
+);
+define_byte_array!(
+    /// The RFC 9807 `KE3` message.
+    Ke3, 64
+);
+
+impl Ke1 {
+    /// Returns the blinded element.
+    pub fn get_blinded_element(&self) -> Element {
+        Element(std::array::from_fn(|offset| self.0[offset]))
+    }
+}
