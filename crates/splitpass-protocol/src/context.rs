@@ -1,0 +1,67 @@
+//! The byte strings that clients and nodes bind into OPRF inputs, handshakes and proofs.
+
+use splitpass_crypto::Digest;
+
+use crate::account::WriteIntent;
+use crate::encoding::encode_with_domain;
+use crate::message::Purpose;
+use crate::{AccountId, AttemptId, ClusterId, Epochs, OperatorIndex, Timestamp};
+
+/// Returns the OPRF context. Only answers under equal contexts combine.
+pub fn build_oprf_context(
+    cluster_id: &ClusterId,
+    account: &AccountId,
+    version: u64,
+    credential_digest: &Digest,
+    timestamp: Timestamp,
+    epochs: &Epochs,
+) -> Vec<u8> {
+    let fields = (cluster_id, account, version, credential_digest, timestamp, epochs);
+    encode_with_domain("splitpass/1/oprf", &fields)
+}
+
+/// Returns the OPAQUE context string of one operator's handshake.
+pub fn build_opaque_context(
+    account: &AccountId,
+    purpose: &Purpose,
+    timestamp: Timestamp,
+    epochs: &Epochs,
+    operator: OperatorIndex,
+) -> Vec<u8> {
+    encode_with_domain("splitpass/1/login", &(account, purpose, timestamp, epochs, operator))
+}
+
+/// Returns the HPKE associated data of the share for `operator`.
+pub fn build_share_context(
+    cluster_id: &ClusterId,
+    account: &AccountId,
+    operator: OperatorIndex,
+    credential_digest: &Digest,
+) -> Vec<u8> {
+    encode_with_domain("splitpass/1/share", &(cluster_id, account, operator, credential_digest))
+}
+
+/// Returns what a device key or recovery key signs to use the reserved part of the guess limit.
+/// `attempt` binds the cluster, the account and the blinded element.
+pub fn build_reserve_proof_input(attempt: &AttemptId, timestamp: Timestamp) -> Vec<u8> {
+    encode_with_domain("splitpass/1/reserve", &(attempt, timestamp))
+}
+
+/// Returns what a recovery key, or a key that administrators approved, signs to request a reset.
+pub fn build_reset_proof_input(
+    cluster_id: &ClusterId,
+    account: &AccountId,
+    intent: &WriteIntent,
+    expiry: Timestamp,
+) -> Vec<u8> {
+    encode_with_domain("splitpass/1/reset", &(cluster_id, account, intent, expiry))
+}
+
+/// Returns what a registrar signs to grant a username.
+pub fn build_grant_input(
+    cluster_id: &ClusterId,
+    account: &AccountId,
+    expiry: Timestamp,
+) -> Vec<u8> {
+    encode_with_domain("splitpass/1/grant", &(cluster_id, account, expiry))
+}

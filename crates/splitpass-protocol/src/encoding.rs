@@ -1,0 +1,56 @@
+//! The encoding of every stored and transmitted value: one format version byte, then Borsh.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The first byte of every encoded value.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// Bytes that are not a valid encoding.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The value was written by a release with another format.
+    #[error("unknown format version {0}; this release reads version {FORMAT_VERSION}")]
+    UnknownVersion(u8),
+    /// The value is truncated, has trailing bytes or holds an invalid field.
+    #[error("malformed encoding: {0}")]
+    Malformed(String),
+}
+
+/// Encodes `value` with the format version.
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(512);
+    bytes.push(FORMAT_VERSION);
+    append_borsh(&mut bytes, value);
+    bytes
+}
+
+/// Decodes the whole of `bytes`. Memory use is proportional to `bytes.len()`, which callers bound.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, body)) => {
+            borsh::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))
+        }
+        Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
+        None => Err(DecodeError::Malformed("the input is empty".to_owned())),
+    }
+}
+
+/// Returns `domain || 0x00 || Borsh(value)`: the input of every signature, MAC and context.
+pub fn encode_with_domain(domain: &str, value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.extend_from_slice(domain.as_bytes());
+    bytes.push(0);
+    append_borsh(&mut bytes, value);
+    bytes
+}
+
+/// Returns the first 32 bytes of the SHA-512 of [`encode_with_domain`].
+pub fn hash_with_domain(domain: &str, value: &impl BorshSerialize) -> splitpass_crypto::Digest {
+    let mut bytes = Vec::with_capacity(256);
+    append_borsh(&mut bytes, value);
+    splitpass_crypto::compute_digest(domain, &[&bytes])
+}
+
+fn append_borsh(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(bytes).expect("writing to a Vec cannot fail");
+}

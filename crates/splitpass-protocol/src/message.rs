@@ -1,0 +1,332 @@
+//! Requests from clients to nodes, and their replies.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::{
+    Digest, Element, Ke1, Ke2, Ke3, PublicSigningKey, Signature, WrappedDeviceKey,
+};
+
+use crate::account::{WriteIntent, WriteValue};
+use crate::cluster::ClusterDocument;
+use crate::encoding::DecodeError;
+use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
+use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
+
+/// The HTTP path to which a client posts every [`Request`].
+pub const REQUEST_PATH: &str = "/v1/request";
+/// The largest encoded [`Request`].
+pub const MAX_REQUEST_BYTES: usize = 4096;
+/// The largest encoded [`Reply`]. Only [`Response::Cluster`] exceeds 1 KiB.
+pub const MAX_REPLY_BYTES: usize = 4 << 20;
+/// The longest audience of a session.
+pub const MAX_AUDIENCE_BYTES: usize = 255;
+/// The furthest that an authorization's expiry may be ahead of an operator's time.
+pub const MAX_AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(4);
+
+/// A client's request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// The first round of a login. Answered by [`Response::Start`].
+    Start(StartRequest),
+    /// The second round of a login. Answered by [`Response::Finish`].
+    Finish(FinishRequest),
+    /// Gives up a reservation. Answered by [`Response::Done`].
+    Release {
+        /// The account.
+        account: AccountId,
+        /// The attempt that holds the reservation.
+        attempt: AttemptId,
+    },
+    /// Removes an attempt that three operators confirmed. Answered by [`Response::Done`].
+    Confirm(Certified<Statement>),
+    /// Asks to authorize a registration or a reset. Answered by [`Response::Authorize`].
+    Authorize(AuthorizeRequest),
+    /// Proposes an authorized value. Answered by [`Response::Write`].
+    Write(Box<WriteRequest>),
+    /// Asks whether a token's password is still current. Answered by [`Response::CheckSession`].
+    CheckSession(Certified<SessionClaims>),
+    /// Answered by [`Response::Cluster`].
+    GetCluster,
+    /// Answered by [`Response::Status`].
+    GetStatus,
+}
+
+/// What a login is for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// A session with an application.
+    Session {
+        /// The application's name, at most [`MAX_AUDIENCE_BYTES`] long.
+        audience: String,
+        /// The application's challenge.
+        nonce: Nonce,
+        /// The client's ephemeral public key.
+        client_key: Element,
+    },
+    /// A change, refresh or deletion.
+    Write(WriteIntent),
+}
+
+/// The first round of a login.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StartRequest {
+    /// The account.
+    pub account: AccountId,
+    /// The same message for all operators.
+    pub ke1: Ke1,
+    /// The client's time, the same for all operators.
+    pub timestamp: Timestamp,
+    /// What the operator will sign.
+    pub purpose: Purpose,
+    /// The ownership epochs to bind, or `None` for those that the operator has recorded.
+    pub epochs: Option<Epochs>,
+    /// Asks the operator to pull the account from its peers first.
+    pub sync: bool,
+    /// Asks for the evaluation that an earlier request reserved.
+    pub claim_reservation: bool,
+    /// Admits the request to the reserved part of the guess limit.
+    pub reserve_proof: Option<ReserveProof>,
+}
+
+/// A signature over [`crate::context::build_reserve_proof_input`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReserveProof {
+    /// By the credential's device key.
+    Device(Signature),
+    /// By the account's recovery key.
+    Recovery(Signature),
+}
+
+/// The second round of a login.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinishRequest {
+    /// The account.
+    pub account: AccountId,
+    /// From this operator's [`Evaluation`].
+    pub handshake: HandshakeId,
+    /// The proof of the password.
+    pub ke3: Ke3,
+    /// The expiry of the authorization, for [`Purpose::Write`].
+    pub expiry: Option<Timestamp>,
+}
+
+/// A request to authorize a write that needs no password.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuthorizeRequest {
+    /// The account.
+    pub account: AccountId,
+    /// A registration or a reset.
+    pub intent: WriteIntent,
+    /// The expiry of the authorization.
+    pub expiry: Timestamp,
+    /// As in [`StartRequest`].
+    pub epochs: Option<Epochs>,
+    /// As in [`StartRequest`].
+    pub sync: bool,
+    /// Why the operator should sign.
+    pub evidence: Evidence,
+}
+
+/// The grounds for a registration or a reset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// None: a registration where sign-up is open.
+    OpenSignUp,
+    /// A registrar's grant.
+    Grant(RegistrationGrant),
+    /// A signature over [`crate::context::build_reset_proof_input`] by the recovery key, or by a key
+    /// that this operator's administrator approved.
+    Reset(Signature),
+}
+
+/// A registrar's permission to register one free username.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegistrationGrant {
+    /// The registrar, which `cluster.json` must list.
+    pub registrar: PublicSigningKey,
+    /// The end of the grant's validity.
+    pub expiry: Timestamp,
+    /// The signature over [`crate::context::build_grant_input`].
+    pub signature: Signature,
+}
+
+/// An authorized value.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WriteRequest {
+    /// Three operators' permission.
+    pub authorization: Certified<Authorization>,
+    /// The value that the authorization names.
+    pub value: WriteValue,
+}
+
+/// A node's reply to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply {
+    /// The operator's time.
+    pub time: Timestamp,
+    /// The revision of the operator's `cluster.json`.
+    pub cluster_revision: u64,
+    /// The outcome.
+    pub result: Result<Response, Refusal>,
+}
+
+/// A successful outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// See [`Request::Start`].
+    Start(Box<StartResponse>),
+    /// An encoded [`FinishPayload`], encrypted under the OPAQUE session key.
+    Finish(Vec<u8>),
+    /// The request needs no answer.
+    Done,
+    /// See [`Request::Authorize`].
+    Authorize {
+        /// The statement.
+        authorization: Authorization,
+        /// The operator's signature over it.
+        signature: OperatorSignature,
+    },
+    /// The instance is durably decided at this operator. Three such replies count together only if
+    /// [`Epochs::reconcile`] accepts their `epochs`.
+    Write {
+        /// The decision.
+        outcome: WriteOutcome,
+        /// The ownership epochs that the operator had recorded when it held the decision.
+        epochs: Epochs,
+    },
+    /// See [`Request::CheckSession`]. Replies count together as for [`Response::Write`].
+    CheckSession {
+        /// Whether the operator knows of no later password, reset or deletion.
+        is_current: bool,
+        /// The ownership epochs that the operator has recorded.
+        epochs: Epochs,
+    },
+    /// The operator's `cluster.json`.
+    Cluster(Box<ClusterDocument>),
+    /// The node's readiness.
+    Status {
+        /// Whether the node answers for all partitions that its shard map assigns to it.
+        is_ready: bool,
+    },
+}
+
+/// The answer to a [`StartRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StartResponse {
+    /// Equal at two operators exactly if their OPRF contexts are equal.
+    pub version_tag: Digest,
+    /// The ownership epochs in the contexts.
+    pub epochs: Epochs,
+    /// The evaluation, or `None` for a reservation.
+    pub evaluation: Option<Evaluation>,
+}
+
+/// One operator's half of the handshake.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evaluation {
+    /// Names the handshake in [`FinishRequest`].
+    pub handshake: HandshakeId,
+    /// Carries this operator's partial OPRF evaluation.
+    pub ke2: Ke2,
+    /// Index into the cluster's Argon2 profiles.
+    pub argon2_profile: u8,
+    /// The epoch of the operator's 3DH key.
+    pub key_epoch: u32,
+}
+
+/// What an operator returns for a valid KE3.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinishPayload {
+    /// Built by the operator.
+    pub statement: Statement,
+    /// The operator's signature over `statement`.
+    pub signature: OperatorSignature,
+    /// From the credential header.
+    pub wrapped_device_key: WrappedDeviceKey,
+    /// From the credential header: tells the client whether to refresh.
+    pub key_epochs: [u32; OPERATOR_COUNT],
+}
+
+/// How an instance was decided, relative to the request's value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WriteOutcome {
+    /// The value was committed.
+    Committed,
+    /// Another value was committed.
+    Conflict,
+    /// The instance decided an abort, and the value has not been committed.
+    Aborted,
+}
+
+/// Why a node did not serve a request. A refusal costs no guess budget.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request or a stored record has a format that this node does not read.
+    #[error("unknown format version {0}")]
+    UnknownFormatVersion(u8),
+    /// The request is malformed or too large. Do not retry.
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    /// The timestamp or expiry is too far from [`Reply::time`]. Retry with the operators' time.
+    #[error("the timestamp or expiry is too far from the operator's time")]
+    ClockSkew,
+    /// The requested epochs are not permitted. Holds the recorded ones.
+    #[error("the ownership epochs are out of date; the operator has recorded {0:?}")]
+    StaleEpochs(Epochs),
+    /// Logins in progress fill the account's guess limit. Retry shortly.
+    #[error("other logins to this account are in progress")]
+    Busy,
+    /// The account is at its guess limit.
+    #[error("the account is at its guess limit for {retry_after_s} s")]
+    Throttled {
+        /// Seconds until an attempt expires.
+        retry_after_s: u32,
+    },
+    /// The handshake is unknown or expired, or the account changed since it started.
+    #[error("the handshake is unknown, expired or superseded")]
+    UnknownHandshake,
+    /// KE3, a grant, a reset proof or a quorum of signatures does not verify.
+    #[error("the proof or signature does not verify")]
+    InvalidProof,
+    /// The username is registered.
+    #[error("the username is taken")]
+    UsernameTaken,
+    /// The node cannot tell how the instance was decided. Resend the write.
+    #[error("the write is not decided at this operator")]
+    Undecided,
+    /// The node sheds load. Retry with backoff.
+    #[error("the node is overloaded")]
+    Overloaded,
+    /// The source address exceeded its request rate.
+    #[error("too many requests from this address")]
+    RateLimited,
+    /// The node is rebuilding, unsure of its clock, unable to write or not the owner.
+    #[error("the node is not ready: {0}")]
+    NotReady(String),
+}
+
+impl Request {
+    /// Returns the account whose owner must serve the request.
+    pub fn get_account(&self) -> Option<AccountId> {
+        match self {
+            Self::Start(request) => Some(request.account),
+            Self::Finish(request) => Some(request.account),
+            Self::Release { account, .. } => Some(*account),
+            Self::Confirm(certified) => Some(certified.statement.get_account()),
+            Self::Authorize(request) => Some(request.account),
+            Self::Write(request) => Some(request.authorization.statement.instance.account),
+            Self::CheckSession(certified) => Some(certified.statement.account),
+            Self::GetCluster | Self::GetStatus => None,
+        }
+    }
+}
+
+impl From<DecodeError> for Refusal {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::UnknownVersion(version) => Self::UnknownFormatVersion(version),
+            DecodeError::Malformed(_) => Self::InvalidRequest(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The time, randomness, tasks and network that a node's driver provides.
+
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Either, select};
+
+use crate::cluster::NodeAddress;
+use crate::{OperatorIndex, Timestamp};
+
+/// The largest encoded request or response between nodes.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 8 << 20;
+
+/// Everything nondeterministic that a node uses, apart from its [`super::Store`].
+pub trait Environment: Send + Sync + 'static {
+    /// Returns the time since an arbitrary start. It never steps, and may stop during a suspension.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Returns the wall clock, which may step in either direction.
+    fn get_wall_time(&self) -> Timestamp;
+
+    /// Fills `bytes` from a cryptographically secure generator.
+    fn fill_random(&self, bytes: &mut [u8]);
+
+    /// Completes after `duration` on the monotonic clock.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Runs `task` in the background until it completes or the node stops.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Sends `request` to `node` of `operator` over a mutually authenticated channel and returns the
+    /// result of its [`super::Node::handle_peer_request`]. The future may never complete.
+    fn call_peer(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        request: Vec<u8>,
+    ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>>;
+}
+
+/// A request was not answered. It may still have been processed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct NetworkError(pub String);
+
+impl dyn Environment {
+    /// Returns `N` random bytes.
+    pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.fill_random(&mut bytes);
+        bytes
+    }
+
+    /// Returns the output of `future`, or drops it and returns `None` after `timeout`.
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(std::pin::pin!(future), self.sleep(timeout)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! One node of one operator: logins, the guess limit, writes, repair and recovery.
+
+mod environment;
+pub mod login;
+mod peer;
+pub mod recovery;
+pub mod repair;
+mod store;
+pub mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+
+pub use self::environment::{Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
+pub use self::peer::{PeerError, PeerRequest};
+pub use self::store::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
+use crate::cluster::{Cluster, OperatorKeys};
+use crate::message::{Refusal, Reply, Request, Response};
+use crate::{NodeId, OperatorIndex};
+
+/// How long a node waits for the owner to answer a forwarded request.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a node starts from.
+pub struct NodeParameters {
+    /// The node's operator.
+    pub operator: OperatorIndex,
+    /// The node's number within its operator.
+    pub id: NodeId,
+    /// The pinned `cluster.json`.
+    pub cluster: Arc<Cluster>,
+    /// The operator's private keys.
+    pub keys: Arc<OperatorKeys>,
+    /// What local checks found out about the data in `store`.
+    pub store_origin: StoreOrigin,
+    /// The node's storage.
+    pub store: Arc<dyn Store>,
+    /// Time, randomness, tasks and network.
+    pub environment: Arc<dyn Environment>,
+}
+
+/// Whether a store holds everything that its node ever made durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreOrigin {
+    /// The store is as the node left it, or as [`recovery::initialize_store`] prepared it.
+    Intact,
+    /// The store is new, restored from a copy or damaged. The node rebuilds before it answers.
+    Suspect,
+}
+
+/// The protocol logic of one node. All methods may be called from any thread.
+pub struct Node {
+    operator: OperatorIndex,
+    id: NodeId,
+    cluster: RwLock<Arc<Cluster>>,
+    keys: RwLock<Arc<OperatorKeys>>,
+    store: Arc<dyn Store>,
+    environment: Arc<dyn Environment>,
+    login: login::State,
+    write: write::State,
+    repair: repair::State,
+    recovery: recovery::State,
+}
+
+impl Node {
+    /// Loads the node's state and spawns its background tasks.
+    pub fn start(parameters: NodeParameters) -> Result<Arc<Self>, StoreError> {
+        let node = Arc::new(Self {
+            recovery: recovery::State::load(&parameters)?,
+            login: login::State::load(&parameters)?,
+            write: write::State::load(&parameters)?,
+            repair: repair::State::load(&parameters)?,
+            operator: parameters.operator,
+            id: parameters.id,
+            cluster: RwLock::new(parameters.cluster),
+            keys: RwLock::new(parameters.keys),
+            store: parameters.store,
+            environment: parameters.environment,
+        });
+        recovery::spawn_tasks(&node);
+        login::spawn_tasks(&node);
+        write::spawn_tasks(&node);
+        repair::spawn_tasks(&node);
+        Ok(node)
+    }
+
+    /// Serves a client's request, or forwards it to the node that owns its account.
+    ///
+    /// The driver drops the future when the client disconnects, which may happen at any point.
+    pub async fn handle_request(self: &Arc<Self>, request: Request) -> Reply {
+        let cluster = self.get_cluster();
+        let owner = request
+            .get_account()
+            .map(|account| cluster.get_owner(self.operator, cluster.get_partition(&account)))
+            .filter(|owner| owner.id != self.id);
+        let result = match owner {
+            None => self.serve_request(request).await,
+            Some(owner) => {
+                let request = PeerRequest::Forward(Box::new(request));
+                self.call_node(self.operator, owner, &request, FORWARD_TIMEOUT).await.map_err(
+                    |error| match error {
+                        PeerError::Refused(refusal) => refusal,
+                        _ => {
+                            Refusal::NotReady(format!("forwarding to node {}: {error}", owner.id.0))
+                        }
+                    },
+                )
+            }
+        };
+        self.build_reply(result)
+    }
+
+    /// Adds this node's time and `cluster.json` revision to `result`.
+    pub fn build_reply(&self, result: Result<Response, Refusal>) -> Reply {
+        Reply {
+            time: self.get_time(),
+            cluster_revision: self.cluster.read().get_revision(),
+            result,
+        }
+    }
+
+    /// Returns the newest `cluster.json` that the node has accepted.
+    pub fn get_cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.cluster.read())
+    }
+
+    /// Replaces the operator's private keys, after a rotation added some.
+    pub fn set_keys(&self, keys: Arc<OperatorKeys>) {
+        *self.keys.write() = keys;
+    }
+
+    fn get_keys(&self) -> Arc<OperatorKeys> {
+        Arc::clone(&self.keys.read())
+    }
+
+    async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
+        match request {
+            Request::Start(request) => login::start(self, request).await,
+            Request::Finish(request) => login::finish(self, request).await,
+            Request::Release { account, attempt } => login::release(self, account, attempt),
+            Request::Confirm(certified) => login::confirm(self, &certified),
+            Request::CheckSession(certified) => login::check_session(self, &certified).await,
+            Request::Authorize(request) => write::authorize(self, request).await,
+            Request::Write(request) => write::submit(self, *request).await,
+            Request::GetCluster => {
+                Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
+            }
+            Request::GetStatus => Ok(Response::Status { is_ready: self.is_ready() }),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Requests between nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{NetworkError, Node, login, recovery, repair, write};
+use crate::cluster::NodeAddress;
+use crate::encoding::{DecodeError, decode, encode};
+use crate::message::{Refusal, Request};
+use crate::{OperatorIndex, Partition};
+
+/// A request from another node. The response is a `Result` of the named type and [`Refusal`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// A client's request, from a node of the same operator. Answered by a client `Response`.
+    Forward(Box<Request>),
+    /// Answered by [`login::PeerResponse`].
+    Login(login::PeerRequest),
+    /// Answered by [`write::PeerResponse`].
+    Write(write::PeerRequest),
+    /// Answered by [`repair::PeerResponse`].
+    Repair(repair::PeerRequest),
+    /// Answered by [`recovery::PeerResponse`].
+    Recovery(recovery::PeerRequest),
+}
+
+/// A request to another node gave no response.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PeerError {
+    /// The connection failed or the timeout passed.
+    #[error("the peer is unreachable: {0}")]
+    Unreachable(#[from] NetworkError),
+    /// The peer refused.
+    #[error("the peer refused: {0}")]
+    Refused(#[from] Refusal),
+    /// The response does not decode.
+    #[error("the peer's response is invalid: {0}")]
+    Invalid(#[from] DecodeError),
+}
+
+impl Node {
+    /// Serves an encoded [`PeerRequest`] from a node that authenticated as `sender`.
+    ///
+    /// The future may be dropped at any point.
+    pub async fn handle_peer_request(
+        self: &Arc<Self>,
+        sender: OperatorIndex,
+        bytes: &[u8],
+    ) -> Vec<u8> {
+        match decode(bytes) {
+            Ok(PeerRequest::Forward(request)) if sender == self.operator => {
+                encode(&self.serve_request(*request).await)
+            }
+            Ok(PeerRequest::Forward(_)) => encode_refusal(Refusal::InvalidRequest(format!(
+                "operator {sender} cannot forward to operator {}",
+                self.operator
+            ))),
+            Ok(PeerRequest::Login(request)) => {
+                encode(&login::handle_peer_request(self, sender, request).await)
+            }
+            Ok(PeerRequest::Write(request)) => {
+                encode(&write::handle_peer_request(self, sender, request).await)
+            }
+            Ok(PeerRequest::Repair(request)) => {
+                encode(&repair::handle_peer_request(self, sender, request).await)
+            }
+            Ok(PeerRequest::Recovery(request)) => {
+                encode(&recovery::handle_peer_request(self, sender, request).await)
+            }
+            Err(error) => encode_refusal(error.into()),
+        }
+    }
+
+    /// Sends `request` to the node that owns `partition` at `operator`.
+    pub(crate) async fn call_owner<T: BorshDeserialize>(
+        &self,
+        operator: OperatorIndex,
+        partition: Partition,
+        request: &PeerRequest,
+        timeout: Duration,
+    ) -> Result<T, PeerError> {
+        self.call_node(
+            operator,
+            self.get_cluster().get_owner(operator, partition),
+            request,
+            timeout,
+        )
+        .await
+    }
+
+    /// Sends `request` to `node` of `operator`.
+    pub(crate) async fn call_node<T: BorshDeserialize>(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        request: &PeerRequest,
+        timeout: Duration,
+    ) -> Result<T, PeerError> {
+        let call = self.environment.call_peer(operator, node, encode(request));
+        let response = self.environment.run_with_timeout(timeout, call).await;
+        let bytes =
+            response.ok_or_else(|| NetworkError(format!("no response within {timeout:?}")))??;
+        Ok(decode::<Result<T, Refusal>>(&bytes)??)
+    }
+}
+
+fn encode_refusal(refusal: Refusal) -> Vec<u8> {
+    encode(&Err::<(), _>(refusal))
+}
