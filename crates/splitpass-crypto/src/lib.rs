@@ -1,14 +1,50 @@
 //! Threshold OPRF (3HashTDH), OPAQUE-3DH and share sealing over ristretto255 and SHA-512.
 //!
-//! The crate has no I/O, clock or global random number generator.
+//! The crate has no I/O, clock or global random number generator. Contexts and associated data are
+//! opaque byte strings that the caller builds. `docs/cryptography.md` specifies the exact bytes.
+//!
+//! - Setting a password: [`Dealer`], [`stretch`], [`seal_shares`].
+//! - Logging in, client: [`ClientLogin`], [`stretch`].
+//! - Logging in, operator: [`evaluate_batch`], [`ServerHandshake`], [`sign_batch`].
 
+mod backend;
+mod client;
+mod dealer;
+mod error;
+mod exchange;
+mod fake;
 mod hash;
+mod opaque;
 mod operator;
+mod oprf;
+mod sealing;
+mod secret;
+mod server;
+mod share;
+mod signing;
+mod stretch;
+mod symmetric;
 mod wire;
 
+pub use backend::Backend;
+pub use client::{Answer, ClientLogin, ClientSession, OpenedEnvelope, is_on_polynomial};
+pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
+pub use error::CryptoError;
+pub use exchange::{ExchangeKey, validate_element};
+pub use fake::FakeCredential;
 pub use hash::compute_digest;
 pub use operator::{InvalidOperatorIndex, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+pub use oprf::{MAX_OPRF_INPUT_LENGTH, OprfOutput};
+pub use sealing::{SealingKey, seal, seal_shares};
+pub use server::{ServerHandshake, StartJob, StartOutput, evaluate_batch};
+pub use share::Share;
+pub use signing::{SignJob, SigningKey, VerifyJob, VerifyingKey, sign_batch, verify_batch};
+pub use stretch::{
+    Argon2Profile, StretchedOutput, decrypt_with_passphrase, encrypt_with_passphrase, stretch,
+};
+pub use symmetric::SymmetricKey;
 pub use wire::*;
+pub use zeroize::Zeroizing;
 
 #[doc(hidden)]
 pub mod macro_support {

@@ -99,3 +99,20 @@ impl Ke1 {
         Element(std::array::from_fn(|offset| self.0[offset]))
     }
 }
+
+/// Returns the `N` bytes of `bytes` at `offset`. Callers pass constants that are within bounds.
+pub(crate) fn get_array<const N: usize>(bytes: &[u8], offset: usize) -> &[u8; N] {
+    bytes[offset..].first_chunk().expect("offset + N is within the fixed-length input")
+}
+
+/// Concatenates `parts`, whose lengths add up to `N`.
+pub(crate) fn concatenate<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let mut bytes = [0; N];
+    let mut offset = 0;
+    for part in parts {
+        bytes[offset..offset + part.len()].copy_from_slice(part);
+        offset += part.len();
+    }
+    debug_assert_eq!(offset, N);
+    bytes
+}

@@ -1,0 +1,71 @@
+//! The portable back end: library calls only. It is also the oracle for the SIMD back end.
+
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::MultiscalarMul;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use sha2::{Digest as _, Sha512};
+use zeroize::Zeroizing;
+
+use super::batch::{Base, GroupBatch, Hash, Messages, Term};
+use crate::hash::compute_hmac;
+use crate::{Signature, SigningKey, VerifyJob};
+
+pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
+    let bases = Zeroizing::new(batch.bases.iter().map(decode_base).collect::<Vec<_>>());
+    // Encoding the double of a point needs no square root, so one inversion serves the batch.
+    let halves: Zeroizing<Vec<_>> = Zeroizing::new(
+        batch.sums.iter().map(|sum| compute_half(&batch.terms[sum.clone()], &bases)).collect(),
+    );
+    let encodings =
+        Zeroizing::new(RistrettoPoint::double_and_compress_batch(halves.iter().flatten()));
+    let mut encodings = encodings.iter();
+    halves.iter().map(|half| half.and_then(|_| encodings.next()).map(|bytes| bytes.0)).collect()
+}
+
+fn decode_base(base: &Base) -> Option<RistrettoPoint> {
+    match base {
+        Base::Encoded(bytes) if *bytes == [0; 32] => None,
+        Base::Encoded(bytes) => CompressedRistretto(*bytes).decompress(),
+        Base::Uniform(bytes) => Some(RistrettoPoint::from_uniform_bytes(bytes)),
+    }
+}
+
+fn compute_half(terms: &[Term], bases: &[Option<RistrettoPoint>]) -> Option<RistrettoPoint> {
+    if let [Term { scalar, base: GroupBatch::GENERATOR }] = terms {
+        return Some(RistrettoPoint::mul_base(&Zeroizing::new(scalar.div_by_2())));
+    }
+    let points: Option<Vec<_>> = terms
+        .iter()
+        .map(|term| term.base.0.map_or(Some(RISTRETTO_BASEPOINT_POINT), |index| bases[index]))
+        .collect();
+    let scalars = terms.iter().map(|term| Scalar::div_by_2(&term.scalar));
+    Some(RistrettoPoint::multiscalar_mul(scalars, Zeroizing::new(points?).iter()))
+}
+
+pub(super) fn compute_hashes(messages: &Messages) -> Vec<Hash> {
+    messages.iter().map(|message| Sha512::digest(message).into()).collect()
+}
+
+pub(super) fn compute_macs<'a>(
+    messages: &Messages,
+    get_key: &dyn Fn(usize) -> &'a Hash,
+) -> Vec<Hash> {
+    let compute_mac = |(index, message)| *compute_hmac(get_key(index), &[message]);
+    messages.iter().enumerate().map(compute_mac).collect()
+}
+
+pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
+    let sign_message = |&(key, message): &(&SigningKey, &[u8])| {
+        ed25519_dalek::hazmat::raw_sign::<Sha512>(&key.expanded, message, key.get_dalek_key())
+    };
+    jobs.iter().map(|job| Signature(sign_message(job).to_bytes())).collect()
+}
+
+pub(super) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
+    let verify_job = |job: &VerifyJob<'_>| {
+        let signature = ed25519_dalek::Signature::from_bytes(&job.signature.0);
+        job.key.dalek_key.verify_strict(job.message, &signature).is_ok()
+    };
+    jobs.iter().map(verify_job).collect()
+}

@@ -1,0 +1,141 @@
+//! HPKE (RFC 9180) in base mode: DHKEM(X25519, HKDF-SHA256), HKDF-SHA256, ChaCha20-Poly1305.
+
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256;
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use rand_core::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::secret::{draw_bytes, redact_debug};
+use crate::wire::get_array;
+use crate::{CryptoError, OPERATOR_COUNT, PublicSealingKey, SealedShare, Share};
+
+/// The HPKE `info` of sealed shares.
+const SHARE_INFO: &[u8] = b"splitpass-v1 share";
+/// The HPKE `info` of all other messages, so that [`SealingKey::open`] never opens a share.
+const MESSAGE_INFO: &[u8] = b"splitpass-v1 message";
+
+/// An HPKE private key.
+#[derive(Clone)]
+pub struct SealingKey {
+    seed: Zeroizing<[u8; 32]>,
+    private_key: <X25519HkdfSha256 as Kem>::PrivateKey,
+    public_key: PublicSealingKey,
+}
+
+redact_debug!(SealingKey);
+
+/// Encrypts `plaintext` to `recipient`. Returns `encapsulated key || ciphertext || tag`.
+pub fn seal(
+    recipient: &PublicSealingKey,
+    associated_data: &[u8],
+    plaintext: &[u8],
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Vec<u8>, CryptoError> {
+    seal_with_info(recipient, MESSAGE_INFO, associated_data, plaintext, rng)
+}
+
+/// Seals each operator's share to its key, with its own associated data. Arrays are in index order.
+pub fn seal_shares(
+    shares: &[Share; OPERATOR_COUNT],
+    recipients: &[PublicSealingKey; OPERATOR_COUNT],
+    associated_data: &[impl AsRef<[u8]>; OPERATOR_COUNT],
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<[SealedShare; OPERATOR_COUNT], CryptoError> {
+    let mut sealed_shares = [SealedShare([0; _]); OPERATOR_COUNT];
+    for (offset, sealed_share) in sealed_shares.iter_mut().enumerate() {
+        let (data, plaintext) = (associated_data[offset].as_ref(), shares[offset].to_bytes());
+        let sealed = seal_with_info(&recipients[offset], SHARE_INFO, data, &*plaintext, rng)?;
+        sealed_share.0 = *get_array(&sealed, 0);
+    }
+    Ok(sealed_shares)
+}
+
+impl SealingKey {
+    /// Draws a new key.
+    pub fn generate(rng: &mut (impl CryptoRng + ?Sized)) -> Self {
+        Self::from_seed(&draw_bytes(rng))
+    }
+
+    /// Applies RFC 9180's `DeriveKeyPair` to `seed`.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let (private_key, public_key) = X25519HkdfSha256::derive_keypair(seed);
+        let public_key = PublicSealingKey(public_key.to_bytes().into());
+        Self { seed: Zeroizing::new(*seed), private_key, public_key }
+    }
+
+    /// Returns the seed from which [`Self::from_seed`] recreates the key.
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> PublicSealingKey {
+        self.public_key
+    }
+
+    /// Reverses [`seal`].
+    pub fn open(
+        &self,
+        associated_data: &[u8],
+        sealed: &[u8],
+    ) -> Result<Zeroizing<Vec<u8>>, CryptoError> {
+        self.open_with_info(MESSAGE_INFO, associated_data, sealed)
+    }
+
+    /// Opens this operator's element of the output of [`seal_shares`].
+    pub fn open_share(
+        &self,
+        associated_data: &[u8],
+        sealed_share: &SealedShare,
+    ) -> Result<Share, CryptoError> {
+        let plaintext = self.open_with_info(SHARE_INFO, associated_data, &sealed_share.0)?;
+        Share::from_bytes(get_array(&plaintext, 0))
+    }
+
+    fn open_with_info(
+        &self,
+        info: &[u8],
+        associated_data: &[u8],
+        sealed: &[u8],
+    ) -> Result<Zeroizing<Vec<u8>>, CryptoError> {
+        let (encapsulated_key, ciphertext) =
+            sealed.split_at_checked(32).ok_or(CryptoError::DecryptionFailed)?;
+        Deserializable::from_bytes(encapsulated_key)
+            .and_then(|encapsulated_key| {
+                hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+                    &OpModeR::Base,
+                    &self.private_key,
+                    &encapsulated_key,
+                    info,
+                    ciphertext,
+                    associated_data,
+                )
+            })
+            .map(Zeroizing::new)
+            .map_err(|_| CryptoError::DecryptionFailed)
+    }
+}
+
+fn seal_with_info(
+    recipient: &PublicSealingKey,
+    info: &[u8],
+    associated_data: &[u8],
+    plaintext: &[u8],
+    mut rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Vec<u8>, CryptoError> {
+    Deserializable::from_bytes(&recipient.0)
+        .and_then(|recipient| {
+            hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+                &OpModeS::Base,
+                &recipient,
+                info,
+                plaintext,
+                associated_data,
+                &mut rng,
+            )
+        })
+        .map(|(key, ciphertext)| [&key.to_bytes()[..], &ciphertext].concat())
+        .map_err(|_| CryptoError::InvalidPublicSealingKey)
+}
