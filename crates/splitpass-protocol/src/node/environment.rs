@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, select};
+use futures::future::{BoxFuture, Either, ready, select};
+use splitpass_crypto::{
+    CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
+};
 
 use crate::cluster::NodeAddress;
 use crate::{OperatorIndex, Timestamp};
@@ -35,6 +38,16 @@ pub trait Environment: Send + Sync + 'static {
         node: &NodeAddress,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>>;
+
+    /// Computes one `KE2`. A driver overrides this to batch the jobs of concurrent requests.
+    fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {
+        Box::pin(ready(evaluate_batch(&[job]).swap_remove(0)))
+    }
+
+    /// Signs one message. A driver overrides this to batch the jobs of concurrent requests.
+    fn sign(&self, job: SignJob) -> BoxFuture<'static, Signature> {
+        Box::pin(ready(sign_batch(&[job]).swap_remove(0)))
+    }
 }
 
 /// A request was not answered. It may still have been processed.
