@@ -1,0 +1,54 @@
+//! Errors of opening, initializing and backing up a store.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use splitpass_protocol::node::StoreError;
+
+/// A store could not be opened, initialized or backed up.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum DiskError {
+    /// Another process has the data directory open.
+    #[error("data directory {0} is in use by another process")]
+    Locked(PathBuf),
+    /// The directory must be empty or missing.
+    #[error("directory {0} is not empty")]
+    NotEmpty(PathBuf),
+    /// The data directory was written by a release with another format.
+    #[error(
+        "data directory {directory} has storage format version {version}; this release reads version {}",
+        crate::FORMAT_VERSION
+    )]
+    UnknownFormatVersion {
+        /// The data directory.
+        directory: PathBuf,
+        /// The version found.
+        version: u32,
+    },
+    /// A value in [`crate::StoreOptions`] is invalid.
+    #[error("invalid storage option: {0}")]
+    InvalidOption(String),
+    /// A file operation failed.
+    #[error("cannot access {path}: {cause}")]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// A read or write of rows failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Attaches a path to an I/O error.
+pub(crate) trait WithPath<T> {
+    fn with_path(self, path: &Path) -> Result<T, DiskError>;
+}
+
+impl<T> WithPath<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T, DiskError> {
+        self.map_err(|cause| DiskError::Io { path: path.to_owned(), cause })
+    }
+}
