@@ -1,0 +1,318 @@
+//! `node.toml`: one node's identity, files, addresses and limits.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use splitpass_protocol::{NodeId, OperatorIndex};
+
+use crate::ServerError;
+
+/// The contents of `node.toml`. `docs/configuration.md` describes every key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's operator.
+    pub operator: OperatorIndex,
+    /// The node's number within its operator.
+    pub node: NodeId,
+    /// Threads that serve clients. The default is one per core.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// Origins of the web pages that may read replies, or `"*"` for all.
+    #[serde(default)]
+    pub cors_origins: Vec<String>,
+    /// The node's files.
+    pub files: FileConfig,
+    /// The node's listening addresses.
+    pub listen: ListenConfig,
+    /// A certificate from a public authority, for browsers.
+    pub public_certificate: Option<PublicCertificateConfig>,
+    /// Bounds on client connections.
+    #[serde(default)]
+    pub limits: LimitConfig,
+    /// Bounds on each source address.
+    #[serde(default)]
+    pub rate_limit: RateLimitConfig,
+    /// The diagnostic log on standard error.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+/// A node's files. [`NodeConfig::load`] resolves relative paths against the directory of `node.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FileConfig {
+    /// The pinned `cluster.json`.
+    pub cluster: PathBuf,
+    /// The operator's private keys.
+    pub operator_keys: PathBuf,
+    /// The node's certificate chain under one of its operator's TLS roots, in PEM.
+    pub certificate: PathBuf,
+    /// The private key of `certificate`, in PEM.
+    pub certificate_key: PathBuf,
+    /// All replicated and logged state.
+    pub data_directory: PathBuf,
+    /// Detects an old copy of `data_directory`, and must be outside it.
+    pub high_water_mark: PathBuf,
+    /// Receives one JSON line per write and administrative action.
+    pub audit_log: PathBuf,
+}
+
+/// A node's listening addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListenConfig {
+    /// HTTPS for clients.
+    pub client: SocketAddr,
+    /// Mutual TLS for other nodes and for this operator's administrators.
+    pub peer: SocketAddr,
+    /// Plain HTTP for metrics, liveness and readiness. It must not be public.
+    pub metrics: Option<SocketAddr>,
+}
+
+/// The certificate for clients that do not pin the TLS roots in `cluster.json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicCertificateConfig {
+    /// The certificate chain, in PEM.
+    pub certificate: PathBuf,
+    /// The private key, in PEM.
+    pub certificate_key: PathBuf,
+}
+
+/// Bounds on client connections.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LimitConfig {
+    /// Open client connections. The descriptor limit may lower it.
+    pub max_connections: NonZeroUsize,
+    /// Time to complete a TLS handshake, and to send one request.
+    pub request_timeout_ms: NonZeroU32,
+    /// Time that a connection may stay open without a request.
+    pub idle_timeout_ms: NonZeroU32,
+    /// The sustained queueing delay above which the node sheds load.
+    pub target_queueing_delay_ms: NonZeroU32,
+}
+
+/// Bounds on each IPv4 address or IPv6 /64 prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RateLimitConfig {
+    /// Whether the limits apply.
+    pub enabled: bool,
+    /// Requests that begin a login, a registration or a reset.
+    pub starts_per_second: NonZeroU32,
+    /// Requests of any kind.
+    pub requests_per_second: NonZeroU32,
+    /// New connections.
+    pub connections_per_second: NonZeroU32,
+    /// A source may use this many seconds of each rate at once.
+    pub burst_seconds: NonZeroU32,
+    /// Connections open at the same time.
+    pub max_open_connections: NonZeroU32,
+    /// Networks of the reverse proxies whose `X-Forwarded-For` header names the source.
+    pub trusted_proxies: Vec<IpNet>,
+}
+
+/// The diagnostic log on standard error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LogConfig {
+    /// A level, or comma-separated `target=level` directives. `SPLITPASS_LOG` overrides it.
+    pub level: String,
+    /// The format of each line.
+    pub format: LogFormat,
+}
+
+/// The format of a log line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// One JSON object.
+    Json,
+    /// A message and `key=value` pairs.
+    Text,
+}
+
+impl NodeConfig {
+    /// Returns a configuration with production defaults.
+    pub fn new(
+        operator: OperatorIndex,
+        node: NodeId,
+        files: FileConfig,
+        listen: ListenConfig,
+    ) -> Self {
+        Self {
+            operator,
+            node,
+            worker_threads: None,
+            cors_origins: Vec::new(),
+            files,
+            listen,
+            public_certificate: None,
+            limits: LimitConfig::default(),
+            rate_limit: RateLimitConfig::default(),
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Reads `path` and makes every path in it absolute.
+    pub fn load(path: &Path) -> Result<Self, ServerError> {
+        let text = std::fs::read_to_string(path).map_err(ServerError::for_file(path))?;
+        let mut config: Self = toml::from_str(&text).map_err(ServerError::for_file(path))?;
+        let absolute_path = std::path::absolute(path).map_err(ServerError::for_file(path))?;
+        config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        config.validate().map_err(ServerError::for_file(path))?;
+        Ok(config)
+    }
+
+    /// Returns the text of `node.toml`. Fails if a path is not UTF-8.
+    pub fn to_toml(&self) -> Result<String, ServerError> {
+        toml::to_string(self).map_err(|error| ServerError::Config(error.to_string()))
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let files = &mut self.files;
+        let required_paths = [
+            &mut files.cluster,
+            &mut files.operator_keys,
+            &mut files.certificate,
+            &mut files.certificate_key,
+            &mut files.data_directory,
+            &mut files.high_water_mark,
+            &mut files.audit_log,
+        ];
+        let public_paths = (self.public_certificate.iter_mut())
+            .flat_map(|public| [&mut public.certificate, &mut public.certificate_key]);
+        for path in required_paths.into_iter().chain(public_paths) {
+            *path = directory.join(&path);
+        }
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let files = &self.files;
+        for (key, path) in [
+            ("high_water_mark", &files.high_water_mark),
+            ("operator_keys", &files.operator_keys),
+            ("certificate_key", &files.certificate_key),
+        ] {
+            if path.starts_with(&files.data_directory) {
+                return Err(format!(
+                    "files.{key} ({}) must be outside files.data_directory",
+                    path.display()
+                ));
+            }
+        }
+        match self.cors_origins.iter().find(|origin| !is_valid_origin(origin)) {
+            Some(origin) => Err(format!(
+                "cors_origins: {origin:?} is not \"*\" or a lowercase scheme://host[:port] without a path"
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Default for LimitConfig {
+    fn default() -> Self {
+        Self {
+            max_connections: const { NonZeroUsize::new(100_000).expect("not zero") },
+            request_timeout_ms: require_nonzero::<5_000>(),
+            idle_timeout_ms: require_nonzero::<60_000>(),
+            target_queueing_delay_ms: require_nonzero::<20>(),
+        }
+    }
+}
+
+impl Default for RateLimitConfig {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            starts_per_second: require_nonzero::<20>(),
+            requests_per_second: require_nonzero::<100>(),
+            connections_per_second: require_nonzero::<50>(),
+            burst_seconds: require_nonzero::<10>(),
+            max_open_connections: require_nonzero::<512>(),
+            trusted_proxies: Vec::new(),
+        }
+    }
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self { level: "info".to_owned(), format: LogFormat::Json }
+    }
+}
+
+fn require_nonzero<const VALUE: u32>() -> NonZeroU32 {
+    const { NonZeroU32::new(VALUE).expect("VALUE is not zero") }
+}
+
+/// Browsers send origins in this form, so any other would never match.
+fn is_valid_origin(origin: &str) -> bool {
+    let is_valid_part = |part: &str| {
+        let is_valid_byte = |byte: u8| {
+            byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"-+._:[]".contains(&byte)
+        };
+        !part.is_empty() && part.bytes().all(is_valid_byte)
+    };
+    origin == "*"
+        || origin
+            .split_once("://")
+            .is_some_and(|(scheme, host)| is_valid_part(scheme) && is_valid_part(host))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL_TEXT: &str = r#"operator = 2
+node = 1
+[files]
+cluster = "../cluster.json"
+operator_keys = "/etc/splitpass/operator.key"
+certificate = "node.pem"
+certificate_key = "node.key"
+data_directory = "data"
+high_water_mark = "high-water"
+audit_log = "audit.log"
+[listen]
+client = "127.0.0.1:7000"
+peer = "127.0.0.1:7001"
+"#;
+
+    fn load_text(text: &str) -> (Result<NodeConfig, ServerError>, PathBuf) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, text).unwrap();
+        (NodeConfig::load(&path), path)
+    }
+
+    #[test]
+    fn loads_with_byte_order_mark_and_crlf_and_resolves_paths() {
+        let (config, path) = load_text(&format!("\u{feff}{}", MINIMAL_TEXT.replace('\n', "\r\n")));
+        let config = config.unwrap();
+        assert_eq!(config.files.data_directory, path.with_file_name("data"));
+        assert_eq!(config.files.operator_keys, Path::new("/etc/splitpass/operator.key"));
+        assert!(config.rate_limit.enabled);
+        assert_eq!(load_text(&config.to_toml().unwrap()).0.unwrap(), config);
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_file() {
+        for (text, key) in [
+            (MINIMAL_TEXT.replace("audit_log", "audit_lgo"), "audit_lgo"),
+            (format!("{MINIMAL_TEXT}[limits]\nmax_conections = 5"), "max_conections"),
+            (format!("{MINIMAL_TEXT}[limits]\nidle_timeout_ms = 0"), "idle_timeout_ms"),
+            (MINIMAL_TEXT.replace("operator = 2", "operator = 6"), "operator"),
+            (MINIMAL_TEXT.replace("\"high-water", "\"data/high-water"), "high_water_mark"),
+            (format!("cors_origins = [\"https://a.example/\"]\n{MINIMAL_TEXT}"), "cors_origins"),
+        ] {
+            let (config, path) = load_text(&text);
+            let message = config.unwrap_err().to_string();
+            assert!(message.contains(key), "{message}");
+            assert!(message.contains(path.to_str().unwrap()), "{message}");
+        }
+    }
+}
