@@ -13,6 +13,7 @@ mod epochs;
 mod identifiers;
 pub mod message;
 pub mod node;
+pub mod session;
 pub mod statement;
 mod time;
 

@@ -1,0 +1,110 @@
+//! The errors of client operations.
+
+use splitpass_crypto::CryptoError;
+
+use super::RecoveryCode;
+use super::input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES};
+use crate::THRESHOLD;
+use crate::encoding::FORMAT_VERSION;
+use crate::message::MAX_AUDIENCE_BYTES;
+
+/// Why an operation failed. Only after [`Self::OutcomeUnknown`] may the account have changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The password or recovery code is wrong, or the username is not registered.
+    #[error("the username, password or recovery code is incorrect")]
+    InvalidCredentials,
+    /// Sign-up is closed and the grant is missing, expired or for another username.
+    #[error("registration requires a valid grant for this username")]
+    InvalidGrant,
+    /// An argument was rejected before any request.
+    #[error(transparent)]
+    InvalidInput(#[from] InputError),
+    /// The account is at its guess limit.
+    #[error("the account is at its guess limit; retry after {retry_after_s} s")]
+    Throttled {
+        /// Seconds until three operators have room.
+        retry_after_s: u32,
+    },
+    /// No three operators agreed before the timeout. Holds each operator's last reply.
+    #[error("no {THRESHOLD} operators completed the request ({0})")]
+    Unavailable(String),
+    /// The operators and this client have no format in common.
+    #[error("unknown format version {0}; this client uses version {FORMAT_VERSION}")]
+    UnknownFormatVersion(u8),
+    /// The write was sent but not acknowledged. The operators decide it within seconds.
+    #[error("the write may or may not take effect ({detail})")]
+    OutcomeUnknown {
+        /// Each operator's last reply.
+        detail: String,
+        /// The account's recovery code if this registration or reset takes effect.
+        recovery_code: Option<RecoveryCode>,
+    },
+    /// The username is registered.
+    #[error("the username is taken")]
+    UsernameTaken,
+    /// Another write to the account was committed instead.
+    #[error("another write to the account was committed first")]
+    Conflict,
+}
+
+/// An argument that no operator was asked about. No variant contains a secret.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InputError {
+    /// The username is empty or too long.
+    #[error("the username has {0} bytes; it must have 1 to {MAX_USERNAME_BYTES}")]
+    UsernameLength(usize),
+    /// The username is outside RFC 8265's UsernameCaseMapped profile.
+    #[error("the username contains a space, symbol or control character that RFC 8265 disallows")]
+    UsernameCharacters,
+    /// The password is empty.
+    #[error("the password is empty")]
+    EmptyPassword,
+    /// The password is too long.
+    #[error("the password has more than {MAX_PASSWORD_BYTES} bytes")]
+    PasswordTooLong,
+    /// The password is outside RFC 8265's OpaqueString profile.
+    #[error("the password contains a control or unassigned character that RFC 8265 disallows")]
+    PasswordCharacters,
+    /// A new password is below the policy's minimum.
+    #[error("the new password has fewer than {minimum_length} characters")]
+    PasswordTooShort {
+        /// [`super::PasswordPolicy::minimum_length`].
+        minimum_length: usize,
+    },
+    /// A new password is on the list of common passwords.
+    #[error("the new password is a commonly used password")]
+    CommonPassword,
+    /// The text is not a recovery code.
+    #[error("the recovery code must consist of 32 letters and digits, apart from hyphens")]
+    MalformedRecoveryCode,
+    /// The audience is too long.
+    #[error("the audience has {0} bytes; the maximum is {MAX_AUDIENCE_BYTES}")]
+    AudienceTooLong(usize),
+    /// `cluster.json` has no static key for the audience.
+    #[error("cluster.json lists no application with the audience {0:?}")]
+    UnknownAudience(String),
+    /// A key or an Argon2 profile is unusable.
+    #[error(transparent)]
+    Crypto(#[from] CryptoError),
+}
+
+impl ClientError {
+    /// Returns the `result` that the command line prints, and the `code` of the JavaScript SDK.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::InvalidCredentials | Self::InvalidGrant => "invalid_credentials",
+            Self::InvalidInput(_) => "invalid_input",
+            Self::Throttled { .. } => "throttled",
+            Self::Unavailable(_) | Self::UnknownFormatVersion(_) => "unavailable",
+            Self::OutcomeUnknown { .. } => "outcome_unknown",
+            Self::UsernameTaken | Self::Conflict => "conflict",
+        }
+    }
+}
+
+impl From<CryptoError> for ClientError {
+    fn from(error: CryptoError) -> Self {
+        Self::InvalidInput(error.into())
+    }
+}

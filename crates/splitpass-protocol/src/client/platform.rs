@@ -1,0 +1,118 @@
+//! The time, randomness, tasks and network that a client's driver provides.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_core::{TryCryptoRng, TryRng};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+
+use crate::cluster::{Cluster, NodeAddress};
+use crate::{OperatorIndex, Timestamp};
+
+pub use target::{PlatformFuture, ThreadSafe};
+
+#[cfg(not(target_arch = "wasm32"))]
+mod target {
+    /// A boxed future, which is `Send` except on wasm32.
+    pub type PlatformFuture<T> = futures::future::BoxFuture<'static, T>;
+    /// `Send + Sync`, except on wasm32.
+    pub trait ThreadSafe: Send + Sync {}
+    impl<T: Send + Sync> ThreadSafe for T {}
+}
+
+#[cfg(target_arch = "wasm32")]
+mod target {
+    /// A boxed future, which is `Send` except on wasm32.
+    pub type PlatformFuture<T> = futures::future::LocalBoxFuture<'static, T>;
+    /// `Send + Sync`, except on wasm32.
+    pub trait ThreadSafe {}
+    impl<T> ThreadSafe for T {}
+}
+
+/// Everything nondeterministic or slow that a [`super::Client`] uses.
+pub trait Platform: ThreadSafe + 'static {
+    /// Returns the time since an arbitrary start. It never steps.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Returns the wall clock, which may be wrong.
+    fn get_wall_time(&self) -> Timestamp;
+
+    /// Fills `bytes` from a cryptographically secure generator.
+    fn fill_random(&self, bytes: &mut [u8]);
+
+    /// Completes after `duration` on the monotonic clock.
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()>;
+
+    /// Runs `task` in the background. Every task ends by itself within a bounded time.
+    fn spawn(&self, task: PlatformFuture<()>);
+
+    /// Runs [`splitpass_crypto::stretch`] without blocking other tasks for long.
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>>;
+
+    /// Returns the channel that one operation uses for its requests to `node` of `operator`.
+    ///
+    /// The channel must authenticate the node under that operator's TLS roots in `cluster`.
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+    ) -> Box<dyn Channel>;
+}
+
+/// One operation's connection to one node.
+pub trait Channel: ThreadSafe + 'static {
+    /// Posts `request` to [`crate::message::REQUEST_PATH`] and returns the body of the response,
+    /// whatever its status, up to [`crate::message::MAX_REPLY_BYTES`].
+    ///
+    /// The future may never complete. Dropping it abandons the request. It may outlive the channel.
+    /// A request may begin while an earlier one is outstanding, and must not wait for it.
+    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>>;
+}
+
+/// A request was not answered.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChannelError {
+    /// No byte of the request left the client. When in doubt, use [`Self::Interrupted`].
+    #[error("{0}")]
+    NotSent(String),
+    /// The node may have processed the request.
+    #[error("{0}")]
+    Interrupted(String),
+}
+
+/// Adapts [`Platform::fill_random`] to the interface of the cryptography crate.
+pub struct PlatformRng<'a>(pub &'a dyn Platform);
+
+impl dyn Platform {
+    /// Returns `N` random bytes.
+    pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.fill_random(&mut bytes);
+        bytes
+    }
+}
+
+impl TryRng for PlatformRng<'_> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        Ok(u32::from_le_bytes(self.0.generate_bytes()))
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        Ok(u64::from_le_bytes(self.0.generate_bytes()))
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.0.fill_random(bytes);
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for PlatformRng<'_> {}
