@@ -134,7 +134,12 @@ pub enum Evidence {
     /// None: a registration where sign-up is open.
     OpenSignUp,
     /// A registrar's grant.
-    Grant(RegistrationGrant),
+    Grant {
+        /// The grant.
+        grant: RegistrationGrant,
+        /// The holder's signature over [`crate::context::build_grant_proof_input`].
+        proof: Signature,
+    },
     /// A signature over [`crate::context::build_reset_proof_input`] by the recovery key, or by a key
     /// that this operator's administrator approved.
     Reset(Signature),
@@ -145,6 +150,9 @@ pub enum Evidence {
 pub struct RegistrationGrant {
     /// The registrar, which `cluster.json` must list.
     pub registrar: PublicSigningKey,
+    /// A one-time key whose private half only the user receives. Operators see the grant, and
+    /// without this key one of them could use it for a credential of its own.
+    pub holder: PublicSigningKey,
     /// The end of the grant's validity.
     pub expiry: Timestamp,
     /// The signature over [`crate::context::build_grant_input`].
