@@ -1,42 +1,45 @@
 //! `cluster.json`: the operators' public keys and addresses, and the cluster's settings.
+//!
+//! A [`ClusterDocument`] holds a [`Genesis`], whose hash is the cluster's identifier, and six
+//! append-only chains of signed updates: one for each operator and one for the settings. A
+//! [`Cluster`] is the result of verifying and applying all of them. The chains are independent, so
+//! operators update their entries concurrently and [`Cluster::merge`] takes the union.
 
-use std::time::Duration;
+mod document;
+mod entry;
+mod error;
+mod generate;
+mod keys;
+mod merge;
+mod settings;
+mod shard_map;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
+pub use self::document::{
+    ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
+};
+pub use self::entry::{NodeAddress, Operator, OperatorEntry, PublicKeys};
+pub use self::error::{ClusterError, SignatureError};
+pub use self::generate::{GeneratedCluster, generate_cluster};
+pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
+pub use self::settings::{Settings, SignUp};
+pub use self::shard_map::{ShardMap, ShardRange};
 use crate::statement::{Certified, OperatorSignature, Signable};
-use crate::{AccountId, ClusterId, NodeId, OperatorIndex, Partition};
-
-/// The unverified contents of `cluster.json`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ClusterDocument {}
+use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
+use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, verify_batch};
 
 /// A verified `cluster.json`.
-pub struct Cluster {}
-
-/// One operator's private keys, as its nodes hold them.
-pub struct OperatorKeys {}
-
-/// Parameters that all operators share.
-pub struct Settings {
-    /// Number of partitions, fixed at setup.
-    pub partition_count: u16,
-    /// L: unconfirmed attempts per account and operator.
-    pub guess_limit: u32,
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    digest: Digest,
+    revision: u64,
+    document: ClusterDocument,
+    settings: Settings,
+    settings_head: Digest,
+    operators: [Operator; OPERATOR_COUNT],
 }
 
-/// How to reach one node.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct NodeAddress {
-    /// The node's number within its operator.
-    pub id: NodeId,
-    /// `host:port` for clients.
-    pub client_address: String,
-    /// `host:port` for other nodes.
-    pub peer_address: String,
-}
-
-/// Which of an operator's signing keys are acceptable.
+/// Which of an operator's keys are acceptable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyPolicy {
     /// Only keys that are not retired: for tokens, authorizations and votes.
@@ -45,57 +48,130 @@ pub enum KeyPolicy {
     Historical,
 }
 
-/// A signature or a quorum does not verify.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid signature")]
-pub struct SignatureError;
-
-#[allow(missing_docs, unused_variables)]
-impl Settings {
-    pub fn get_guess_window(&self) -> Duration {
-        todo!()
-    }
-    pub fn get_context_lifetime(&self) -> Duration {
-        todo!()
-    }
-    pub fn get_token_lifetime(&self) -> Duration {
-        todo!()
-    }
+/// Returns the DNS name in the TLS certificate of every node of `operator`.
+///
+/// Nodes and native clients verify this name, against that operator's roots alone.
+pub fn build_operator_tls_name(operator: OperatorIndex) -> String {
+    format!("operator-{operator}.splitpass.internal")
 }
 
-#[allow(missing_docs, unused_variables)]
+/// Returns the DNS name that identifies one node in its TLS certificate.
+pub fn build_node_tls_name(operator: OperatorIndex, node: NodeId) -> String {
+    format!("node-{}.{}", node.0, build_operator_tls_name(operator))
+}
+
 impl Cluster {
+    /// Parses and verifies the text of a `cluster.json`.
+    pub fn from_json(text: &str) -> Result<Self, ClusterError> {
+        Self::verify(ClusterDocument::from_json(text)?)
+    }
+
+    /// Returns the hash of the genesis.
     pub fn get_id(&self) -> &ClusterId {
-        todo!()
+        &self.id
     }
+
+    /// Returns a number that increases with every accepted update, from 0.
+    ///
+    /// Concurrent updates give different documents the same revision: see [`Self::get_digest`].
     pub fn get_revision(&self) -> u64 {
-        todo!()
+        self.revision
     }
+
+    /// Returns a hash that is equal for two clusters exactly if they hold the same updates.
+    pub fn get_digest(&self) -> &Digest {
+        &self.digest
+    }
+
+    /// Returns the document that was verified.
     pub fn get_document(&self) -> &ClusterDocument {
-        todo!()
+        &self.document
     }
+
+    /// Returns the current settings.
     pub fn get_settings(&self) -> &Settings {
-        todo!()
+        &self.settings
     }
+
+    /// Returns the keys, nodes and shard map of `operator`.
+    pub fn get_operator(&self, operator: OperatorIndex) -> &Operator {
+        &self.operators[operator.to_offset()]
+    }
+
+    /// Returns each operator's current key epoch, to which a new credential is sealed.
+    pub fn get_key_epochs(&self) -> [u32; OPERATOR_COUNT] {
+        self.operators.each_ref().map(Operator::get_key_epoch)
+    }
+
+    /// Returns the partition of `account`.
     pub fn get_partition(&self, account: &AccountId) -> Partition {
-        todo!()
+        account.get_partition(self.settings.partition_count)
     }
+
+    /// Returns the node to which the shard map of `operator` assigns `partition`.
     pub fn get_owner(&self, operator: OperatorIndex, partition: Partition) -> &NodeAddress {
-        todo!()
+        self.get_operator(operator).get_owner(partition)
     }
+
+    /// Returns the partitions that the shard map of `operator` assigns to `node`, ascending.
+    pub fn list_partitions(&self, operator: OperatorIndex, node: NodeId) -> Vec<Partition> {
+        self.get_operator(operator).get_shard_map().list_partitions(node)
+    }
+
+    /// Returns the key that verifies `signature`.
+    pub fn get_verifying_key(
+        &self,
+        signature: &OperatorSignature,
+        policy: KeyPolicy,
+    ) -> Result<&VerifyingKey, SignatureError> {
+        self.get_operator(signature.operator).get_verifying_key(signature.key_epoch, policy)
+    }
+
+    /// Verifies one operator's signature over `statement`.
     pub fn verify_signature(
         &self,
         statement: &impl Signable,
         signature: &OperatorSignature,
         policy: KeyPolicy,
     ) -> Result<(), SignatureError> {
-        todo!()
+        self.verify_distinct_signatures(statement, std::slice::from_ref(signature), policy)
     }
+
+    /// Verifies that three distinct operators signed the statement.
     pub fn verify_quorum(
         &self,
         certified: &Certified<impl Signable>,
         policy: KeyPolicy,
     ) -> Result<(), SignatureError> {
-        todo!()
+        self.verify_distinct_signatures(&certified.statement, &certified.signatures, policy)
+    }
+
+    /// Verifies, in one batch, that all `signatures` are valid and by distinct operators.
+    pub fn verify_distinct_signatures(
+        &self,
+        statement: &impl Signable,
+        signatures: &[OperatorSignature],
+        policy: KeyPolicy,
+    ) -> Result<(), SignatureError> {
+        let mut has_signed = [false; OPERATOR_COUNT];
+        let mut inputs = Vec::with_capacity(OPERATOR_COUNT);
+        for signature @ OperatorSignature { operator, key_epoch, .. } in signatures {
+            if std::mem::replace(&mut has_signed[operator.to_offset()], true) {
+                return Err(SignatureError::DuplicateSigner(*operator));
+            }
+            let key = self.get_verifying_key(signature, policy)?;
+            inputs.push((key, statement.build_signing_input(&self.id, *operator, *key_epoch)));
+        }
+        let jobs: Vec<_> = std::iter::zip(&inputs, signatures)
+            .map(|((key, message), signed)| VerifyJob {
+                key,
+                message,
+                signature: &signed.signature,
+            })
+            .collect();
+        match std::iter::zip(verify_batch(&jobs), signatures).find(|(is_valid, _)| !is_valid) {
+            Some((_, signature)) => Err(SignatureError::Invalid(signature.operator)),
+            None => Ok(()),
+        }
     }
 }

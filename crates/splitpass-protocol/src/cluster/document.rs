@@ -1,0 +1,144 @@
+//! The stored and transmitted form of `cluster.json`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use splitpass_crypto::Digest;
+
+use super::{ClusterError, NodeAddress, OperatorEntry, PublicKeys, Settings, ShardMap};
+use crate::encoding::hash_with_domain;
+use crate::statement::OperatorSignature;
+use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable};
+
+/// The unverified contents of `cluster.json`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterDocument {
+    /// Always [`Self::FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The state at setup.
+    pub genesis: Genesis,
+    /// For each operator, the updates to its entry, oldest first.
+    pub operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
+    /// The updates to the settings, oldest first.
+    pub settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
+}
+
+/// The state of a cluster at setup.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The first settings.
+    pub settings: Settings,
+    /// The operators' first entries, in index order.
+    pub operators: [OperatorEntry; OPERATOR_COUNT],
+}
+
+/// An update and the signatures that authorize it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedUpdate<T> {
+    /// What was signed.
+    pub update: T,
+    /// The owner's signature, or those of at least three operators.
+    pub signatures: Vec<OperatorSignature>,
+}
+
+/// One link in the chain of an operator's entry.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorUpdate {
+    /// The owner of the entry.
+    pub operator: OperatorIndex,
+    /// The hash of the chain's previous update, or the cluster's identifier.
+    pub predecessor: Digest,
+    /// What changes.
+    pub change: OperatorChange,
+}
+
+/// A change to an operator's entry. All but [`Self::Replace`] are signed by its current key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperatorChange {
+    /// Lists the keys of the next epoch, so that everyone accepts them before they are in use.
+    AddKeys(PublicKeys),
+    /// Makes a listed key epoch the current one.
+    ActivateKeys(u32),
+    /// Ends the acceptance of the signing keys, 3DH keys and TLS roots of all lower epochs.
+    RetireKeysBefore(u32),
+    /// Adds nodes, or changes the addresses of listed ones.
+    PutNodes(Vec<NodeAddress>),
+    /// Removes a node that owns no partition.
+    RemoveNode(NodeId),
+    /// Reassigns partitions.
+    SetShardMap(ShardMap),
+    /// Starts a new key epoch and retires all others. Signed by three operators.
+    Replace(OperatorEntry),
+}
+
+/// One link in the chain of the settings. Signed by three operators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SettingsUpdate {
+    /// The hash of the chain's previous update, or the cluster's identifier.
+    pub predecessor: Digest,
+    /// The new settings.
+    pub settings: Settings,
+}
+
+implement_signable!(OperatorUpdate, "splitpass/1/operator-update");
+implement_signable!(SettingsUpdate, "splitpass/1/settings-update");
+
+impl ClusterDocument {
+    /// The format that this release reads and writes.
+    pub const FORMAT_VERSION: u32 = 1;
+
+    /// Returns the document of a new cluster.
+    pub fn new(genesis: Genesis) -> Self {
+        Self {
+            format_version: Self::FORMAT_VERSION,
+            genesis,
+            operator_updates: Default::default(),
+            settings_updates: Vec::new(),
+        }
+    }
+
+    /// Parses `text`, which may start with a byte-order mark. Nothing is verified.
+    pub fn from_json(text: &str) -> Result<Self, ClusterError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: Option<u32>,
+        }
+        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        let convert_error = |error: serde_json::Error| ClusterError::Syntax(error.to_string());
+        match serde_json::from_str::<Header>(text).map_err(convert_error)?.format_version {
+            None | Some(Self::FORMAT_VERSION) => serde_json::from_str(text).map_err(convert_error),
+            Some(version) => Err(ClusterError::UnknownFormatVersion(version)),
+        }
+    }
+
+    /// Returns the text of `cluster.json`.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("all map keys are strings") + "\n"
+    }
+}
+
+impl Genesis {
+    /// Returns the identifier of the cluster that starts from this state.
+    pub fn compute_cluster_id(&self) -> ClusterId {
+        ClusterId(hash_with_domain("splitpass/1/cluster", self).0)
+    }
+}
+
+impl OperatorUpdate {
+    /// Returns the `predecessor` of the next update.
+    pub fn compute_digest(&self) -> Digest {
+        hash_with_domain("splitpass/1/operator-link", self)
+    }
+}
+
+impl SettingsUpdate {
+    /// Returns the `predecessor` of the next update.
+    pub fn compute_digest(&self) -> Digest {
+        hash_with_domain("splitpass/1/settings-link", self)
+    }
+}

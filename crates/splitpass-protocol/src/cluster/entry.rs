@@ -1,0 +1,303 @@
+//! One operator's public keys, nodes and shard map.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use splitpass_crypto::{
+    Digest, Element, PublicSealingKey, PublicSigningKey, VerifyingKey, validate_element,
+};
+
+use super::error::{ClusterError, SignatureError, ensure_valid};
+use super::settings::name_field;
+use super::{KeyPolicy, OperatorChange, ShardMap};
+use crate::{NodeId, OperatorIndex, Partition};
+
+/// The revision steps of a [`OperatorChange::Replace`]: more than a chain can have updates, so that
+/// the revision also increases when a replacement supersedes a longer branch.
+const REPLACEMENT_REVISION_STEP: u64 = 10_000;
+
+/// What an operator publishes at setup, or after it lost its keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorEntry {
+    /// The keys of the first epoch.
+    pub keys: PublicKeys,
+    /// The nodes.
+    pub nodes: Vec<NodeAddress>,
+    /// The assignment of partitions to `nodes`.
+    pub shard_map: ShardMap,
+}
+
+/// An operator's public keys of one key epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicKeys {
+    /// Verifies tokens, authorizations, votes and updates to `cluster.json`.
+    pub signing_key: PublicSigningKey,
+    /// The 3DH key.
+    pub exchange_key: Element,
+    /// The HPKE key to which clients seal shares.
+    pub sealing_key: PublicSealingKey,
+    /// The DER certificate of the authority that issues the nodes' TLS certificates.
+    #[serde(with = "hex")]
+    pub tls_root: Vec<u8>,
+}
+
+/// How to reach one node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    /// The node's number within its operator.
+    pub id: NodeId,
+    /// `host:port` for clients.
+    pub client_address: String,
+    /// `host:port` for other nodes.
+    pub peer_address: String,
+}
+
+/// An operator's entry after all its updates.
+#[derive(Clone, Debug)]
+pub struct Operator {
+    index: OperatorIndex,
+    /// Indexed by key epoch.
+    keys: Vec<(PublicKeys, VerifyingKey)>,
+    key_epoch: u32,
+    oldest_active_epoch: u32,
+    nodes: BTreeMap<NodeId, NodeAddress>,
+    shard_map: ShardMap,
+    shard_map_version: u64,
+    pub(super) revision: u64,
+    pub(super) head: Digest,
+}
+
+impl NodeAddress {
+    /// Splits `host:port`. The host is a DNS name or an IP address, returned without brackets.
+    pub fn split_host_and_port(address: &str) -> Result<(&str, u16), ClusterError> {
+        let parts = address.rsplit_once(':').and_then(|(host, port)| {
+            let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-".contains(&byte);
+            let host = match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+                Some(host) => host.parse::<std::net::Ipv6Addr>().ok().map(|_| host),
+                None => ((1..=253).contains(&host.len()) && host.bytes().all(is_name_byte))
+                    .then_some(host),
+            };
+            let port = port.parse().ok().filter(|&number| number != 0 && !port.starts_with('+'));
+            host.zip(port)
+        });
+        parts.ok_or_else(|| {
+            ClusterError::InvalidValue(format!("the address {address:?} is not HOST:PORT"))
+        })
+    }
+}
+
+impl Operator {
+    /// Returns the epoch of the keys that the operator signs with and that clients seal to.
+    pub fn get_key_epoch(&self) -> u32 {
+        self.key_epoch
+    }
+
+    /// Returns the highest listed epoch. It exceeds [`Self::get_key_epoch`] during a rotation.
+    pub fn get_newest_key_epoch(&self) -> u32 {
+        self.keys.len() as u32 - 1
+    }
+
+    /// Returns the lowest epoch that is not retired.
+    pub fn get_oldest_active_epoch(&self) -> u32 {
+        self.oldest_active_epoch
+    }
+
+    /// Returns the keys of [`Self::get_key_epoch`].
+    pub fn get_current_keys(&self) -> &PublicKeys {
+        &self.keys[self.key_epoch as usize].0
+    }
+
+    /// Returns the keys of `key_epoch`.
+    pub fn get_keys(
+        &self,
+        key_epoch: u32,
+        policy: KeyPolicy,
+    ) -> Result<&PublicKeys, SignatureError> {
+        self.get_epoch(key_epoch, policy).map(|(keys, _)| keys)
+    }
+
+    /// Returns the parsed signing key of `key_epoch`.
+    pub fn get_verifying_key(
+        &self,
+        key_epoch: u32,
+        policy: KeyPolicy,
+    ) -> Result<&VerifyingKey, SignatureError> {
+        self.get_epoch(key_epoch, policy).map(|(_, key)| key)
+    }
+
+    /// Iterates over the DER root certificates of all epochs that are not retired.
+    pub fn iter_tls_roots(&self) -> impl Iterator<Item = &[u8]> {
+        let active_keys = self.keys.iter().skip(self.oldest_active_epoch as usize);
+        active_keys.map(|(keys, _)| keys.tls_root.as_slice())
+    }
+
+    /// Iterates over the nodes in ascending order of identifier.
+    pub fn iter_nodes(&self) -> impl ExactSizeIterator<Item = &NodeAddress> {
+        self.nodes.values()
+    }
+
+    /// Returns the addresses of the node `id`.
+    pub fn get_node(&self, id: NodeId) -> Option<&NodeAddress> {
+        self.nodes.get(&id)
+    }
+
+    /// Returns the node that owns `partition`, or the last partition if it is out of range.
+    pub fn get_owner(&self, partition: Partition) -> &NodeAddress {
+        &self.nodes[&self.shard_map.get_owner(partition)]
+    }
+
+    /// Returns the assignment of partitions to nodes.
+    pub fn get_shard_map(&self) -> &ShardMap {
+        &self.shard_map
+    }
+
+    /// Returns a number that increases with every new shard map, from 0.
+    pub fn get_shard_map_version(&self) -> u64 {
+        self.shard_map_version
+    }
+
+    /// Returns a number that increases with every update to this entry, from 0.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub(super) fn new(
+        index: OperatorIndex,
+        entry: &OperatorEntry,
+        head: Digest,
+        partition_count: u16,
+    ) -> Result<Self, ClusterError> {
+        let mut operator = Self {
+            index,
+            keys: Vec::new(),
+            key_epoch: 0,
+            oldest_active_epoch: 0,
+            nodes: BTreeMap::new(),
+            shard_map: entry.shard_map.clone(),
+            shard_map_version: 0,
+            revision: 0,
+            head,
+        };
+        operator.replace_entry(entry, partition_count)?;
+        Ok(operator)
+    }
+
+    /// Applies `change`. After an error the entry is inconsistent and must be discarded.
+    pub(super) fn apply_change(
+        &mut self,
+        change: &OperatorChange,
+        partition_count: u16,
+    ) -> Result<(), ClusterError> {
+        self.revision += 1;
+        match change {
+            OperatorChange::AddKeys(keys) => self.add_keys(keys)?,
+            &OperatorChange::ActivateKeys(key_epoch) => {
+                ensure_valid!(
+                    self.key_epoch < key_epoch && key_epoch <= self.get_newest_key_epoch(),
+                    "key epoch {key_epoch} is not a listed epoch after the current epoch {}",
+                    self.key_epoch
+                );
+                self.key_epoch = key_epoch;
+            }
+            &OperatorChange::RetireKeysBefore(key_epoch) => {
+                ensure_valid!(
+                    self.oldest_active_epoch < key_epoch && key_epoch <= self.key_epoch,
+                    "retiring the epochs before {key_epoch} retires none, or the current epoch {}",
+                    self.key_epoch
+                );
+                self.oldest_active_epoch = key_epoch;
+            }
+            OperatorChange::PutNodes(nodes) => self.put_nodes(nodes)?,
+            OperatorChange::RemoveNode(id) => {
+                ensure_valid!(self.nodes.remove(id).is_some(), "node {} is not listed", id.0);
+                self.validate_owners()?;
+            }
+            OperatorChange::SetShardMap(shard_map) => {
+                self.set_shard_map(shard_map, partition_count)?
+            }
+            OperatorChange::Replace(entry) => {
+                self.revision += REPLACEMENT_REVISION_STEP - 1;
+                self.replace_entry(entry, partition_count)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_epoch(
+        &self,
+        key_epoch: u32,
+        policy: KeyPolicy,
+    ) -> Result<&(PublicKeys, VerifyingKey), SignatureError> {
+        if policy == KeyPolicy::Active && key_epoch < self.oldest_active_epoch {
+            return Err(SignatureError::RetiredKeyEpoch(self.index, key_epoch));
+        }
+        let error = SignatureError::UnknownKeyEpoch(self.index, key_epoch);
+        self.keys.get(key_epoch as usize).ok_or(error)
+    }
+
+    fn replace_entry(
+        &mut self,
+        entry: &OperatorEntry,
+        partition_count: u16,
+    ) -> Result<(), ClusterError> {
+        self.add_keys(&entry.keys)?;
+        self.key_epoch = self.get_newest_key_epoch();
+        self.oldest_active_epoch = self.key_epoch;
+        self.nodes.clear();
+        self.put_nodes(&entry.nodes)?;
+        self.set_shard_map(&entry.shard_map, partition_count)
+    }
+
+    fn add_keys(&mut self, keys: &PublicKeys) -> Result<(), ClusterError> {
+        let verifying_key =
+            VerifyingKey::parse(&keys.signing_key).map_err(name_field("signing_key"))?;
+        validate_element(&keys.exchange_key, "public key").map_err(name_field("exchange_key"))?;
+        ensure_valid!(
+            (1..=4096).contains(&keys.tls_root.len()),
+            "tls_root has {} bytes; it must have 1 to 4096",
+            keys.tls_root.len()
+        );
+        self.keys.push((keys.clone(), verifying_key));
+        Ok(())
+    }
+
+    fn put_nodes(&mut self, nodes: &[NodeAddress]) -> Result<(), ClusterError> {
+        let mut new_nodes = BTreeMap::new();
+        for node in nodes {
+            ensure_valid!(node.id.0 > 0, "node id 0 is invalid; ids start at 1");
+            NodeAddress::split_host_and_port(&node.client_address)?;
+            NodeAddress::split_host_and_port(&node.peer_address)?;
+            let duplicate = new_nodes.insert(node.id, node.clone());
+            ensure_valid!(duplicate.is_none(), "node {} is listed twice", node.id.0);
+        }
+        self.nodes.extend(new_nodes);
+        Ok(())
+    }
+
+    fn set_shard_map(
+        &mut self,
+        shard_map: &ShardMap,
+        partition_count: u16,
+    ) -> Result<(), ClusterError> {
+        shard_map.validate(partition_count)?;
+        self.shard_map = shard_map.clone();
+        self.shard_map_version = self.revision;
+        self.validate_owners()
+    }
+
+    fn validate_owners(&self) -> Result<(), ClusterError> {
+        for range in self.shard_map.get_ranges() {
+            ensure_valid!(
+                self.nodes.contains_key(&range.node),
+                "the shard_map of operator {} assigns partitions to the unlisted node {}",
+                self.index,
+                range.node.0
+            );
+        }
+        Ok(())
+    }
+}

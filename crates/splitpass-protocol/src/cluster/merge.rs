@@ -1,0 +1,280 @@
+//! Verification of the chains of updates, and the rule by which a pinned document advances.
+
+use std::collections::BTreeSet;
+
+use borsh::BorshSerialize;
+use splitpass_crypto::Digest;
+
+use super::error::ensure_valid;
+use super::{
+    Cluster, ClusterDocument, ClusterError, KeyPolicy, Operator, OperatorChange, OperatorKeys,
+    OperatorUpdate, Settings, SettingsUpdate, SignedUpdate,
+};
+use crate::encoding::hash_with_domain;
+use crate::statement::{OperatorSignature, Signable};
+use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+/// The largest encoding of the genesis and of each chain, so that no operator can make the document
+/// too large to transmit.
+const MAX_PART_BYTES: usize = 512 << 10;
+const SETTINGS_CHAIN: &str = "the settings";
+
+impl Cluster {
+    /// Verifies that every update in `document` chains from its genesis.
+    ///
+    /// The genesis is taken on trust. Use [`Self::merge`] for a document from the network.
+    pub fn verify(document: ClusterDocument) -> Result<Self, ClusterError> {
+        let mut cluster = Self::from_genesis(&document)?;
+        let mut operator_chains = document.operator_updates.each_ref().map(|c| c.iter().peekable());
+        // An update waits until its signers' keys are listed, so no two can vouch for each other.
+        loop {
+            let revisions = cluster.operators.each_ref().map(Operator::get_revision);
+            for (operator, chain) in OperatorIndex::ALL.into_iter().zip(&mut operator_chains) {
+                while let Some(signed) = chain.next_if(|s| cluster.lists_keys(&s.signatures)) {
+                    cluster.apply_operator_update(operator, signed)?;
+                }
+            }
+            if revisions == cluster.operators.each_ref().map(Operator::get_revision) {
+                break;
+            }
+        }
+        for (operator, chain) in OperatorIndex::ALL.into_iter().zip(operator_chains) {
+            for signed in chain {
+                cluster.apply_operator_update(operator, signed)?;
+            }
+        }
+        for signed in &document.settings_updates {
+            cluster.apply_settings_update(signed)?;
+        }
+        let operator_revisions: u64 = cluster.operators.iter().map(Operator::get_revision).sum();
+        cluster.revision = operator_revisions + document.settings_updates.len() as u64;
+        let heads = (cluster.operators.each_ref().map(|entry| entry.head), cluster.settings_head);
+        cluster.digest = hash_with_domain("splitpass/1/cluster-heads", &heads);
+        cluster.document = document;
+        Ok(cluster)
+    }
+
+    /// Returns this cluster with the updates that only `document` has, or `None` if it has none.
+    ///
+    /// An older document rolls nothing back. A chain that forks from the pinned one is adopted only
+    /// if it has more updates signed by three operators, which is how they override a stolen key.
+    /// Any other fork is skipped, so that an equivocating operator cannot hold up the others'
+    /// updates, and is an error if nothing else is new. A key that this cluster has retired cannot
+    /// sign a new update, whatever `document` claims.
+    pub fn merge(&self, document: &ClusterDocument) -> Result<Option<Self>, ClusterError> {
+        if document.genesis != self.document.genesis {
+            let actual = document.genesis.compute_cluster_id();
+            return Err(ClusterError::DifferentCluster { expected: self.id, actual });
+        }
+        let mut merged = self.document.clone();
+        merged.format_version = document.format_version;
+        let mut forked_chain = None;
+        for operator in OperatorIndex::ALL {
+            let offset = operator.to_offset();
+            let chain = &mut merged.operator_updates[offset];
+            if !self.merge_chain(chain, &document.operator_updates[offset], needs_quorum)? {
+                forked_chain = Some(name_chain(operator));
+            }
+        }
+        if !self.merge_chain(&mut merged.settings_updates, &document.settings_updates, |_| true)? {
+            forked_chain = Some(SETTINGS_CHAIN.to_owned());
+        }
+        if merged == self.document {
+            return forked_chain.map_or(Ok(None), |chain| Err(ClusterError::Fork(chain)));
+        }
+        let merged = Self::verify(merged)?;
+        self.settings.validate_successor(&merged.settings)?;
+        Ok(Some(merged))
+    }
+
+    /// Returns the unsigned update that applies `change` to the entry of `operator`.
+    pub fn propose_operator_change(
+        &self,
+        operator: OperatorIndex,
+        change: OperatorChange,
+    ) -> OperatorUpdate {
+        OperatorUpdate { operator, predecessor: self.get_operator(operator).head, change }
+    }
+
+    /// Returns the unsigned update that replaces the settings.
+    pub fn propose_settings(&self, settings: Settings) -> SettingsUpdate {
+        SettingsUpdate { predecessor: self.settings_head, settings }
+    }
+
+    /// Returns this cluster with `change` made to the entry of the operator that holds `keys`.
+    pub fn change_own_entry(
+        &self,
+        keys: &OperatorKeys,
+        change: OperatorChange,
+    ) -> Result<Self, ClusterError> {
+        let update = self.propose_operator_change(keys.get_operator(), change);
+        let signatures = vec![keys.sign(self, &update)];
+        self.append_operator_update(SignedUpdate { update, signatures })
+    }
+
+    /// Returns this cluster with `signed` at the end of its operator's chain.
+    pub fn append_operator_update(
+        &self,
+        signed: SignedUpdate<OperatorUpdate>,
+    ) -> Result<Self, ClusterError> {
+        self.reject_retired_keys(&signed.signatures)?;
+        let mut document = self.document.clone();
+        document.operator_updates[signed.update.operator.to_offset()].push(signed);
+        Self::verify(document)
+    }
+
+    /// Returns this cluster with `signed` at the end of the settings' chain.
+    pub fn append_settings_update(
+        &self,
+        signed: SignedUpdate<SettingsUpdate>,
+    ) -> Result<Self, ClusterError> {
+        self.reject_retired_keys(&signed.signatures)?;
+        let mut document = self.document.clone();
+        document.settings_updates.push(signed);
+        Self::verify(document)
+    }
+
+    fn from_genesis(document: &ClusterDocument) -> Result<Self, ClusterError> {
+        if document.format_version != ClusterDocument::FORMAT_VERSION {
+            return Err(ClusterError::UnknownFormatVersion(document.format_version));
+        }
+        let genesis = &document.genesis;
+        validate_size("genesis", genesis)?;
+        validate_size("settings_updates", &document.settings_updates)?;
+        for chain in &document.operator_updates {
+            validate_size("a chain in operator_updates", chain)?;
+        }
+        genesis.settings.validate()?;
+        let keys = genesis.operators.each_ref().map(|entry| &entry.keys);
+        ensure_valid!(
+            BTreeSet::from(keys.map(|keys| keys.signing_key)).len() == OPERATOR_COUNT
+                && BTreeSet::from(keys.map(|keys| keys.sealing_key)).len() == OPERATOR_COUNT,
+            "two operators have the same signing_key or sealing_key"
+        );
+        let id = genesis.compute_cluster_id();
+        let head = Digest(id.0);
+        let [first, second, third, fourth, fifth] = OperatorIndex::ALL.map(|index| {
+            let entry = &genesis.operators[index.to_offset()];
+            Operator::new(index, entry, head, genesis.settings.partition_count)
+        });
+        Ok(Self {
+            id,
+            digest: head,
+            revision: 0,
+            document: ClusterDocument::new(genesis.clone()),
+            settings: genesis.settings.clone(),
+            settings_head: head,
+            operators: [first?, second?, third?, fourth?, fifth?],
+        })
+    }
+
+    fn lists_keys(&self, signatures: &[OperatorSignature]) -> bool {
+        signatures
+            .iter()
+            .all(|signed| self.get_verifying_key(signed, KeyPolicy::Historical).is_ok())
+    }
+
+    fn apply_operator_update(
+        &mut self,
+        operator: OperatorIndex,
+        SignedUpdate { update, signatures }: &SignedUpdate<OperatorUpdate>,
+    ) -> Result<(), ClusterError> {
+        let entry = self.get_operator(operator);
+        if update.operator != operator || update.predecessor != entry.head {
+            return Err(ClusterError::WrongPredecessor(name_chain(operator)));
+        }
+        if needs_quorum(update) {
+            self.verify_update_quorum(name_chain(operator), update, signatures)?;
+        } else {
+            let signers = signatures.iter().map(|signed| (signed.operator, signed.key_epoch));
+            if !signers.eq([(operator, entry.get_key_epoch())]) {
+                let required = "the signature of that operator's current key, and no other";
+                return Err(ClusterError::Unauthorized { chain: name_chain(operator), required });
+            }
+            self.verify_distinct_signatures(update, signatures, KeyPolicy::Active)?;
+        }
+        let entry = &mut self.operators[operator.to_offset()];
+        entry.head = update.compute_digest();
+        entry.apply_change(&update.change, self.settings.partition_count)
+    }
+
+    fn apply_settings_update(
+        &mut self,
+        SignedUpdate { update, signatures }: &SignedUpdate<SettingsUpdate>,
+    ) -> Result<(), ClusterError> {
+        if update.predecessor != self.settings_head {
+            return Err(ClusterError::WrongPredecessor(SETTINGS_CHAIN.to_owned()));
+        }
+        self.verify_update_quorum(SETTINGS_CHAIN.to_owned(), update, signatures)?;
+        self.settings.validate_successor(&update.settings)?;
+        self.settings = update.settings.clone();
+        self.settings_head = update.compute_digest();
+        Ok(())
+    }
+
+    fn verify_update_quorum(
+        &self,
+        chain: String,
+        update: &impl Signable,
+        signatures: &[OperatorSignature],
+    ) -> Result<(), ClusterError> {
+        if signatures.len() < THRESHOLD {
+            let required = "the signatures of three operators";
+            return Err(ClusterError::Unauthorized { chain, required });
+        }
+        Ok(self.verify_distinct_signatures(update, signatures, KeyPolicy::Historical)?)
+    }
+
+    /// Advances `pinned` to `candidate` where the rule allows it. Returns false for a refused fork.
+    fn merge_chain<T: Clone + PartialEq>(
+        &self,
+        pinned: &mut Vec<SignedUpdate<T>>,
+        candidate: &[SignedUpdate<T>],
+        needs_quorum: impl Fn(&T) -> bool,
+    ) -> Result<bool, ClusterError> {
+        let common_length =
+            pinned.iter().zip(candidate).take_while(|(old, new)| old.update == new.update).count();
+        let (old_branch, new_branch) = (&pinned[common_length..], &candidate[common_length..]);
+        if new_branch.is_empty() {
+            return Ok(true);
+        }
+        let count_quorums = |branch: &[SignedUpdate<T>]| {
+            branch.iter().filter(|signed| needs_quorum(&signed.update)).count()
+        };
+        if !old_branch.is_empty() && count_quorums(new_branch) <= count_quorums(old_branch) {
+            return Ok(false);
+        }
+        for signed in new_branch.iter().filter(|signed| needs_quorum(&signed.update)) {
+            self.reject_retired_keys(&signed.signatures)?;
+        }
+        pinned.truncate(common_length);
+        pinned.extend_from_slice(new_branch);
+        Ok(true)
+    }
+
+    fn reject_retired_keys(&self, signatures: &[OperatorSignature]) -> Result<(), ClusterError> {
+        for &OperatorSignature { operator, key_epoch, .. } in signatures {
+            if key_epoch < self.get_operator(operator).get_oldest_active_epoch() {
+                return Err(super::SignatureError::RetiredKeyEpoch(operator, key_epoch).into());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn needs_quorum(update: &OperatorUpdate) -> bool {
+    matches!(update.change, OperatorChange::Replace(_))
+}
+
+fn name_chain(operator: OperatorIndex) -> String {
+    format!("the entry of operator {operator}")
+}
+
+fn validate_size(name: &str, part: &impl BorshSerialize) -> Result<(), ClusterError> {
+    let length = borsh::object_length(part).unwrap_or(usize::MAX);
+    ensure_valid!(
+        length <= MAX_PART_BYTES,
+        "{name} encodes to {length} bytes; the maximum is {MAX_PART_BYTES}"
+    );
+    Ok(())
+}
