@@ -1,0 +1,18 @@
+//! A deterministic simulator of a Splitpass cluster.
+//!
+//! A [`Simulation`] runs the production nodes and clients on one thread, with virtual time, an
+//! in-memory network and in-memory disks. Everything derives from one seed, so a failure repeats.
+
+mod clock;
+mod disk;
+mod driver;
+mod network;
+mod scheduler;
+mod simulation;
+
+pub use clock::Clock;
+pub use disk::{Disk, DiskImage};
+pub use driver::Driver;
+pub use network::{Call, Host, Interceptor, Network, NetworkConditions, NodeName, ResponseFuture};
+pub use scheduler::{ProcessId, Scheduler, Sleep};
+pub use simulation::{Simulation, SimulationConfig};

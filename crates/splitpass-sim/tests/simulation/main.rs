@@ -1,0 +1,3 @@
+//! Tests of the production nodes and clients in the deterministic simulator, by topic.
+
+mod harness;
