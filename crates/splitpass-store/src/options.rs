@@ -1,6 +1,11 @@
 //! What a store is opened with.
 
 use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::DiskError;
+
+const MIN_MEMORY_BUDGET_BYTES: usize = 1 << 20;
 
 /// Where a store lives and how much memory it uses.
 #[derive(Clone, Debug)]
@@ -12,6 +17,11 @@ pub struct StoreOptions {
     pub guard_path: PathBuf,
     /// The bound on writes that are held in memory until a checkpoint.
     pub memory_budget_bytes: usize,
+    /// The least time between the starts of two group commits. A longer interval adds latency under
+    /// load and saves system calls.
+    pub commit_interval: Duration,
+    /// How long a checkpoint lets open handshakes finish and delete their rows before it writes.
+    pub checkpoint_grace_period: Duration,
 }
 
 impl StoreOptions {
@@ -25,6 +35,25 @@ impl StoreOptions {
             guard_path: directory.with_added_extension("guard"),
             directory,
             memory_budget_bytes: Self::DEFAULT_MEMORY_BUDGET_BYTES,
+            commit_interval: Duration::from_millis(1),
+            checkpoint_grace_period: Duration::from_secs(1),
         }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), DiskError> {
+        if self.memory_budget_bytes < MIN_MEMORY_BUDGET_BYTES {
+            return Err(DiskError::InvalidOption(format!(
+                "memory_budget_bytes is {}; the minimum is {MIN_MEMORY_BUDGET_BYTES}",
+                self.memory_budget_bytes
+            )));
+        }
+        if self.guard_path.starts_with(&self.directory) {
+            return Err(DiskError::InvalidOption(format!(
+                "guard_path {} must be outside the data directory {}",
+                self.guard_path.display(),
+                self.directory.display()
+            )));
+        }
+        Ok(())
     }
 }

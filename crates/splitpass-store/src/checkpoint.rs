@@ -1,0 +1,205 @@
+//! Moves the overlay to the database in small transactions, and copies the database for backups.
+//!
+//! A checkpoint is not atomic. That is safe because replay starts at the previous checkpoint until
+//! this one is complete, and because every transaction waits for the batches that it depends on.
+
+use std::mem;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures::executor::block_on;
+use splitpass_protocol::node::{StoreError, Table};
+
+use crate::database::{Database, DatabaseError, DatabaseState, Snapshot};
+use crate::directory::DataDirectory;
+use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+use crate::error::DiskError;
+use crate::log::queue::build_closed_error;
+use crate::memtable::Change;
+
+/// A checkpoint starts after this much log, which bounds the replay at a restart.
+const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The estimated page writes of one transaction. A group commit may queue behind that many.
+const PACED_TRANSACTION_BYTES: usize = 512 << 10;
+const URGENT_TRANSACTION_BYTES: usize = 4 << 20;
+
+/// The leaf and branch page that a row dirties if it is not near the previous one.
+const SCATTERED_ROW_BYTES: usize = 8 << 10;
+
+/// Whether the database alone must equal a prefix of the batches after a checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckpointMode {
+    /// Writes every frozen row.
+    Exact,
+    /// Skips the rows that later batches have replaced.
+    Background,
+}
+
+/// Runs checkpoints until the store closes.
+pub(crate) fn run_checkpoints(engine: &Engine) {
+    let mut start_time = Instant::now();
+    let mut start_log_bytes = 0;
+    while !engine.shutdown.wait_for(POLL_INTERVAL) {
+        let mut state = engine.database_state.lock();
+        let is_due = start_time.elapsed() >= CHECKPOINT_INTERVAL
+            || engine.overlay.read().frozen.is_some()
+            || is_checkpoint_urgent(engine, start_log_bytes);
+        if !is_due || engine.log.get_written_position() == state.checkpoint_position {
+            continue;
+        }
+        start_time = Instant::now();
+        start_log_bytes = engine.counters.log_written_bytes.load(Relaxed);
+        let result = write_checkpoint(engine, &mut state, CheckpointMode::Background);
+        drop(state);
+        let had_failed = engine.counters.has_checkpoint_failed.swap(result.is_err(), Relaxed);
+        if let Err(error) = result
+            && !engine.shutdown.wait_for(RETRY_INTERVAL)
+        {
+            engine.counters.io_error_count.fetch_add(1, Relaxed);
+            if !had_failed {
+                tracing::error!(%error, "a checkpoint failed; retrying until it works");
+            }
+        }
+    }
+}
+
+/// Writes the frozen memtable to the database, after freezing the active one if there is none.
+pub(crate) fn write_checkpoint(
+    engine: &Engine,
+    state: &mut DatabaseState,
+    mode: CheckpointMode,
+) -> Result<(), StoreError> {
+    let (frozen, frozen_position) = {
+        let overlay = &mut *engine.overlay.write();
+        let frozen = overlay.frozen.get_or_insert_with(|| {
+            overlay.freeze_count += 1;
+            (Arc::new(mem::take(&mut overlay.active)), engine.log.get_written_position())
+        });
+        frozen.clone()
+    };
+    let start_time = Instant::now();
+    let start_log_bytes = engine.counters.log_written_bytes.load(Relaxed);
+    let is_urgent =
+        || mode == CheckpointMode::Exact || is_checkpoint_urgent(engine, start_log_bytes);
+    let pause = |duration| match engine.shutdown.wait_for(duration) {
+        true => Err(build_closed_error()),
+        false => Ok(()),
+    };
+    while start_time.elapsed() < engine.options.checkpoint_grace_period && !is_urgent() {
+        pause(POLL_INTERVAL)?;
+    }
+
+    state.required_position = state.required_position.max(frozen_position);
+    for table in Table::ALL {
+        let mut changes = frozen.iter_table(table).map(Ok::<_, StoreError>);
+        loop {
+            let is_urgent = is_urgent();
+            let limit = if is_urgent { URGENT_TRANSACTION_BYTES } else { PACED_TRANSACTION_BYTES };
+            let mut chunk = take_chunk(&mut changes, limit)?;
+            if chunk.is_empty() {
+                break;
+            }
+            if mode == CheckpointMode::Background {
+                chunk.retain(|(key, _)| engine.overlay.read().active.get(table, key).is_none());
+                state.required_position = engine.log.get_written_position();
+            }
+            let commit_time = Instant::now();
+            if !chunk.is_empty() {
+                commit_chunk(engine, table, &chunk, state)?;
+            }
+            pause(if is_urgent { Duration::ZERO } else { commit_time.elapsed() })?;
+        }
+    }
+    let completed_state = DatabaseState { checkpoint_position: frozen_position, ..*state };
+    commit_chunk(engine, Table::Metadata, &[], &completed_state)?;
+    *state = completed_state;
+    engine.overlay.write().frozen = None;
+    engine.segments.release_segments(frozen_position);
+    engine.counters.checkpoint_count.fetch_add(1, Relaxed);
+    engine.notify_capacity();
+    Ok(())
+}
+
+/// Writes a data directory that holds exactly the batches up to the returned position.
+pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, DiskError> {
+    DataDirectory::check_empty(destination)?;
+    let directory = DataDirectory::lock(destination)?;
+    let mut state = engine.database_state.lock();
+    let has_unfinished_checkpoint = engine.overlay.read().frozen.is_some();
+    if has_unfinished_checkpoint {
+        write_checkpoint(engine, &mut state, CheckpointMode::Exact)?;
+    }
+    write_checkpoint(engine, &mut state, CheckpointMode::Exact)?;
+    let position = state.checkpoint_position;
+    let snapshot = engine.database.open_snapshot();
+    drop(state);
+    snapshot
+        .and_then(|snapshot| copy_rows(engine, &snapshot, &directory, position))
+        .map_err(|error| engine.report_database_error(error))?;
+    Ok(position)
+}
+
+fn copy_rows(
+    engine: &Engine,
+    snapshot: &Snapshot,
+    directory: &DataDirectory,
+    position: u64,
+) -> Result<(), DatabaseError> {
+    let (copy, mut state) = Database::open(&directory.get_database_path())?;
+    // No replay reaches this position, so an interrupted backup is never mistaken for a whole one.
+    state.required_position = position;
+    for table in Table::ALL {
+        let mut rows = engine.database.iter_from(snapshot, table, &[])?;
+        while let chunk = take_chunk(&mut rows, URGENT_TRANSACTION_BYTES)?
+            && !chunk.is_empty()
+        {
+            copy.commit_changes(table, &chunk, &state)?;
+        }
+    }
+    state.checkpoint_position = position;
+    copy.commit_changes(Table::Metadata, &[], &state).map(drop)
+}
+
+fn is_checkpoint_urgent(engine: &Engine, start_log_bytes: u64) -> bool {
+    let overlay = engine.overlay.read();
+    let budget_bytes = engine.options.memory_budget_bytes;
+    overlay.active.get_memory_bytes() >= budget_bytes / 8
+        || overlay.get_memory_bytes() >= budget_bytes / 4
+        || engine.counters.log_written_bytes.load(Relaxed) - start_log_bytes >= CHECKPOINT_LOG_BYTES
+}
+
+fn commit_chunk(
+    engine: &Engine,
+    table: Table,
+    chunk: &[Change],
+    state: &DatabaseState,
+) -> Result<(), StoreError> {
+    block_on(engine.log.wait_until_durable(state.required_position))?;
+    let row_count = (engine.database.commit_changes(table, chunk, state))
+        .map_err(|error| engine.report_database_error(error))?;
+    engine.counters.checkpoint_row_count.fetch_add(row_count, Relaxed);
+    Ok(())
+}
+
+/// Takes changes until their estimated page writes reach `limit_bytes`.
+fn take_chunk<'a, E>(
+    changes: &mut impl Iterator<Item = Result<Change<'a>, E>>,
+    limit_bytes: usize,
+) -> Result<Vec<Change<'a>>, E> {
+    let mut chunk: Vec<Change> = Vec::new();
+    let mut chunk_bytes = 0;
+    while chunk_bytes < limit_bytes
+        && let Some((key, value)) = changes.next().transpose()?
+    {
+        let is_adjacent =
+            chunk.last().is_some_and(|(previous, _)| previous.get(..2) == key.get(..2));
+        chunk_bytes += key.len() + value.map_or(0, <[u8]>::len);
+        chunk_bytes += if is_adjacent { 0 } else { SCATTERED_ROW_BYTES };
+        chunk.push((key, value));
+    }
+    Ok(chunk)
+}

@@ -1,0 +1,104 @@
+//! The files of a data directory, its lock and its format version.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::FORMAT_VERSION;
+use crate::error::{DiskError, WithPath};
+
+const FORMAT_FILE: &str = "format";
+const FORMAT_PREFIX: &str = "splitpass-store ";
+
+/// A data directory that this process has locked.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _locked_file: File,
+}
+
+impl DataDirectory {
+    /// Creates `path` if it is missing, locks it and checks its format version.
+    pub(crate) fn lock(path: &Path) -> Result<Self, DiskError> {
+        create_directory(path).with_path(path)?;
+        let format_path = path.join(FORMAT_FILE);
+        let mut file = open_file(&format_path).with_path(&format_path)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DiskError::Locked(path.to_owned()),
+            TryLockError::Error(cause) => DiskError::Io { path: format_path.clone(), cause },
+        })?;
+        let mut bytes = Vec::new();
+        (&mut file).take(64).read_to_end(&mut bytes).with_path(&format_path)?;
+        let text = String::from_utf8_lossy(&bytes);
+        match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
+            Some(FORMAT_VERSION) => {}
+            Some(version) => {
+                return Err(DiskError::UnknownFormatVersion {
+                    directory: path.to_owned(),
+                    version,
+                });
+            }
+            None => file
+                .set_len(0)
+                .and_then(|()| {
+                    file.write_all_at(format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").as_bytes(), 0)
+                })
+                .and_then(|()| file.sync_all())
+                .with_path(&format_path)?,
+        }
+        Ok(Self { path: path.to_owned(), _locked_file: file })
+    }
+
+    /// Fails if `path` has any entry.
+    pub(crate) fn check_empty(path: &Path) -> Result<(), DiskError> {
+        match fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
+            true => Err(DiskError::NotEmpty(path.to_owned())),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_database_path(&self) -> PathBuf {
+        self.path.join("database")
+    }
+
+    pub(crate) fn get_log_path(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    /// Moves the database and the log to the subdirectory `damaged`, replacing its contents.
+    pub(crate) fn quarantine_files(&self) -> Result<(), DiskError> {
+        let quarantine = self.path.join("damaged");
+        create_directory(&quarantine).with_path(&quarantine)?;
+        for source in [self.get_database_path(), self.get_log_path()] {
+            let destination = quarantine.join(source.file_name().unwrap_or_default());
+            if source.exists() {
+                remove_directory(&destination).with_path(&destination)?;
+                fs::rename(&source, &destination).with_path(&source)?;
+            }
+        }
+        sync_directory(&self.path).with_path(&self.path)
+    }
+}
+
+/// Opens or creates a file that only its owner can read.
+pub(crate) fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Durably creates a directory that only its owner can read, unless it exists.
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    sync_parent_directory(path)
+}
+
+pub(crate) fn remove_directory(path: &Path) -> io::Result<()> {
+    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), sync_directory)
+}

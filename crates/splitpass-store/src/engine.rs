@@ -1,0 +1,266 @@
+//! Reads and writes across the three layers: active memtable, frozen memtable and database.
+
+use std::cmp::Ordering;
+use std::iter::Peekable;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::{Condvar, Mutex, RwLock};
+use smallvec::SmallVec;
+use splitpass_protocol::node::{Row, StoreError, Table, WriteBatch};
+
+use crate::StoreOptions;
+use crate::database::{Database, DatabaseError, DatabaseState};
+use crate::directory::DataDirectory;
+use crate::guard::{Guard, GuardStatus};
+use crate::log::queue::{LogQueue, Signal};
+use crate::log::segments::SegmentPool;
+use crate::memtable::{Change, Memtable};
+
+/// How often background threads look for work.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long background threads wait after an I/O error.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+const MAX_KEY_BYTES: usize = 255;
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+/// What a store's callers and threads share.
+pub(crate) struct Engine {
+    pub(crate) options: StoreOptions,
+    pub(crate) store_id: u64,
+    pub(crate) overlay: RwLock<Overlay>,
+    pub(crate) database: Database,
+    /// Held for the whole of a checkpoint.
+    pub(crate) database_state: Mutex<DatabaseState>,
+    pub(crate) log: LogQueue,
+    pub(crate) segments: SegmentPool,
+    pub(crate) guard: Guard,
+    /// Present while bulk writers wait.
+    pub(crate) capacity_signal: Mutex<Option<Signal>>,
+    pub(crate) counters: Counters,
+    pub(crate) shutdown: Shutdown,
+    /// Last, so that the lock outlasts every file.
+    pub(crate) _directory: DataDirectory,
+}
+
+#[derive(Default)]
+pub(crate) struct Overlay {
+    pub(crate) active: Memtable,
+    /// The memtable that a checkpoint is moving to the database, with its last position.
+    pub(crate) frozen: Option<(Arc<Memtable>, u64)>,
+    pub(crate) freeze_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub(crate) log_written_bytes: AtomicU64,
+    pub(crate) sync_count: AtomicU64,
+    pub(crate) sync_nanoseconds: AtomicU64,
+    pub(crate) checkpoint_count: AtomicU64,
+    pub(crate) checkpoint_row_count: AtomicU64,
+    pub(crate) io_error_count: AtomicU64,
+    pub(crate) has_checkpoint_failed: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct Shutdown {
+    is_requested: Mutex<bool>,
+    condition: Condvar,
+}
+
+impl Shutdown {
+    pub(crate) fn request(&self) {
+        *self.is_requested.lock() = true;
+        self.condition.notify_all();
+    }
+
+    /// Waits up to `timeout` and returns whether the store is closing.
+    pub(crate) fn wait_for(&self, timeout: Duration) -> bool {
+        let mut is_requested = self.is_requested.lock();
+        self.condition.wait_while_for(&mut is_requested, |is_requested| !*is_requested, timeout);
+        *is_requested
+    }
+}
+
+impl Overlay {
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        let frozen_bytes = self.frozen.as_ref().map_or(0, |(frozen, _)| frozen.get_memory_bytes());
+        self.active.get_memory_bytes() + frozen_bytes
+    }
+
+    fn get_frozen(&self, table: Table, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.frozen.as_ref()?.0.get(table, key)
+    }
+}
+
+impl Engine {
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        validate_key(key)?;
+        let overlay = self.overlay.read();
+        if let Some(value) =
+            overlay.active.get(table, key).or_else(|| overlay.get_frozen(table, key))
+        {
+            return Ok(value.map(<[u8]>::to_vec));
+        }
+        // The database may fault a page in, so no lock is held while it is read.
+        drop(overlay);
+        (self.database.open_snapshot())
+            .and_then(|snapshot| Ok(self.database.get(&snapshot, table, key)?.map(<[u8]>::to_vec)))
+            .map_err(|error| self.report_database_error(error))
+    }
+
+    pub(crate) fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<Row>, DatabaseError> {
+        if first_key > last_key {
+            return Ok(Vec::new());
+        }
+        let overlay = self.overlay.read();
+        let snapshot = self.database.open_snapshot()?;
+        let frozen = overlay.frozen.clone();
+        let mut live_count = 0;
+        let active_changes: Vec<_> = (overlay.active.iter_range(table, first_key, last_key))
+            .take_while(|(_, value)| {
+                let is_needed = live_count < limit;
+                live_count += usize::from(value.is_some());
+                is_needed
+            })
+            .map(|(key, value)| (key.to_vec(), value.map(<[u8]>::to_vec)))
+            .collect();
+        drop(overlay);
+
+        let active_rows = active_changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let frozen_rows =
+            frozen.iter().flat_map(|(frozen, _)| frozen.iter_range(table, first_key, last_key));
+        let stored_rows = (self.database.iter_from(&snapshot, table, first_key)?)
+            .take_while(|row| !matches!(row, Ok((key, _)) if *key > last_key));
+        let lower_rows = merge_layers(frozen_rows.peekable(), stored_rows.peekable());
+        merge_layers(active_rows.peekable(), lower_rows.peekable())
+            .filter_map(|row| {
+                row.map(|(key, value)| value.map(|value| (key.to_vec(), value.to_vec())))
+                    .transpose()
+            })
+            .take(limit)
+            .collect()
+    }
+
+    pub(crate) fn write(&self, batch: WriteBatch) -> Result<u64, StoreError> {
+        validate_batch(&batch)?;
+        // A deletion needs no tombstone if no lower layer has the key. That holds until the next
+        // freeze, since a checkpoint changes only the frozen keys. So an attempt that is recorded
+        // and confirmed leaves nothing for a checkpoint or a scan to process.
+        let mut freeze_count = None;
+        let mut is_stored = SmallVec::<[bool; 16]>::new();
+        for mutation in batch.0.iter().filter(|mutation| mutation.value.is_none()) {
+            let overlay = self.overlay.read();
+            freeze_count.get_or_insert(overlay.freeze_count);
+            let is_frozen = overlay.get_frozen(mutation.table, &mutation.key).is_some();
+            drop(overlay);
+            is_stored.push(is_frozen || self.may_be_in_database(mutation.table, &mutation.key));
+        }
+
+        let mut overlay = self.overlay.write();
+        if overlay.get_memory_bytes() >= self.options.memory_budget_bytes {
+            return Err(StoreError::Unavailable(format!(
+                "writes that await a checkpoint exceed memory_budget_bytes ({})",
+                self.options.memory_budget_bytes
+            )));
+        }
+        let position = self.log.push_batch(&batch)?;
+        let was_frozen_meanwhile = freeze_count != Some(overlay.freeze_count);
+        let mut is_stored = is_stored.into_iter();
+        for mutation in batch.0 {
+            let needs_tombstone = mutation.value.is_none()
+                && (is_stored.next() != Some(false) || was_frozen_meanwhile);
+            overlay.active.apply_mutation(mutation, needs_tombstone);
+        }
+        Ok(position)
+    }
+
+    /// Returns `None` if bulk writes may proceed, and otherwise a future after which to ask again.
+    pub(crate) fn subscribe_to_capacity(
+        &self,
+    ) -> Option<BoxFuture<'static, Result<(), StoreError>>> {
+        let mut signal = self.capacity_signal.lock();
+        (!self.has_bulk_capacity()).then(|| signal.get_or_insert_with(Signal::new).subscribe())
+    }
+
+    pub(crate) fn notify_capacity(&self) {
+        let signal = self.capacity_signal.lock().take_if(|_| self.has_bulk_capacity());
+        if let Some(signal) = signal {
+            signal.send(Ok(()));
+        }
+    }
+
+    /// Converts `error`. Corruption is recorded, so that the next start rebuilds the node.
+    pub(crate) fn report_database_error(&self, error: DatabaseError) -> StoreError {
+        if matches!(error, DatabaseError::Corrupt(_)) && !self.guard.is_damaged() {
+            tracing::error!(%error, "restart this node to rebuild it from its peers");
+            if let Err(error) = self.guard.set_status(GuardStatus::Damaged) {
+                tracing::error!(%error, "cannot record the corruption in the guard file");
+            }
+        }
+        StoreError::Unavailable(error.to_string())
+    }
+
+    fn has_bulk_capacity(&self) -> bool {
+        let memory_bytes = self.overlay.read().get_memory_bytes();
+        memory_bytes < self.options.memory_budget_bytes / 2 && self.log.has_bulk_capacity()
+    }
+
+    fn may_be_in_database(&self, table: Table, key: &[u8]) -> bool {
+        (self.database.open_snapshot())
+            .and_then(|snapshot| Ok(self.database.get(&snapshot, table, key)?.is_some()))
+            .unwrap_or(true)
+    }
+}
+
+pub(crate) fn validate_batch(batch: &WriteBatch) -> Result<(), StoreError> {
+    let mut batch_bytes = 0;
+    for mutation in &batch.0 {
+        validate_key(&mutation.key)?;
+        batch_bytes += mutation.key.len() + mutation.value.as_ref().map_or(0, Vec::len);
+    }
+    if batch_bytes > MAX_BATCH_BYTES {
+        return Err(StoreError::Unavailable(format!(
+            "the batch has {batch_bytes} bytes; the limit is {MAX_BATCH_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
+fn validate_key(key: &[u8]) -> Result<(), StoreError> {
+    if (1..=MAX_KEY_BYTES).contains(&key.len()) {
+        return Ok(());
+    }
+    Err(StoreError::Unavailable(format!(
+        "the key has {} bytes; expected 1 to {MAX_KEY_BYTES}",
+        key.len()
+    )))
+}
+
+/// Merges two sorted layers. For equal keys `upper` wins.
+fn merge_layers<'a>(
+    mut upper: Peekable<impl Iterator<Item = Change<'a>>>,
+    mut lower: Peekable<impl Iterator<Item = Result<Change<'a>, DatabaseError>>>,
+) -> impl Iterator<Item = Result<Change<'a>, DatabaseError>> {
+    std::iter::from_fn(move || {
+        let ordering = match (upper.peek(), lower.peek()) {
+            (Some((upper_key, _)), Some(Ok((lower_key, _)))) => upper_key.cmp(lower_key),
+            (Some(_), None) => Ordering::Less,
+            _ => Ordering::Greater,
+        };
+        if ordering == Ordering::Equal {
+            lower.next();
+        }
+        if ordering == Ordering::Greater { lower.next() } else { upper.next().map(Ok) }
+    })
+}

@@ -1,0 +1,128 @@
+//! The guard file: the identity and high-water mark of a data directory, kept outside it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::UNIX_EPOCH;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use crate::directory::{open_file, sync_parent_directory};
+
+/// The file is overwritten in place and fits in one sector, so an update is atomic.
+const FILE_BYTES: usize = 64;
+
+/// What no copy of a file shares with it. The device number is left out: a reboot may change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FileIdentity {
+    inode: u64,
+    /// `None` on file systems without birth times.
+    birth_nanoseconds: Option<u128>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum GuardStatus {
+    /// Initialized and never opened since, so the files may still be copied to another machine.
+    Unbound,
+    /// Complete, in the database file with this identity.
+    Intact(FileIdentity),
+    /// Possibly incomplete, and the node has not yet recorded that.
+    Suspect,
+    /// A read found a corrupt row. The next open discards the data.
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GuardRecord {
+    pub(crate) store_id: u64,
+    /// A position that has been durable.
+    pub(crate) high_water_mark: u64,
+    pub(crate) status: GuardStatus,
+}
+
+pub(crate) struct Guard {
+    file: File,
+    record: Mutex<GuardRecord>,
+    synced_mark: AtomicU64,
+}
+
+impl FileIdentity {
+    pub(crate) fn read(path: &Path) -> io::Result<Self> {
+        let metadata = path.metadata()?;
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(Self {
+            inode: metadata.ino(),
+            birth_nanoseconds: birth_time.map(|time| time.as_nanos()),
+        })
+    }
+}
+
+impl GuardRecord {
+    /// Returns `None` if the file is missing or corrupt.
+    pub(crate) fn read(path: &Path) -> io::Result<Option<Self>> {
+        let mut bytes = [0; FILE_BYTES];
+        match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, 0)) {
+            Ok(()) => {}
+            Err(error) => {
+                let is_absent =
+                    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
+                return if is_absent { Ok(None) } else { Err(error) };
+            }
+        }
+        let (checksum, mut fields) = bytes.split_at(4);
+        let is_valid = checksum == crc32fast::hash(fields).to_le_bytes();
+        Ok(Self::deserialize(&mut fields).ok().filter(|_| is_valid))
+    }
+
+    fn write_to(&self, file: &File) -> io::Result<()> {
+        let mut bytes = [0; FILE_BYTES];
+        let (checksum, fields) = bytes.split_at_mut(4);
+        self.serialize(&mut &mut *fields)?;
+        checksum.copy_from_slice(&crc32fast::hash(fields).to_le_bytes());
+        file.write_all_at(&bytes, 0)
+    }
+}
+
+impl Guard {
+    /// Durably replaces the file's contents with `record`.
+    pub(crate) fn create(path: &Path, record: GuardRecord) -> io::Result<Self> {
+        let file = open_file(path)?;
+        record.write_to(&file)?;
+        file.sync_all()?;
+        sync_parent_directory(path)?;
+        let synced_mark = AtomicU64::new(record.high_water_mark);
+        Ok(Self { file, record: Mutex::new(record), synced_mark })
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.record.lock().status == GuardStatus::Damaged
+    }
+
+    /// Records that `position` is durable, without a sync: the mark is exact after a crash of the
+    /// process, and lags after a power loss.
+    pub(crate) fn raise_high_water_mark(&self, position: u64) -> io::Result<()> {
+        let mut record = self.record.lock();
+        record.high_water_mark = position;
+        record.write_to(&self.file)
+    }
+
+    pub(crate) fn sync_high_water_mark(&self) -> io::Result<()> {
+        let mark = self.record.lock().high_water_mark;
+        if self.synced_mark.swap(mark, Relaxed) == mark { Ok(()) } else { self.file.sync_data() }
+    }
+
+    /// Durably sets the status. `Damaged` is final.
+    pub(crate) fn set_status(&self, status: GuardStatus) -> io::Result<()> {
+        let mut record = self.record.lock();
+        if record.status != GuardStatus::Damaged {
+            record.status = status;
+        }
+        record.write_to(&self.file)?;
+        drop(record);
+        self.file.sync_data()
+    }
+}

@@ -1,0 +1,194 @@
+//! The batches that await the log writer, and the callers that await them.
+
+use std::mem;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{self, BoxFuture, Shared};
+use parking_lot::{Condvar, Mutex};
+use splitpass_protocol::node::{StoreError, WriteBatch};
+
+use super::format::GroupBuilder;
+
+/// How long a batch that nobody waits for stays in memory only.
+const UNREQUESTED_COMMIT_DELAY: Duration = Duration::from_millis(50);
+
+/// The size at which a group is committed without a request, and bulk writers wait.
+const FULL_GROUP_BYTES: usize = 1 << 20;
+
+/// The size at which writes are refused because the disk does not keep up.
+const MAX_GROUP_BYTES: usize = 64 << 20;
+
+type Outcome = Result<(), StoreError>;
+
+/// Completes all waiters of one event. A dropped waiter leaves nothing behind.
+pub(crate) struct Signal {
+    sender: oneshot::Sender<Outcome>,
+    receiver: Shared<oneshot::Receiver<Outcome>>,
+}
+
+pub(crate) struct LogQueue {
+    state: Mutex<State>,
+    writer_condition: Condvar,
+    written_position: AtomicU64,
+    durable_position: AtomicU64,
+}
+
+struct State {
+    group: GroupBuilder,
+    group_signal: Signal,
+    is_requested: bool,
+    /// The last position and the signal of the group that the writer holds.
+    committing: Option<(u64, Signal)>,
+    /// Set from a failed commit until it has been repeated successfully.
+    failure: Option<StoreError>,
+    is_closing: bool,
+}
+
+impl Signal {
+    pub(crate) fn new() -> Self {
+        let (sender, receiver) = oneshot::channel();
+        Self { sender, receiver: receiver.shared() }
+    }
+
+    pub(crate) fn subscribe(&self) -> BoxFuture<'static, Outcome> {
+        self.receiver.clone().map(|outcome| outcome.unwrap_or(Err(build_closed_error()))).boxed()
+    }
+
+    pub(crate) fn send(self, outcome: Outcome) {
+        self.sender.send(outcome).ok();
+    }
+}
+
+impl LogQueue {
+    pub(crate) fn new(position: u64) -> Self {
+        Self {
+            state: Mutex::new(State {
+                group: GroupBuilder::default(),
+                group_signal: Signal::new(),
+                is_requested: false,
+                committing: None,
+                failure: None,
+                is_closing: false,
+            }),
+            writer_condition: Condvar::new(),
+            written_position: AtomicU64::new(position),
+            durable_position: AtomicU64::new(position),
+        }
+    }
+
+    pub(crate) fn get_written_position(&self) -> u64 {
+        self.written_position.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn get_durable_position(&self) -> u64 {
+        self.durable_position.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.state.lock().failure.is_some()
+    }
+
+    pub(crate) fn has_bulk_capacity(&self) -> bool {
+        let state = self.state.lock();
+        state.failure.is_none() && state.group.get_payload_bytes() < FULL_GROUP_BYTES
+    }
+
+    /// Adds `batch` to the next group and returns its position.
+    pub(crate) fn push_batch(&self, batch: &WriteBatch) -> Result<u64, StoreError> {
+        let mut state = self.state.lock();
+        if let Some(failure) = &state.failure {
+            return Err(failure.clone());
+        }
+        if state.group.get_payload_bytes() >= MAX_GROUP_BYTES {
+            return Err(StoreError::Unavailable(format!(
+                "more than {MAX_GROUP_BYTES} bytes await the disk"
+            )));
+        }
+        let was_empty = state.group.is_empty();
+        state.group.push_batch(batch);
+        if was_empty || state.group.get_payload_bytes() >= FULL_GROUP_BYTES {
+            self.writer_condition.notify_one();
+        }
+        Ok(self.written_position.fetch_add(1, Ordering::AcqRel) + 1)
+    }
+
+    pub(crate) fn wait_until_durable(&self, position: u64) -> BoxFuture<'static, Outcome> {
+        if position <= self.get_durable_position() {
+            return future::ok(()).boxed();
+        }
+        let mut state = self.state.lock();
+        let written_position = self.get_written_position();
+        match (&state.failure, &state.committing) {
+            _ if position <= self.get_durable_position() => future::ok(()).boxed(),
+            _ if position > written_position => future::err(StoreError::Unavailable(format!(
+                "position {position} is after the last written position {written_position}"
+            )))
+            .boxed(),
+            (Some(failure), _) => future::err(failure.clone()).boxed(),
+            (_, Some((last_position, signal))) if position <= *last_position => signal.subscribe(),
+            _ => {
+                state.is_requested = true;
+                self.writer_condition.notify_one();
+                state.group_signal.subscribe()
+            }
+        }
+    }
+
+    /// Blocks until a group is due and returns it with its last position, or `None` after `close`.
+    pub(crate) fn take_group(&self, buffer: Vec<u8>) -> Option<(GroupBuilder, u64)> {
+        let mut state = self.state.lock();
+        self.writer_condition
+            .wait_while(&mut state, |state| state.group.is_empty() && !state.is_closing);
+        let may_wait = |state: &mut State| {
+            !state.is_requested
+                && !state.is_closing
+                && state.group.get_payload_bytes() < FULL_GROUP_BYTES
+        };
+        self.writer_condition.wait_while_for(&mut state, may_wait, UNREQUESTED_COMMIT_DELAY);
+        if state.group.is_empty() {
+            return None;
+        }
+        let last_position = self.get_written_position();
+        let signal = mem::replace(&mut state.group_signal, Signal::new());
+        state.committing = Some((last_position, signal));
+        state.is_requested = false;
+        Some((mem::replace(&mut state.group, GroupBuilder::reuse_buffer(buffer)), last_position))
+    }
+
+    /// Announces that the group from `take_group` is durable.
+    pub(crate) fn complete_group(&self, last_position: u64) {
+        let mut state = self.state.lock();
+        self.durable_position.store(last_position, Ordering::Release);
+        state.failure = None;
+        let committing = state.committing.take();
+        drop(state);
+        if let Some((_, signal)) = committing {
+            signal.send(Ok(()));
+        }
+    }
+
+    /// Fails all waiters, and refuses writes until `complete_group`.
+    pub(crate) fn fail_group(&self, failure: &StoreError) {
+        let mut state = self.state.lock();
+        state.failure = Some(failure.clone());
+        let committing = state.committing.take().map(|(_, signal)| signal);
+        let next_signal = mem::replace(&mut state.group_signal, Signal::new());
+        drop(state);
+        for signal in committing.into_iter().chain([next_signal]) {
+            signal.send(Err(failure.clone()));
+        }
+    }
+
+    /// Makes the writer commit what remains and exit.
+    pub(crate) fn close(&self) {
+        self.state.lock().is_closing = true;
+        self.writer_condition.notify_one();
+    }
+}
+
+pub(crate) fn build_closed_error() -> StoreError {
+    StoreError::Unavailable("the store is closed".to_owned())
+}

@@ -1,0 +1,137 @@
+//! The log's files. They are zeroed once and then reused, so that a commit changes no metadata.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+use crate::directory::{open_file, sync_directory};
+
+const MIN_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+const MAX_FREE_SEGMENT_COUNT: usize = 16;
+const EXTENSION: &str = "wal";
+
+/// Zeros are synced in pieces of this size, so that a commit never queues behind more.
+const ZEROING_CHUNK_BYTES: usize = 256 << 10;
+
+pub(crate) struct Segment {
+    pub(crate) path: PathBuf,
+    pub(crate) file: File,
+    pub(crate) length: u64,
+    /// The position of the last batch in the segment, or 0.
+    pub(crate) last_position: u64,
+}
+
+/// The segments other than the one being written.
+pub(crate) struct SegmentPool {
+    directory: PathBuf,
+    state: Mutex<State>,
+}
+
+struct State {
+    segments: Vec<Segment>,
+    /// A segment is free if it ends at or before this position.
+    checkpoint_position: u64,
+}
+
+impl Segment {
+    /// Creates an empty segment with a random name.
+    pub(crate) fn create(directory: &Path) -> io::Result<Self> {
+        let segment =
+            Self::open(directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>())))?;
+        sync_directory(directory)?;
+        Ok(segment)
+    }
+
+    pub(crate) fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                segments.push(Self::open(path)?);
+            }
+        }
+        Ok(segments)
+    }
+
+    /// Writes and syncs `bytes`. After a failed sync the kernel may have dropped the data, and a
+    /// second sync would succeed without it; so this is the only way to sync a segment.
+    pub(crate) fn write_durably(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        #[cfg(test)]
+        crate::tests::faults::intercept_sync(self, offset, bytes.len())?;
+        self.file.sync_data()?;
+        self.length = self.length.max(offset + bytes.len() as u64);
+        Ok(())
+    }
+
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let file = open_file(&path)?;
+        Ok(Self { length: file.metadata()?.len(), path, file, last_position: 0 })
+    }
+
+    fn fill_with_zeros(&mut self, length: u64) -> io::Result<()> {
+        let zeros = vec![0; ZEROING_CHUNK_BYTES];
+        while self.length < length {
+            self.write_durably(self.length, &zeros)?;
+        }
+        Ok(())
+    }
+}
+
+impl SegmentPool {
+    pub(crate) fn new(
+        directory: PathBuf,
+        segments: Vec<Segment>,
+        checkpoint_position: u64,
+    ) -> Self {
+        Self { directory, state: Mutex::new(State { segments, checkpoint_position }) }
+    }
+
+    /// Exchanges `current` for a free segment. Returns `false` if there is none.
+    pub(crate) fn exchange_segment(&self, current: &mut Segment) -> bool {
+        let mut state = self.state.lock();
+        let checkpoint_position = state.checkpoint_position;
+        let free_segment = (state.segments.iter_mut())
+            .filter(|segment| segment.last_position <= checkpoint_position)
+            .max_by_key(|segment| segment.length);
+        free_segment.map(|segment| std::mem::swap(segment, current)).is_some()
+    }
+
+    /// Frees the segments that end at or before `checkpoint_position`.
+    pub(crate) fn release_segments(&self, checkpoint_position: u64) {
+        self.state.lock().checkpoint_position = checkpoint_position;
+    }
+
+    /// Keeps a free segment ready and deletes surplus ones. Segments grow with `written_bytes`, so
+    /// a quiet node has small files.
+    pub(crate) fn maintain_free_segments(&self, written_bytes: u64) -> io::Result<()> {
+        let target_length = (written_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        let mut free_count = 0;
+        let mut state = self.state.lock();
+        let checkpoint_position = state.checkpoint_position;
+        let is_surplus = |segment: &mut Segment| {
+            let is_free = segment.last_position <= checkpoint_position;
+            let is_kept = is_free
+                && segment.length >= target_length / 4
+                && free_count < MAX_FREE_SEGMENT_COUNT;
+            free_count += usize::from(is_kept);
+            is_free && !is_kept
+        };
+        let surplus_segments: Vec<_> = state.segments.extract_if(.., is_surplus).collect();
+        drop(state);
+        surplus_segments.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
+        if free_count == 0 {
+            let mut segment = Segment::create(&self.directory)?;
+            if let Err(error) = segment.fill_with_zeros(target_length) {
+                fs::remove_file(&segment.path)?;
+                return Err(error);
+            }
+            self.state.lock().segments.push(segment);
+        }
+        Ok(())
+    }
+}

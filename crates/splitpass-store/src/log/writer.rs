@@ -1,0 +1,92 @@
+//! The thread that commits groups, and the thread that keeps files ready for it.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use splitpass_protocol::node::StoreError;
+
+use super::segments::Segment;
+use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+
+/// A larger buffer, left by a bulk write, is not kept for the next group.
+const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+
+const GUARD_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Where the next group goes.
+pub(crate) struct LogWriter {
+    pub(crate) segment: Segment,
+    pub(crate) offset: u64,
+}
+
+impl LogWriter {
+    /// Commits groups until the store closes.
+    pub(crate) fn commit_groups(mut self, engine: &Engine) {
+        let mut buffer = Vec::new();
+        while let Some((group, last_position)) = engine.log.take_group(buffer) {
+            let start_time = Instant::now();
+            buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
+            while let Err(error) = self.append_group(engine, &buffer, last_position) {
+                if !engine.log.has_failed() {
+                    tracing::error!(%error, "cannot write the log; refusing writes until it works");
+                }
+                engine.counters.io_error_count.fetch_add(1, Relaxed);
+                engine.log.fail_group(&StoreError::Unavailable(format!("log write: {error}")));
+                if engine.shutdown.wait_for(RETRY_INTERVAL) {
+                    return;
+                }
+            }
+            engine.log.complete_group(last_position);
+            engine.notify_capacity();
+            let duration = start_time.elapsed();
+            engine.counters.log_written_bytes.fetch_add(buffer.len() as u64, Relaxed);
+            engine.counters.sync_count.fetch_add(1, Relaxed);
+            engine.counters.sync_nanoseconds.fetch_add(duration.as_nanos() as u64, Relaxed);
+            if buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+                buffer = Vec::new();
+            }
+            thread::sleep(engine.options.commit_interval.saturating_sub(duration));
+        }
+    }
+
+    fn append_group(
+        &mut self,
+        engine: &Engine,
+        group: &[u8],
+        last_position: u64,
+    ) -> io::Result<()> {
+        // Without a free segment the current one grows, which costs a slower sync but no stall.
+        let is_full = self.offset + group.len() as u64 > self.segment.length;
+        if is_full && engine.segments.exchange_segment(&mut self.segment) {
+            self.offset = 0;
+        }
+        self.segment.write_durably(self.offset, group)?;
+        engine.guard.raise_high_water_mark(last_position)?;
+        self.segment.last_position = last_position;
+        self.offset += group.len() as u64;
+        Ok(())
+    }
+}
+
+/// Prepares free segments and syncs the guard file until the store closes.
+pub(crate) fn maintain_files(engine: &Engine) {
+    let mut guard_sync_time = Instant::now();
+    let mut delay = POLL_INTERVAL;
+    while !engine.shutdown.wait_for(delay) {
+        let written_bytes = engine.counters.log_written_bytes.load(Relaxed);
+        let mut result = engine.segments.maintain_free_segments(written_bytes);
+        if guard_sync_time.elapsed() >= GUARD_SYNC_INTERVAL {
+            guard_sync_time = Instant::now();
+            result = result.and(engine.guard.sync_high_water_mark());
+        }
+        delay = result.map_or_else(
+            |error| {
+                tracing::warn!(%error, "cannot prepare a log segment or sync the guard file");
+                GUARD_SYNC_INTERVAL
+            },
+            |()| POLL_INTERVAL,
+        );
+    }
+}

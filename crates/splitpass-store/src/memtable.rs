@@ -1,0 +1,65 @@
+//! Rows that were written since a checkpoint began.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::Included;
+
+use smallvec::SmallVec;
+use splitpass_protocol::node::{Mutation, Table};
+
+/// An estimate of a row's share of the tree's nodes and of allocator overhead.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+/// Account identifiers are stored inline, so that a lookup follows no pointer per comparison.
+type Key = SmallVec<[u8; 40]>;
+
+/// A key and its value, or `None` for a tombstone.
+pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[derive(Default)]
+pub(crate) struct Memtable {
+    tables: [BTreeMap<Key, Option<Vec<u8>>>; Table::ALL.len()],
+    memory_bytes: usize,
+}
+
+impl Memtable {
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Returns `Some(None)` for a tombstone.
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.tables[table as usize].get(key).map(Option::as_deref)
+    }
+
+    /// Applies `mutation`. Without `needs_tombstone`, a deletion leaves no trace.
+    pub(crate) fn apply_mutation(&mut self, mutation: Mutation, needs_tombstone: bool) {
+        let Mutation { table, key, value } = mutation;
+        let get_row_bytes = |value: &Option<Vec<u8>>| {
+            ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::capacity)
+        };
+        let rows = &mut self.tables[table as usize];
+        let previous_value = if value.is_some() || needs_tombstone {
+            self.memory_bytes += get_row_bytes(&value);
+            rows.insert(Key::from_slice(&key), value)
+        } else {
+            rows.remove(key.as_slice())
+        };
+        self.memory_bytes -= previous_value.as_ref().map_or(0, get_row_bytes);
+    }
+
+    pub(crate) fn iter_table(&self, table: Table) -> impl Iterator<Item = Change<'_>> {
+        self.tables[table as usize].iter().map(|(key, value)| (key.as_slice(), value.as_deref()))
+    }
+
+    /// Iterates over an inclusive range. `first_key` must not exceed `last_key`.
+    pub(crate) fn iter_range<'a>(
+        &'a self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> impl Iterator<Item = Change<'a>> + use<'a> {
+        self.tables[table as usize]
+            .range::<[u8], _>((Included(first_key), Included(last_key)))
+            .map(|(key, value)| (key.as_slice(), value.as_deref()))
+    }
+}

@@ -1,0 +1,179 @@
+//! The public interface of the store, and the lifetime of its threads.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::executor::block_on;
+use futures::future::BoxFuture;
+use splitpass_protocol::node::{
+    LogPosition, Row, Store, StoreError, StoreOrigin, Table, WriteBatch,
+};
+
+use crate::directory::DataDirectory;
+use crate::engine::Engine;
+use crate::error::{DiskError, WithPath};
+use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
+use crate::{StoreOptions, StoreStatistics, checkpoint, log, recovery};
+
+/// A [`Store`] in a directory. Dropping it flushes the log and stops its threads.
+pub struct DiskStore {
+    pub(crate) engine: Arc<Engine>,
+    origin: StoreOrigin,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl DiskStore {
+    /// Creates the data directory of a node of a new cluster, with the rows that `fill` writes.
+    ///
+    /// This is the only way to get a directory that is both new and intact. Until its first
+    /// [`DiskStore::open`], it may be copied to another machine together with its guard file.
+    pub fn initialize(
+        options: &StoreOptions,
+        fill: impl FnOnce(&dyn Store) -> Result<LogPosition, StoreError>,
+    ) -> Result<(), DiskError> {
+        DataDirectory::check_empty(&options.directory)?;
+        let store = Self::open(options)?;
+        fill(&store)?;
+        store.flush_and_set_status(GuardStatus::Unbound)
+    }
+
+    /// Opens or creates the store and replays its log. Blocks.
+    pub fn open(options: &StoreOptions) -> Result<Self, DiskError> {
+        let (engine, writer, origin) = recovery::recover_store(options)?;
+        let mut store = Self { engine: Arc::new(engine), origin, threads: Vec::new() };
+        store.spawn_thread("store-log", |engine| writer.commit_groups(engine))?;
+        store.spawn_thread("store-files", log::writer::maintain_files)?;
+        store.spawn_thread("store-checkpoint", checkpoint::run_checkpoints)?;
+        Ok(store)
+    }
+
+    /// Returns what [`DiskStore::open`] found. Every later open also reports
+    /// [`StoreOrigin::Suspect`] until [`DiskStore::acknowledge_origin`] has succeeded.
+    pub fn get_origin(&self) -> StoreOrigin {
+        self.origin
+    }
+
+    /// Flushes the log, then lets later opens report [`StoreOrigin::Intact`]. Call it once the node
+    /// has written that it must rebuild. Blocks.
+    pub fn acknowledge_origin(&self) -> Result<(), DiskError> {
+        let path = self.engine.database.get_file_path();
+        self.flush_and_set_status(GuardStatus::Intact(FileIdentity::read(&path).with_path(&path)?))
+    }
+
+    /// Makes the next open report [`StoreOrigin::Suspect`], which forces a rebuild. Fails while
+    /// the store is open.
+    pub fn mark_suspect(options: &StoreOptions) -> Result<(), DiskError> {
+        let _directory = DataDirectory::lock(&options.directory)?;
+        let path = &options.guard_path;
+        if let Some(record) = GuardRecord::read(path).with_path(path)? {
+            Guard::create(path, record)
+                .and_then(|guard| guard.set_status(GuardStatus::Suspect))
+                .with_path(path)?;
+        }
+        Ok(())
+    }
+
+    /// Writes a data directory to `destination`, which must be empty or missing, while the store
+    /// keeps serving. It holds exactly the batches up to the returned position. Blocks.
+    pub fn write_backup(&self, destination: &Path) -> Result<LogPosition, DiskError> {
+        checkpoint::write_backup(&self.engine, destination).map(LogPosition)
+    }
+
+    /// Returns counters for metrics.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let Engine { log, counters, overlay, database, guard, .. } = &*self.engine;
+        let memory_bytes = overlay.read().get_memory_bytes() as u64;
+        StoreStatistics {
+            is_healthy: !log.has_failed()
+                && !counters.has_checkpoint_failed.load(Relaxed)
+                && !guard.is_damaged(),
+            durable_position: log.get_durable_position(),
+            written_position: log.get_written_position(),
+            memory_bytes,
+            database_bytes: database.get_file_bytes(),
+            log_written_bytes: counters.log_written_bytes.load(Relaxed),
+            sync_count: counters.sync_count.load(Relaxed),
+            sync_duration: Duration::from_nanos(counters.sync_nanoseconds.load(Relaxed)),
+            checkpoint_count: counters.checkpoint_count.load(Relaxed),
+            checkpoint_row_count: counters.checkpoint_row_count.load(Relaxed),
+            io_error_count: counters.io_error_count.load(Relaxed),
+        }
+    }
+
+    fn flush_and_set_status(&self, status: GuardStatus) -> Result<(), DiskError> {
+        block_on(self.wait_until_durable(self.get_written_position()))?;
+        self.engine.guard.set_status(status).with_path(&self.engine.options.guard_path)
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Engine) + Send + 'static,
+    ) -> Result<(), DiskError> {
+        let engine = Arc::clone(&self.engine);
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || run(&engine));
+        self.threads.push(thread.with_path(&self.engine.options.directory)?);
+        Ok(())
+    }
+}
+
+impl Store for DiskStore {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.engine.get(table, key)
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<Row>, StoreError> {
+        (self.engine.scan(table, first_key, last_key, limit))
+            .map_err(|error| self.engine.report_database_error(error))
+    }
+
+    fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError> {
+        self.engine.write(batch).map(LogPosition)
+    }
+
+    fn get_written_position(&self) -> LogPosition {
+        LogPosition(self.engine.log.get_written_position())
+    }
+
+    fn wait_until_durable(
+        &self,
+        position: LogPosition,
+    ) -> BoxFuture<'static, Result<(), StoreError>> {
+        self.engine.log.wait_until_durable(position.0)
+    }
+
+    fn wait_for_capacity(&self) -> BoxFuture<'static, ()> {
+        let engine = Arc::downgrade(&self.engine);
+        async move {
+            while let Some(signal) =
+                engine.upgrade().and_then(|engine| engine.subscribe_to_capacity())
+            {
+                signal.await.ok();
+            }
+        }
+        .boxed()
+    }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        self.engine.log.close();
+        self.engine.shutdown.request();
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+        if let Err(error) = self.engine.guard.sync_high_water_mark() {
+            tracing::warn!(%error, "cannot sync the guard file");
+        }
+    }
+}

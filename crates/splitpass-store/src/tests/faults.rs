@@ -1,0 +1,50 @@
+//! I/O faults for the store under one directory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+use crate::log::segments::Segment;
+
+static FAULTS: Mutex<BTreeMap<PathBuf, Faults>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Faults {
+    /// Syncs of the log fail and keep only this many bytes of their write, as a kernel may.
+    pub(crate) log_kept_bytes: Option<usize>,
+    /// Database commits fail after this many more have succeeded.
+    pub(crate) remaining_commit_count: Option<usize>,
+}
+
+pub(crate) fn set_faults(directory: &Path, faults: Faults) {
+    FAULTS.lock().insert(directory.to_owned(), faults);
+}
+
+pub(crate) fn intercept_sync(segment: &Segment, offset: u64, length: usize) -> io::Result<()> {
+    let Some(kept_bytes) = access_faults(&segment.path, |faults| faults.log_kept_bytes) else {
+        return Ok(());
+    };
+    let kept_bytes = kept_bytes.min(length);
+    segment.file.write_all_at(&vec![0xee; length - kept_bytes], offset + kept_bytes as u64)?;
+    Err(io::Error::other("injected sync failure"))
+}
+
+pub(crate) fn intercept_commit(path: &Path) -> io::Result<()> {
+    let take_commit = |faults: &mut Faults| {
+        let count = faults.remaining_commit_count?;
+        faults.remaining_commit_count = Some(count.saturating_sub(1));
+        Some(count)
+    };
+    match access_faults(path, take_commit) {
+        Some(0) => Err(io::ErrorKind::StorageFull.into()),
+        _ => Ok(()),
+    }
+}
+
+fn access_faults<T>(path: &Path, access: impl FnOnce(&mut Faults) -> Option<T>) -> Option<T> {
+    let mut faults = FAULTS.lock();
+    access(faults.iter_mut().find(|(directory, _)| path.starts_with(directory))?.1)
+}
