@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 
 pub use self::environment::{Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
-pub use self::peer::{PeerError, PeerRequest};
+pub use self::peer::{PeerError, PeerRequest, PeerRequestClass, classify_peer_request};
 pub use self::store::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
 use crate::cluster::{Cluster, OperatorKeys};
 use crate::message::{Refusal, Reply, Request, Response};
@@ -50,6 +50,13 @@ pub enum StoreOrigin {
     Suspect,
 }
 
+/// Who sent a client's request to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hop {
+    Client,
+    Node,
+}
+
 /// The protocol logic of one node. All methods may be called from any thread.
 pub struct Node {
     operator: OperatorIndex,
@@ -66,7 +73,8 @@ pub struct Node {
 
 impl Node {
     /// Loads the node's state and spawns its background tasks.
-    pub fn start(parameters: NodeParameters) -> Result<Arc<Self>, StoreError> {
+    pub fn start(mut parameters: NodeParameters) -> Result<Arc<Self>, StoreError> {
+        parameters.cluster = recovery::load_cluster(&parameters)?;
         let node = Arc::new(Self {
             recovery: recovery::State::load(&parameters)?,
             login: login::State::load(&parameters)?,
@@ -90,25 +98,7 @@ impl Node {
     ///
     /// The driver drops the future when the client disconnects, which may happen at any point.
     pub async fn handle_request(self: &Arc<Self>, request: Request) -> Reply {
-        let cluster = self.get_cluster();
-        let owner = request
-            .get_account()
-            .map(|account| cluster.get_owner(self.operator, cluster.get_partition(&account)))
-            .filter(|owner| owner.id != self.id);
-        let result = match owner {
-            None => self.serve_request(request).await,
-            Some(owner) => {
-                let request = PeerRequest::Forward(Box::new(request));
-                self.call_node(self.operator, owner, &request, FORWARD_TIMEOUT).await.map_err(
-                    |error| match error {
-                        PeerError::Refused(refusal) => refusal,
-                        _ => {
-                            Refusal::NotReady(format!("forwarding to node {}: {error}", owner.id.0))
-                        }
-                    },
-                )
-            }
-        };
+        let result = self.route_request(request, Hop::Client).await;
         self.build_reply(result)
     }
 
@@ -133,6 +123,32 @@ impl Node {
 
     fn get_keys(&self) -> Arc<OperatorKeys> {
         Arc::clone(&self.keys.read())
+    }
+
+    /// Serves `request` here if this node serves its partition, and otherwise forwards it.
+    ///
+    /// A request goes to the shard map's owner. While that node copies the partition, it passes the
+    /// request on to the previous owner, which serves until it is fenced.
+    async fn route_request(self: &Arc<Self>, request: Request, hop: Hop) -> Result<Response, Refusal> {
+        let partition = request.get_account().map(|account| self.get_partition(&account));
+        let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
+            return self.serve_request(request).await;
+        };
+        let cluster = self.get_cluster();
+        let owner = cluster.get_owner(self.operator, partition);
+        let holder = self.get_holder(&cluster, self.operator, partition);
+        let (target, request) = if hop == Hop::Client && owner.id != self.id {
+            (owner, PeerRequest::Forward(Box::new(request)))
+        } else if holder.id != self.id && self.is_reachable(self.operator, holder.id) {
+            (holder, PeerRequest::ForwardToHolder(Box::new(request)))
+        } else {
+            return self.serve_request(request).await;
+        };
+        let result = self.call_node(self.operator, target, &request, FORWARD_TIMEOUT).await;
+        result.map_err(|error| match error {
+            PeerError::Refused(refusal) => refusal,
+            _ => Refusal::NotReady(format!("forwarding to node {}: {error}", target.id.0)),
+        })
     }
 
     async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NetworkError, Node, login, recovery, repair, write};
+use super::{Hop, NetworkError, Node, login, recovery, repair, write};
 use crate::cluster::NodeAddress;
 use crate::encoding::{DecodeError, decode, encode};
 use crate::message::{Refusal, Request};
@@ -24,6 +24,34 @@ pub enum PeerRequest {
     Repair(repair::PeerRequest),
     /// Answered by [`recovery::PeerResponse`].
     Recovery(recovery::PeerRequest),
+    /// As `Forward`, to the node that last claimed the partition. It is never forwarded again.
+    ForwardToHolder(Box<Request>),
+}
+
+/// How a transport should schedule a [`PeerRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerRequestClass {
+    /// A client's start request, which is abandoned when the client disconnects.
+    ForwardedStart,
+    /// A short request that a login, a write or a heartbeat waits for.
+    Interactive,
+    /// A background transfer, which may be large.
+    Bulk,
+}
+
+/// Classifies an encoded [`PeerRequest`] by its first two enum tags, without decoding it.
+pub fn classify_peer_request(encoded: &[u8]) -> PeerRequestClass {
+    const FORWARD: u8 = 0;
+    const REPAIR: u8 = 3;
+    const RECOVERY: u8 = 4;
+    const FORWARD_TO_HOLDER: u8 = 5;
+    const START: u8 = 0;
+    match *encoded {
+        [_, FORWARD | FORWARD_TO_HOLDER, START, ..] => PeerRequestClass::ForwardedStart,
+        [_, REPAIR, ..] => PeerRequestClass::Bulk,
+        [_, RECOVERY, tag, ..] if recovery::PeerRequest::is_bulk_tag(tag) => PeerRequestClass::Bulk,
+        _ => PeerRequestClass::Interactive,
+    }
 }
 
 /// A request to another node gave no response.
@@ -51,9 +79,12 @@ impl Node {
     ) -> Vec<u8> {
         match decode(bytes) {
             Ok(PeerRequest::Forward(request)) if sender == self.operator => {
+                encode(&self.route_request(*request, Hop::Node).await)
+            }
+            Ok(PeerRequest::ForwardToHolder(request)) if sender == self.operator => {
                 encode(&self.serve_request(*request).await)
             }
-            Ok(PeerRequest::Forward(_)) => encode_refusal(Refusal::InvalidRequest(format!(
+            Ok(PeerRequest::Forward(_) | PeerRequest::ForwardToHolder(_)) => encode_refusal(Refusal::InvalidRequest(format!(
                 "operator {sender} cannot forward to operator {}",
                 self.operator
             ))),
@@ -73,7 +104,7 @@ impl Node {
         }
     }
 
-    /// Sends `request` to the node that owns `partition` at `operator`.
+    /// Sends `request` to the node that holds `partition` at `operator`.
     pub(crate) async fn call_owner<T: BorshDeserialize>(
         &self,
         operator: OperatorIndex,
@@ -81,13 +112,8 @@ impl Node {
         request: &PeerRequest,
         timeout: Duration,
     ) -> Result<T, PeerError> {
-        self.call_node(
-            operator,
-            self.get_cluster().get_owner(operator, partition),
-            request,
-            timeout,
-        )
-        .await
+        let cluster = self.get_cluster();
+        self.call_node(operator, self.get_holder(&cluster, operator, partition), request, timeout).await
     }
 
     /// Sends `request` to `node` of `operator`.

@@ -1,94 +1,142 @@
-//! Ownership of partitions, the node's clock, heartbeats and rebuilds.
-#![allow(missing_docs, unused)]
+//! Ownership of partitions, the node's clock, heartbeats and takeovers.
+//!
+//! `docs/recovery.md` states the rules and why they are safe.
+
+mod claim;
+mod clock;
+mod heartbeat;
+mod membership;
+mod messages;
+mod ownership;
+mod position;
+mod release;
+mod source;
+mod statistics;
+mod takeover;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::*;
+pub use self::claim::{Claim, PartitionRange, SignedClaim};
+pub use self::clock::ClockReport;
+pub(super) use self::membership::load_cluster;
+pub use self::messages::{
+    ExportRequest, HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse,
+};
+pub(super) use self::ownership::PartitionGuard;
+pub use self::ownership::initialize_store;
+pub use self::position::{Position, RunId, SignedPosition};
+pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
+use super::{Node, NodeParameters, PeerError, StoreError};
+use crate::OperatorIndex;
+use crate::cluster::NodeAddress;
+use crate::encoding::DecodeError;
+use crate::message::Refusal;
 
-use super::*;
-use crate::{account::*, message::*, statement::*, *};
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum PeerRequest {
-    Placeholder,
+pub(super) struct State {
+    ownership: ownership::Ownership,
+    clock: clock::Clock,
+    membership: membership::Membership,
+    positions: position::Positions,
+    links: heartbeat::Links,
+    takeovers: takeover::Takeovers,
+    /// Distinguishes this process from another one with the same node number.
+    process_nonce: [u8; 16],
+    is_storing: AtomicBool,
+    /// Shared by takeovers and deletions, which must not overlap on one partition.
+    is_moving_data: AtomicBool,
 }
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum PeerResponse {
-    Placeholder,
-}
-
-pub(super) struct State {}
 
 impl State {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        Ok(Self {})
+        Ok(Self {
+            // First, because it reads the log position at which the previous run ended.
+            positions: position::Positions::load(parameters)?,
+            ownership: ownership::Ownership::load(parameters)?,
+            clock: clock::Clock::load(parameters)?,
+            membership: membership::Membership::new(&parameters.cluster),
+            links: heartbeat::Links::default(),
+            takeovers: takeover::Takeovers::default(),
+            process_nonce: parameters.environment.generate_bytes(),
+            is_storing: AtomicBool::new(false),
+            is_moving_data: AtomicBool::new(false),
+        })
     }
 }
 
-pub(super) fn spawn_tasks(node: &Arc<Node>) {}
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(run_maintenance(Arc::clone(node))));
+}
 
 pub(super) async fn handle_peer_request(
     node: &Arc<Node>,
     sender: OperatorIndex,
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
-    todo!()
+    match request {
+        PeerRequest::ExportInstances(request) => source::export_instances(node, request),
+        PeerRequest::ExportAttempts(request) => source::export_attempts(node, request),
+        PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, &document),
+        PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
+        PeerRequest::Identify => Ok(PeerResponse::Identity(node.recovery.process_nonce)),
+        PeerRequest::Probe(partition) => source::answer_probe(node, sender, partition).await,
+        PeerRequest::RecordClaim { partition, claim } => {
+            source::grant_claim(node, sender, partition, &claim).await
+        }
+        PeerRequest::AnnounceClaim(claim) => {
+            heartbeat::record_relayed_claims(node, &[claim]).map(|()| PeerResponse::Done)
+        }
+    }
 }
-/// Marks the empty store of a node of a new cluster as complete for all its partitions.
-pub fn initialize_store(
-    store: &dyn Store,
-    cluster: &crate::cluster::Cluster,
+
+/// The module's only timer: sends heartbeats, then starts whatever work they revealed.
+async fn run_maintenance(node: Arc<Node>) {
+    loop {
+        heartbeat::run_round(&node).await;
+        node.recovery.ownership.mark_checked();
+        if position::is_checkpoint_due(&node) {
+            spawn_exclusive(&node, |state| &state.is_storing, position::write_checkpoint);
+        }
+        if !takeover::list_missing_partitions(&node).is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, takeover::run_pass);
+        } else if !release::list_moved_partitions(&node).is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, release::run_pass);
+        }
+        node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
+    }
+}
+
+/// Spawns `run_task` unless a task that was spawned with the same flag is still running.
+fn spawn_exclusive<F: Future<Output = ()> + Send + 'static>(
+    node: &Arc<Node>,
+    get_flag: fn(&State) -> &AtomicBool,
+    run_task: fn(Arc<Node>) -> F,
+) {
+    if !get_flag(&node.recovery).swap(true, SeqCst) {
+        let owned_node = Arc::clone(node);
+        node.environment.spawn(Box::pin(async move {
+            run_task(Arc::clone(&owned_node)).await;
+            get_flag(&owned_node.recovery).store(false, SeqCst);
+        }));
+    }
+}
+
+async fn call(
+    node: &Node,
     operator: OperatorIndex,
-    id: NodeId,
-) -> Result<LogPosition, StoreError> {
-    todo!()
+    address: &NodeAddress,
+    request: PeerRequest,
+    timeout: Duration,
+) -> Result<PeerResponse, PeerError> {
+    node.call_node(operator, address, &super::PeerRequest::Recovery(request), timeout).await
 }
 
-/// The lock of one partition. It makes a read, a decision and a write atomic, also against fencing.
-pub(super) struct PartitionGuard<'a>(parking_lot::MutexGuard<'a, ()>);
-
-impl PartitionGuard<'_> {
-    /// Fails unless this node currently answers and votes for the partition; returns the recorded epochs.
-    pub(super) fn check_serving(&self) -> Result<Epochs, Refusal> {
-        todo!()
-    }
-    /// As `check_serving`, and returns the epochs to bind: `requested` if permitted, else `StaleEpochs`.
-    pub(super) fn check_epochs(&self, requested: Option<Epochs>) -> Result<Epochs, Refusal> {
-        todo!()
-    }
+fn build_response_error(reason: &str) -> PeerError {
+    DecodeError::Malformed(reason.to_owned()).into()
 }
 
-impl Node {
-    /// Locks the partition of `account`, whether or not this node serves it.
-    pub(super) fn lock_account(&self, account: &AccountId) -> PartitionGuard<'_> {
-        todo!()
-    }
-    /// Returns the partitions for which this node answers and votes.
-    pub fn list_served_partitions(&self) -> Vec<Partition> {
-        todo!()
-    }
-    /// Returns the time used for freshness, which steps only toward the peers' median.
-    pub fn get_time(&self) -> Timestamp {
-        todo!()
-    }
-    /// As `get_time`, but fails after a wall-clock step or suspension until two peers confirm the time.
-    pub(super) fn get_trusted_time(&self) -> Result<Timestamp, Refusal> {
-        todo!()
-    }
-    /// Returns the clock on which attempts age. It never runs ahead of real time, also across restarts.
-    pub(super) fn get_aging_time(&self) -> std::time::Duration {
-        todo!()
-    }
-    /// Returns whether the node answers for all partitions that the shard map assigns to it.
-    pub fn is_ready(&self) -> bool {
-        todo!()
-    }
-    /// Accepts the updates in `document` that chain from the current `cluster.json`, and persists them.
-    pub fn update_cluster(
-        &self,
-        document: &crate::cluster::ClusterDocument,
-    ) -> Result<(), Refusal> {
-        todo!()
-    }
+fn build_variant_error() -> PeerError {
+    build_response_error("the response's variant does not match the request")
 }

@@ -1,0 +1,325 @@
+//! Per partition: the lock, whether this node serves it, and each operator's latest claim.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{PartitionClaims, SignedClaim};
+use crate::cluster::{Cluster, NodeAddress};
+use crate::message::Refusal;
+use crate::node::{
+    LogPosition, Node, NodeParameters, Store, StoreError, StoreOrigin, Table, WriteBatch,
+};
+use crate::{AccountId, Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
+
+/// Marks the empty store of a node of a new cluster as complete for all its partitions.
+pub fn initialize_store(
+    store: &dyn Store,
+    cluster: &Cluster,
+    operator: OperatorIndex,
+    id: NodeId,
+) -> Result<LogPosition, StoreError> {
+    let row = PartitionRow { data: DataState::Complete, claims: Default::default() };
+    let mut batch = WriteBatch::default();
+    for partition in iter_partitions(cluster) {
+        if cluster.get_owner(operator, partition).id == id {
+            batch.put(Table::Metadata, &build_row_key(partition), &row);
+        }
+    }
+    store.write(batch)
+}
+
+/// What a node's store holds of one partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum DataState {
+    /// Nothing.
+    #[default]
+    Absent,
+    /// Certified records, but possibly not everything that the operator acknowledged.
+    Incomplete,
+    /// Everything that the operator acknowledged under the epoch of its recorded claim.
+    Complete,
+}
+
+/// The stored state of one partition.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct PartitionRow {
+    pub(super) data: DataState,
+    pub(super) claims: PartitionClaims,
+}
+
+/// The state of all partitions.
+pub(super) struct Ownership {
+    slots: Box<[Slot]>,
+    /// Set once the reachable peers were asked whether the store is current.
+    is_checked: AtomicBool,
+    /// Changes whenever a claim is recorded. It starts at a random value.
+    claims_revision: AtomicU64,
+}
+
+/// Aligned so that two partitions' locks never share a cache line.
+#[repr(align(128))]
+struct Slot {
+    state: Mutex<SlotState>,
+    /// A copy of `row.data`, for readers that do not hold the lock.
+    data: AtomicU8,
+    /// A copy of each claim's node, or 0 without a claim.
+    claimants: [AtomicU16; OPERATOR_COUNT],
+}
+
+#[derive(Default)]
+struct SlotState {
+    epochs: Epochs,
+    /// Whether the store refused the latest `row`.
+    is_dirty: bool,
+    /// Whether each claim is the first for its epoch that this operator saw. That is known only of
+    /// claims that arrived while this process held the complete partition.
+    is_first_claim: [bool; OPERATOR_COUNT],
+    row: PartitionRow,
+}
+
+/// The lock of one partition. It makes a read, a decision and a write atomic, also against fencing.
+pub(in crate::node) struct PartitionGuard<'a> {
+    node: &'a Node,
+    partition: Partition,
+    state: MutexGuard<'a, SlotState>,
+}
+
+impl Ownership {
+    /// Reads all rows. Those of a suspect store are rewritten as incomplete.
+    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let mut slots = Vec::new();
+        for partition in iter_partitions(&parameters.cluster) {
+            let key = build_row_key(partition);
+            let mut row: PartitionRow =
+                parameters.store.read(Table::Metadata, &key)?.unwrap_or_default();
+            if parameters.store_origin == StoreOrigin::Suspect && row.data == DataState::Complete {
+                row.data = DataState::Incomplete;
+                write_row(&*parameters.store, partition, &row)?;
+            }
+            let slot = Slot {
+                state: Mutex::default(),
+                data: AtomicU8::default(),
+                claimants: Default::default(),
+            };
+            slot.set_row(&mut slot.state.lock(), row);
+            slots.push(slot);
+        }
+        let revision = u64::from_le_bytes(parameters.environment.generate_bytes());
+        Ok(Self {
+            slots: slots.into(),
+            is_checked: AtomicBool::new(false),
+            claims_revision: AtomicU64::new(revision),
+        })
+    }
+
+    /// Lets the node serve its complete partitions.
+    pub(super) fn mark_checked(&self) {
+        self.is_checked.store(true, SeqCst);
+    }
+
+    pub(super) fn is_checked(&self) -> bool {
+        self.is_checked.load(SeqCst)
+    }
+
+    pub(super) fn get_data_state(&self, partition: Partition) -> DataState {
+        [DataState::Absent, DataState::Incomplete, DataState::Complete]
+            [usize::from(self.get_slot(partition).data.load(SeqCst))]
+    }
+
+    pub(super) fn get_claims_revision(&self) -> u64 {
+        self.claims_revision.load(SeqCst)
+    }
+
+    fn get_slot(&self, partition: Partition) -> &Slot {
+        &self.slots[usize::from(partition.0)]
+    }
+}
+
+impl Slot {
+    fn set_row(&self, state: &mut SlotState, row: PartitionRow) {
+        for (offset, signed) in row.claims.iter().enumerate() {
+            let (epoch, node) =
+                signed.as_ref().map_or((0, 0), |signed| (signed.claim.epoch, signed.claim.node.0));
+            state.epochs.0[offset] = epoch;
+            self.claimants[offset].store(node, SeqCst);
+        }
+        if row.data != DataState::Complete {
+            state.is_first_claim = [false; OPERATOR_COUNT];
+        }
+        self.data.store(row.data as u8, SeqCst);
+        state.row = row;
+    }
+}
+
+impl PartitionGuard<'_> {
+    /// Fails unless this node currently answers and votes for the partition; returns the recorded
+    /// epochs.
+    pub(in crate::node) fn check_serving(&self) -> Result<Epochs, Refusal> {
+        if self.state.row.data != DataState::Complete {
+            return Err(Refusal::NotReady(format!(
+                "node {} does not serve partition {}: it is being rebuilt or belongs to another node",
+                self.node.id.0, self.partition.0
+            )));
+        }
+        if !self.node.recovery.ownership.is_checked() {
+            return Err(Refusal::NotReady(
+                "the node is asking its peers whether its store is current".to_owned(),
+            ));
+        }
+        Ok(self.state.epochs)
+    }
+
+    /// As `check_serving`, and returns the epochs to bind: `requested` if permitted, else
+    /// `StaleEpochs`.
+    pub(in crate::node) fn check_epochs(
+        &self,
+        requested: Option<Epochs>,
+    ) -> Result<Epochs, Refusal> {
+        let recorded = self.check_serving()?;
+        match requested {
+            None => Ok(recorded),
+            Some(requested) if recorded.permits(self.node.operator, &requested) => Ok(requested),
+            Some(_) => Err(Refusal::StaleEpochs(recorded)),
+        }
+    }
+
+    pub(super) fn get_row(&self) -> &PartitionRow {
+        &self.state.row
+    }
+
+    pub(super) fn get_epochs(&self) -> Epochs {
+        self.state.epochs
+    }
+
+    /// Records the verified claim `signed` if its epoch is the highest so far. A claim by this
+    /// node's own operator ends the node's service of the partition.
+    pub(super) fn record_claim(&mut self, signed: &SignedClaim) -> Result<(), StoreError> {
+        let operator = signed.claim.operator;
+        if signed.claim.epoch <= self.state.epochs.get(operator) {
+            return self.write_if_dirty();
+        }
+        let mut row = self.state.row.clone();
+        row.claims[operator.to_offset()] = Some(signed.clone());
+        if operator == self.node.operator && row.data == DataState::Complete {
+            row.data = DataState::Incomplete;
+            self.node.recovery.takeovers.note_fence(signed.claim.node == self.node.id);
+            tracing::warn!(
+                target: "audit",
+                partition = self.partition.0,
+                claimant = signed.claim.node.0,
+                epoch = signed.claim.epoch,
+                "partition fenced"
+            );
+        }
+        self.state.is_first_claim[operator.to_offset()] = true;
+        let result = self.replace_row(row);
+        self.node.recovery.ownership.claims_revision.fetch_add(1, SeqCst);
+        result
+    }
+
+    /// Returns whether `signed` is the only claim for its epoch that this operator ever granted.
+    pub(super) fn is_granted(&self, signed: &SignedClaim) -> bool {
+        let offset = signed.claim.operator.to_offset();
+        self.state.is_first_claim[offset] && self.state.row.claims[offset].as_ref() == Some(signed)
+    }
+
+    /// Sets the data state. It takes effect in memory even if the store refuses it, except that a
+    /// partition becomes complete only in both.
+    pub(super) fn set_data_state(&mut self, data: DataState) -> Result<(), StoreError> {
+        if self.state.row.data == data {
+            return self.write_if_dirty();
+        }
+        let row = PartitionRow { data, claims: self.state.row.claims.clone() };
+        if data == DataState::Complete {
+            write_row(&*self.node.store, self.partition, &row)?;
+        }
+        self.replace_row(row)
+    }
+
+    /// Writes the row again if the store refused it.
+    pub(super) fn write_if_dirty(&mut self) -> Result<(), StoreError> {
+        if self.state.is_dirty {
+            write_row(&*self.node.store, self.partition, &self.state.row)?;
+            self.state.is_dirty = false;
+        }
+        Ok(())
+    }
+
+    fn replace_row(&mut self, row: PartitionRow) -> Result<(), StoreError> {
+        self.node.recovery.ownership.get_slot(self.partition).set_row(&mut self.state, row);
+        self.state.is_dirty = true;
+        self.write_if_dirty()
+    }
+}
+
+impl Node {
+    /// Returns the partitions for which this node answers and votes.
+    pub fn list_served_partitions(&self) -> Vec<Partition> {
+        iter_partitions(&self.get_cluster())
+            .filter(|partition| self.is_serving(*partition))
+            .collect()
+    }
+
+    /// Locks the partition of `account`, whether or not this node serves it.
+    pub(in crate::node) fn lock_account(&self, account: &AccountId) -> PartitionGuard<'_> {
+        self.lock_partition(self.get_partition(account))
+    }
+
+    /// Returns the partition of `account`, without the lock that guards `cluster.json`.
+    pub(in crate::node) fn get_partition(&self, account: &AccountId) -> Partition {
+        account.get_partition(self.recovery.ownership.slots.len() as u16)
+    }
+
+    /// Locks `partition`, which must be below the cluster's `partition_count`.
+    pub(in crate::node) fn lock_partition(&self, partition: Partition) -> PartitionGuard<'_> {
+        let state = self.recovery.ownership.get_slot(partition).state.lock();
+        PartitionGuard { node: self, partition, state }
+    }
+
+    /// Returns, without locking, whether this node answers and votes for `partition`.
+    pub(in crate::node) fn is_serving(&self, partition: Partition) -> bool {
+        let ownership = &self.recovery.ownership;
+ ownership.get_data_state(partition) == DataState::Complete && ownership.is_checked()
+    }
+
+    /// Returns, without locking, the node of `operator` that last claimed `partition`.
+    ///
+    /// It differs from the shard map's owner from a resharding until the new owner's claim. If
+    /// `cluster` no longer lists that node, the result is the shard map's owner.
+    pub(in crate::node) fn get_holder<'a>(
+        &self,
+        cluster: &'a Cluster,
+        operator: OperatorIndex,
+        partition: Partition,
+    ) -> &'a NodeAddress {
+        let claimants = &self.recovery.ownership.get_slot(partition).claimants;
+        let id = match claimants[operator.to_offset()].load(SeqCst) {
+            0 => cluster.get_initial_owner(operator, partition),
+            id => NodeId(id),
+        };
+        cluster.get_node(operator, id).unwrap_or_else(|| cluster.get_owner(operator, partition))
+    }
+
+    /// Returns whether the shard map in `cluster` assigns `partition` to this node.
+    pub(super) fn is_assigned(&self, cluster: &Cluster, partition: Partition) -> bool {
+        cluster.get_owner(self.operator, partition).id == self.id
+    }
+}
+
+/// Iterates over all partitions of `cluster` in ascending order.
+pub(super) fn iter_partitions(cluster: &Cluster) -> impl Iterator<Item = Partition> + use<> {
+    (0..cluster.get_settings().partition_count).map(Partition)
+}
+
+fn write_row(store: &dyn Store, partition: Partition, row: &PartitionRow) -> Result<(), StoreError> {
+    let mut batch = WriteBatch::default();
+    batch.put(Table::Metadata, &build_row_key(partition), row);
+    store.write(batch).map(drop)
+}
+
+fn build_row_key(partition: Partition) -> Vec<u8> {
+    [b"recovery/partition/".as_slice(), &partition.0.to_be_bytes()].concat()
+}

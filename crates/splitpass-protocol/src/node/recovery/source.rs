@@ -1,0 +1,90 @@
+//! A peer's side of a takeover: granting the claim and exporting the partition's state.
+
+use std::ops::RangeInclusive;
+
+use super::{ExportRequest, PartitionRange, PeerResponse, SignedClaim};
+use crate::cluster::KeyPolicy;
+use crate::message::Refusal;
+use crate::node::{Node, login, write};
+use crate::{AccountId, OperatorIndex, Partition};
+
+/// The number of instances in a full page.
+pub(super) const INSTANCE_PAGE_SIZE: usize = 128;
+/// The number of accounts in a full page of attempts.
+pub(super) const ATTEMPT_PAGE_SIZE: usize = 512;
+
+pub(super) async fn answer_probe(
+    node: &Node,
+    sender: OperatorIndex,
+    partition: Partition,
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    PartitionRange::from_partition(partition).validate(&cluster)?;
+    let claims = {
+        let guard = node.lock_partition(partition);
+        guard.check_serving()?;
+        Box::new(guard.get_row().claims.clone())
+    };
+    node.store.flush().await?;
+    Ok(PeerResponse::Probe { owner: cluster.get_owner(sender, partition).id, claims })
+}
+
+/// Durably records `signed` for `partition`. From then on this node takes part in no quorum with
+/// the previous owner, so what it exports afterwards covers every quorum that they shared.
+pub(super) async fn grant_claim(
+    node: &Node,
+    sender: OperatorIndex,
+    partition: Partition,
+    signed: &SignedClaim,
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    let claim = &signed.claim;
+    signed.verify(&cluster, KeyPolicy::Active)?;
+    if claim.operator != sender
+        || sender == node.operator
+        || !claim.partitions.contains(partition)
+        || cluster.get_owner(sender, partition).id != claim.node
+    {
+        return Err(Refusal::InvalidRequest(format!(
+            "node {} of operator {sender} cannot claim partition {} at cluster.json revision {}",
+            claim.node.0,
+            partition.0,
+            cluster.get_revision()
+        )));
+    }
+    let response = {
+        let mut guard = node.lock_partition(partition);
+        guard.check_serving()?;
+        guard.record_claim(signed)?;
+        let claims = Box::new(guard.get_row().claims.clone());
+        PeerResponse::Grant { is_granted: guard.is_granted(signed), claims }
+    };
+    node.store.flush().await?;
+    Ok(response)
+}
+
+pub(super) fn export_instances(node: &Node, request: ExportRequest) -> Result<PeerResponse, Refusal> {
+    let read_page = |accounts| write::export_instances(node, accounts, INSTANCE_PAGE_SIZE);
+    export_page(node, request, read_page).map(PeerResponse::Instances)
+}
+
+pub(super) fn export_attempts(node: &Node, request: ExportRequest) -> Result<PeerResponse, Refusal> {
+    let read_page = |accounts| login::export_attempts(node, accounts, ATTEMPT_PAGE_SIZE);
+    export_page(node, request, read_page).map(PeerResponse::Attempts)
+}
+
+fn export_page<T>(
+    node: &Node,
+    request: ExportRequest,
+    read_page: impl FnOnce(RangeInclusive<AccountId>) -> Result<Vec<T>, Refusal>,
+) -> Result<Vec<T>, Refusal> {
+    let partition = node.get_partition(&request.first_account);
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let page = read_page(request.first_account..=*accounts.end())?;
+    // A node never serves an epoch again after it stopped, so it served it since the grant.
+    let epochs = node.lock_partition(partition).check_serving()?;
+    if epochs.get(node.operator) != request.source_epoch {
+        return Err(Refusal::StaleEpochs(epochs));
+    }
+    Ok(page)
+}

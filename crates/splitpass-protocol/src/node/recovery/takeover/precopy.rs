@@ -1,0 +1,75 @@
+//! The first half of a takeover: copying records before anything is fenced.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::FutureExt;
+
+use super::{
+    REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
+};
+use crate::node::recovery::ownership::DataState;
+use crate::node::recovery::{PeerRequest, PeerResponse, build_response_error, build_variant_error};
+use crate::node::{self, Node, PeerError, repair};
+use crate::{OperatorIndex, Partition, THRESHOLD};
+
+/// How long one peer is the only source of a partition.
+const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Ends a copy that two failed peers prolong, so that the next pass can use a recovered one.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Copies the records of `partition` from three peers that serve it and accept this node as its
+/// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
+pub(super) async fn copy_partition(node: Arc<Node>, partition: Partition) -> Result<(), TakeoverError> {
+    let node = &node;
+    if !super::is_missing(node, &node.get_cluster(), partition) {
+        return Err(TakeoverError::Superseded);
+    }
+    node.lock_partition(partition).set_data_state(DataState::Incomplete)?;
+    let mut peers = probe_peers(node, partition).await?;
+
+    // One source first, so that each record is transferred and verified once. The others then only
+    // compare digests.
+    let slow_copy_counts = &node.recovery.takeovers.slow_copy_counts;
+    let first_index = usize::from(partition.0) % peers.len();
+    peers.rotate_left(first_index);
+    peers.sort_by_cached_key(|peer| slow_copy_counts[peer.to_offset()].load(SeqCst));
+    let first_copy = repair::copy_partition(node, partition, peers[0]);
+    let first_result = node.environment.run_with_timeout(FIRST_SOURCE_TIMEOUT, first_copy).await;
+    if first_result.is_none() {
+        slow_copy_counts[peers[0].to_offset()].fetch_add(1, SeqCst);
+    }
+
+    let copy_from = |peer| match first_result {
+        Some(Ok(())) if peer == peers[0] => futures::future::ready(Ok(())).left_future(),
+        _ => repair::copy_partition(node, partition, peer).right_future(),
+    };
+    let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= THRESHOLD);
+    let result = node.environment.run_with_timeout(COPY_TIMEOUT, copies).await;
+    result.ok_or(TakeoverError::Timeout("copy"))?.map(drop)
+}
+
+/// Returns three or four peers that would grant a claim, and records the claims that they hold.
+async fn probe_peers(node: &Node, partition: Partition) -> Result<Vec<OperatorIndex>, TakeoverError> {
+    let peers = list_reachable_peers(node, partition);
+    let probe = |peer| probe_peer(node, partition, peer);
+    let probes = collect_quorum(node, "probe", &peers, probe, |done| done.len() >= THRESHOLD).await?;
+    let mut peers: Vec<_> = probes.into_iter().map(|(peer, ())| peer).collect();
+    peers.sort_unstable();
+    Ok(peers)
+}
+
+async fn probe_peer(node: &Node, partition: Partition, peer: OperatorIndex) -> Result<(), PeerError> {
+    let request = node::PeerRequest::Recovery(PeerRequest::Probe(partition));
+    let PeerResponse::Probe { owner, claims } =
+        node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
+    else {
+        return Err(build_variant_error());
+    };
+    record_reported_claims(node, partition, &claims)?;
+    if owner != node.id {
+        return Err(build_response_error(&format!("its shard map names node {} as owner", owner.0)));
+    }
+    Ok(())
+}
