@@ -1,99 +1,150 @@
-//! Writes: one Paxos instance per account and version.
-#![allow(missing_docs, unused)]
+//! Writes: one Paxos instance per account and version. `docs/writes.md` gives the argument.
+
+mod acceptor;
+mod authorize;
+mod ballot;
+mod driver;
+mod instance;
+mod login_record;
+mod proposal;
+mod proposer;
+mod record;
+mod signatures;
+mod state;
+mod submit;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::*;
 
-use super::*;
-use crate::{account::*, message::*, statement::*, *};
+pub use self::authorize::MAX_APPROVAL_LIFETIME;
+pub(super) use self::authorize::authorize;
+pub use self::ballot::{Ballot, MAX_BALLOT_SKEW, SLOT_DURATION, get_next_slot_start, get_rank};
+pub use self::instance::{AcceptorState, ExportedInstance};
+pub(super) use self::instance::{export_instances, import_instances};
+pub(super) use self::login_record::reencrypt_share;
+pub use self::login_record::{LoginCredential, LoginRecord};
+pub use self::proposal::{Accepted, AcceptedDigest, Promise, Proposal, SignedPromise};
+pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
+pub(super) use self::signatures::SignatureChecks;
+pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
+pub(super) use self::submit::submit;
+use super::{Node, NodeParameters, StoreError};
+use crate::account::Instance;
+use crate::message::Refusal;
+use crate::statement::{Authorization, Certified, OperatorSignature};
+use crate::{Epochs, OperatorIndex, THRESHOLD};
 
+/// A proposer's request to an acceptor. The sender must be the ballot's operator.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerRequest {
-    Placeholder,
+    /// Asks for a promise.
+    Prepare {
+        /// Names the instance.
+        authorization: Box<Certified<Authorization>>,
+        /// The ballot to promise.
+        ballot: Ballot,
+    },
+    /// Asks for a vote.
+    Accept {
+        /// The ballot and the proposal.
+        request: Box<Accepted>,
+        /// The ballot's promises for a re-proposal, or `None` in the proposal's first ballot.
+        promises: Option<Box<[SignedPromise; THRESHOLD]>>,
+    },
 }
+
+/// An acceptor's response.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
-    Placeholder,
+    /// The promise is durable.
+    Promised {
+        /// The acceptor's latest accept.
+        accepted: Option<Box<Accepted>>,
+        /// The signature over the [`Promise`].
+        signature: OperatorSignature,
+        /// The ownership epochs that the acceptor has recorded.
+        recorded_epochs: Epochs,
+    },
+    /// The accept is durable. Holds the signature over the [`Vote`].
+    Accepted(OperatorSignature),
+    /// The acceptor promised a higher ballot, or the ballot is outside its proposer's time slots.
+    Preempted,
+    /// The instance is decided. Holds the acceptor's record.
+    Decided(Box<Record>),
 }
 
-pub(super) struct State {}
+/// A node's counters since it started, and one gauge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteStatistics {
+    /// Ballots that this node started.
+    pub ballot_count: u64,
+    /// Of those, ballots that followed a failed one in the same instance.
+    pub retried_ballot_count: u64,
+    /// Instances that this node is waiting for or proposing in now.
+    pub driven_instance_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    driven: driver::DrivenInstances,
+    signatures: signatures::SignatureCache,
+    counters: Counters,
+}
+
+#[derive(Default)]
+struct Counters {
+    ballot_count: AtomicU64,
+    retried_ballot_count: AtomicU64,
+}
 
 impl State {
-    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        Ok(Self {})
+    pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self::default())
+    }
+
+    /// Reports that the account's instances before `next_instance` are decided at this node.
+    pub(super) fn complete_instances(&self, next_instance: Instance) {
+        self.driven.complete_instances(next_instance);
     }
 }
 
-pub(super) fn spawn_tasks(node: &Arc<Node>) {}
+impl Counters {
+    fn count_ballot(&self, is_retry: bool) {
+        self.ballot_count.fetch_add(1, Ordering::Relaxed);
+        self.retried_ballot_count.fetch_add(is_retry.into(), Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// Returns the counters of the write protocol.
+    pub fn get_write_statistics(&self) -> WriteStatistics {
+        let counters = &self.write.counters;
+        WriteStatistics {
+            ballot_count: counters.ballot_count.load(Ordering::Relaxed),
+            retried_ballot_count: counters.retried_ballot_count.load(Ordering::Relaxed),
+            driven_instance_count: self.write.driven.count_instances() as u64,
+        }
+    }
+}
+
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(driver::sweep_instances(Arc::clone(node))));
+}
 
 pub(super) async fn handle_peer_request(
     node: &Arc<Node>,
     sender: OperatorIndex,
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
-    todo!()
-}
-pub(super) async fn authorize(
-    node: &Arc<Node>,
-    request: AuthorizeRequest,
-) -> Result<Response, Refusal> {
-    todo!()
-}
-pub(super) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Response, Refusal> {
-    todo!()
-}
-
-/// The value in `Table::Logins`: what a login needs of a committed record.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct LoginRecord {
-    pub version: u64,
-    /// Of the next instance.
-    pub abort_count: u32,
-    /// `None` for a tombstone, or for a free name with aborts.
-    pub account: Option<LoginCredential>,
-}
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct LoginCredential {
-    pub subject: Subject,
-    pub generation: u64,
-    pub recovery_key: PublicSigningKey,
-    pub header: CredentialHeader,
-    pub credential_digest: Digest,
-    /// This operator's share under its storage key; `None` if the sealed share did not open.
-    pub encrypted_share: Option<Vec<u8>>,
-}
-
-/// One account's undecided Paxos state, as a rebuilding node receives it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ExportedInstance {
-    pub account: AccountId,
-}
-/// Returns the first `limit` undecided instances in `accounts`.
-pub(super) fn export_instances(
-    node: &Node,
-    accounts: std::ops::RangeInclusive<AccountId>,
-    limit: usize,
-) -> Result<Vec<ExportedInstance>, Refusal> {
-    todo!()
-}
-/// Verifies a peer's instances and merges them into this node's. The partition is not being served.
-pub(super) fn import_instances(
-    node: &Arc<Node>,
-    instances: Vec<ExportedInstance>,
-) -> Result<(), Refusal> {
-    todo!()
-}
-
-impl Node {
-    /// Records this operator's approval that `reset_key` may reset `account` once.
-    pub async fn approve_reset(
-        self: &Arc<Self>,
-        account: AccountId,
-        reset_key: PublicSigningKey,
-        lifetime: std::time::Duration,
-    ) -> Result<(), Refusal> {
-        todo!()
+    match request {
+        PeerRequest::Prepare { authorization, ballot } if ballot.operator == sender => {
+            acceptor::handle_prepare(node, *authorization, ballot).await
+        }
+        PeerRequest::Accept { request, promises } if request.ballot.operator == sender => {
+            acceptor::handle_accept(node, *request, promises.map(|promises| *promises)).await
+        }
+        _ => Err(Refusal::InvalidRequest(format!("the ballot is not operator {sender}'s"))),
     }
 }

@@ -1,0 +1,228 @@
+//! The one path by which a record enters the store: commits, repair, rebuilds and preloads.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+
+use splitpass_crypto::Digest;
+
+use super::storage::{RecordBatch, RecordRow, read_record, read_version};
+use super::summary::ShareStatus;
+use crate::cluster::{Cluster, KeyPolicy};
+use crate::message::Refusal;
+use crate::node::write::{AcceptorState, LoginRecord, Record, SignatureChecks, reencrypt_share};
+use crate::node::{Node, StoreError, Table};
+use crate::{AccountId, Partition};
+
+/// Records adopted between two yields: about a millisecond of work, in whole verification batches.
+const CHUNK_SIZE: usize = 8;
+const DELETION_CHUNK_SIZE: usize = 256;
+
+/// How a record reached this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::node) enum Source {
+    /// As one recent decision. It enters this node's feed and audit log.
+    Live,
+    /// With a whole range, which the peers already have or get by comparing digests.
+    Bulk,
+}
+
+/// A verified record, ready to store.
+struct PreparedRecord<'a> {
+    record: &'a Record,
+    row: RecordRow,
+    login: LoginRecord,
+}
+
+/// Stores those of `records` that supersede this node's, and returns their number.
+///
+/// The accounts must ascend. Nothing is stored if one of the superseding records is not certified.
+pub(in crate::node) fn adopt_records(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+) -> Result<usize, Refusal> {
+    if !records.is_sorted_by(|left, right| left.account < right.account) {
+        return Err(Refusal::InvalidRequest("records must ascend by account".to_owned()));
+    }
+    let cluster = node.get_cluster();
+    let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Historical);
+    let mut relevant = Vec::new();
+    for record in records {
+        let (version, held) = (record.compute_version(), read_version(node, &record.account)?);
+        if version.supersedes(held.as_ref()) || held.is_some_and(|it| it.conflicts_with(&version)) {
+            record.add_checks(version.digest, &mut checks)?;
+            relevant.push((record, version.digest));
+        }
+    }
+    checks.verify()?;
+
+    let prepared: Vec<_> = relevant
+        .into_iter()
+        .map(|(record, digest)| prepare_record(node, &cluster, record, digest))
+        .collect();
+    let get_partition = |it: &PreparedRecord<'_>| cluster.get_partition(&it.record.account);
+    let mut adopted_count = 0;
+    for group in prepared.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
+        adopted_count += store_records(node, group, source)?;
+    }
+    Ok(adopted_count)
+}
+
+/// As [`adopt_records`] for any number of records, leaving the processor and the store's capacity to
+/// logins. An error may follow some adoptions.
+pub(super) async fn adopt_in_chunks(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+) -> Result<usize, Refusal> {
+    let mut adopted_count = 0;
+    for chunk in records.chunks(CHUNK_SIZE) {
+        if source == Source::Bulk {
+            node.store.wait_for_capacity().await;
+        }
+        adopted_count += adopt_records(node, chunk, source)?;
+        yield_to_scheduler().await;
+    }
+    Ok(adopted_count)
+}
+
+/// Tries again to open a share that did not open at adoption, when its key may not have been loaded.
+pub(super) fn reopen_share(node: &Node, account: &AccountId) -> Result<(), StoreError> {
+    let read_unreadable_row = || {
+        RecordRow::read(node, account)
+            .map(|row| row.filter(|row| row.get_share_status() == Some(ShareStatus::Unreadable)))
+    };
+    if read_unreadable_row()?.is_none() {
+        return Ok(());
+    }
+    let record = {
+        let _guard = node.lock_account(account);
+        read_record(node, account)?
+    };
+    let PreparedRecord { row, login, .. } =
+        prepare_record(node, &node.get_cluster(), &record, record.state.compute_digest());
+    let _guard = node.lock_account(account);
+    let mut changes = RecordBatch::new(node);
+    if let Some(held) = read_unreadable_row()?
+        && held.get_version() == row.get_version()
+        && held.get_share_status() != row.get_share_status()
+    {
+        changes.replace_record(account, Some(&held), Some((&row, &login)));
+    }
+    changes.commit()
+}
+
+/// Deletes the records and undecided instances of `partition`, which this node does not serve.
+pub(in crate::node) async fn delete_partition(
+    node: &Arc<Node>,
+    partition: Partition,
+) -> Result<(), StoreError> {
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
+    loop {
+        node.store.wait_for_capacity().await;
+        {
+            let _guard = node.lock_account(accounts.start());
+            let mut changes = RecordBatch::new(node);
+            for (account, row) in RecordRow::scan(node, &accounts, DELETION_CHUNK_SIZE)? {
+                changes.replace_record(&account, Some(&row), None);
+            }
+            if changes.batch.0.is_empty() {
+                let table = Table::Instances;
+                for (key, _) in node.store.scan(table, first_key, last_key, DELETION_CHUNK_SIZE)? {
+                    changes.batch.delete(table, &key);
+                }
+            }
+            if changes.batch.0.is_empty() {
+                return Ok(());
+            }
+            changes.commit()?;
+        }
+        yield_to_scheduler().await;
+    }
+}
+
+/// Lets the other ready tasks run.
+pub(super) async fn yield_to_scheduler() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+fn prepare_record<'a>(
+    node: &Node,
+    cluster: &Cluster,
+    record: &'a Record,
+    digest: Digest,
+) -> PreparedRecord<'a> {
+    let live = record.state.live.as_ref();
+    let share = live.and_then(|live| reencrypt_share(cluster.get_id(), &node.get_keys(), &record.account, &live.credential));
+    let (row, login) = RecordRow::split_record(node, record, digest, share);
+    PreparedRecord { record, row, login }
+}
+
+/// Applies the adoption rule to `records`, which are in one partition, under its lock.
+fn store_records(
+    node: &Node,
+    records: &[PreparedRecord<'_>],
+    source: Source,
+) -> Result<usize, StoreError> {
+    let (mut adopted, mut conflicting) = (Vec::new(), Vec::new());
+    let guard = records.first().map(|first| node.lock_account(&first.record.account));
+    let mut changes = RecordBatch::new(node);
+    for PreparedRecord { record, row, login } in records {
+        let account = &record.account;
+        let held = RecordRow::read(node, account)?;
+        let (version, held_version) = (row.get_version(), held.as_ref().map(RecordRow::get_version));
+        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| record));
+        if !version.supersedes(held_version.as_ref()) {
+            continue;
+        }
+        changes.replace_record(account, held.as_ref(), Some((row, login)));
+        let undecided = AcceptorState::read(node, account)?;
+        if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
+            changes.batch.delete(Table::Instances, &account.0);
+        }
+        if source == Source::Live {
+            changes.feed_entries.push((*account, version));
+        }
+        adopted.push(record);
+    }
+    changes.commit()?;
+    drop(guard);
+
+    let counters = &node.repair.counters;
+    counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);
+    for Record { account, state, .. } in conflicting {
+        counters.conflict_count.fetch_add(1, Ordering::Relaxed);
+        let version = state.version;
+        tracing::error!(
+            target: "audit",
+            %account, version, "two states are certified for one version; an operator is malicious"
+        );
+    }
+    for record in &adopted {
+        node.write.complete_instances(record.get_next_instance());
+        if source == Source::Live {
+            log_decision(record);
+        }
+    }
+    Ok(adopted.len())
+}
+
+fn log_decision(record: &Record) {
+    let (account, version) = (record.account, record.state.version);
+    if let Some(abort) = &record.abort_certificate {
+        let abort_count = abort.abort_count + 1;
+        tracing::info!(target: "audit", %account, version, abort_count, "aborted a write");
+    } else if let Some(write) = record.state.recent_writes.first() {
+        tracing::info!(target: "audit", %account, version, kind = ?write.kind, "committed a write");
+    }
+}

@@ -1,0 +1,243 @@
+//! How a record is split between `Table::Logins` and `Table::Records`, and the indexes that follow it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use splitpass_crypto::{Digest, SealedShare};
+
+use super::feed::FeedCursor;
+use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
+use crate::account::{Credential, LiveAccount};
+use crate::encoding::{DecodeError, decode};
+use crate::node::write::{
+    AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
+};
+use crate::node::{Node, NodeParameters, StoreError, Table, WriteBatch};
+use crate::{AccountId, OPERATOR_COUNT};
+
+/// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordRow {
+    version: u64,
+    digest: Digest,
+    predecessor: Option<Digest>,
+    recent_writes: Vec<RecentWrite>,
+    write_certificate: Option<Certificate>,
+    abort_certificate: Option<Certificate>,
+    shares: Option<(ShareStatus, [SealedShare; OPERATOR_COUNT])>,
+}
+
+/// The node's digests and the end of its feed, as last written to the store.
+pub(super) struct Index {
+    buckets: Mutex<BTreeMap<u16, Bucket>>,
+    /// Held while writing, so that the feed's order is the log's order.
+    feed_end: Mutex<FeedCursor>,
+}
+
+/// Changes to records, with the matching changes to the indexes. The creator holds the lock of the
+/// records' partition from the first read until [`Self::commit`], and changes each account once.
+pub(super) struct RecordBatch<'a> {
+    node: &'a Node,
+    pub(super) batch: WriteBatch,
+    buckets: BTreeMap<u16, Bucket>,
+    pub(super) feed_entries: Vec<(AccountId, RecordVersion)>,
+}
+
+impl RecordRow {
+    pub(super) fn read(node: &Node, account: &AccountId) -> Result<Option<Self>, StoreError> {
+        node.store.read(Table::Records, &account.0)
+    }
+
+    /// Returns the first `limit` rows in `accounts`.
+    pub(super) fn scan(
+        node: &Node,
+        accounts: &RangeInclusive<AccountId>,
+        limit: usize,
+    ) -> Result<Vec<(AccountId, Self)>, StoreError> {
+        let rows = node.store.scan(Table::Records, &accounts.start().0, &accounts.end().0, limit)?;
+        rows.iter().map(|(key, value)| Ok((AccountId(parse_key(key)?), decode(value)?))).collect()
+    }
+
+    /// Divides `record`, whose state has `digest`, into its two rows.
+    pub(super) fn split_record(
+        node: &Node,
+        record: &Record,
+        digest: Digest,
+        encrypted_share: Option<Vec<u8>>,
+    ) -> (Self, LoginRecord) {
+        let Record { state, write_certificate, abort_certificate, .. } = record.clone();
+        let AccountState { version, predecessor, recent_writes, live } = state;
+        let shares = live.as_ref().map(|LiveAccount { credential, .. }| {
+            let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
+            let opened = encrypted_share.as_ref().map(|_| ShareStatus::Opened { key_epoch });
+            (opened.unwrap_or(ShareStatus::Unreadable), credential.sealed_shares)
+        });
+        let account = live.map(|live| LoginCredential {
+            subject: live.subject,
+            generation: live.generation,
+            recovery_key: live.recovery_key,
+            credential_digest: live.credential.header.compute_digest(),
+            header: live.credential.header,
+            encrypted_share,
+        });
+        let row = Self {
+            version,
+            digest,
+            predecessor,
+            recent_writes,
+            write_certificate,
+            abort_certificate,
+            shares,
+        };
+        let abort_count = row.get_version().abort_count;
+        (row, LoginRecord { version, abort_count, account })
+    }
+
+    /// Reverses [`Self::split_record`]. Returns `None` if the rows are from different versions.
+    pub(super) fn join_record(self, account: AccountId, login: LoginRecord) -> Option<Record> {
+        let live = login.account.zip(self.shares).map(|(live, (_, sealed_shares))| LiveAccount {
+            subject: live.subject,
+            generation: live.generation,
+            recovery_key: live.recovery_key,
+            credential: Credential { header: live.header, sealed_shares },
+        });
+        let Self { version, predecessor, recent_writes, write_certificate, abort_certificate, .. } =
+            self;
+        let state = AccountState { version, predecessor, recent_writes, live };
+        (state.compute_digest() == self.digest).then_some(Record {
+            account,
+            state,
+            write_certificate,
+            abort_certificate,
+        })
+    }
+
+    pub(super) fn get_version(&self) -> RecordVersion {
+        let (write, abort) = (self.write_certificate.as_ref(), self.abort_certificate.as_ref());
+        RecordVersion::new(self.version, self.digest, write, abort)
+    }
+
+    pub(super) fn get_share_status(&self) -> Option<ShareStatus> {
+        self.shares.as_ref().map(|(status, _)| *status)
+    }
+}
+
+/// Returns the account's record, which is [`Record::new`] for an unused name. The caller holds the
+/// account's lock.
+pub(in crate::node) fn read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {
+    let Some(row) = RecordRow::read(node, account)? else {
+        return Ok(Record::new(*account));
+    };
+    let login = node.store.read(Table::Logins, &account.0)?;
+    login.and_then(|login| row.join_record(*account, login)).ok_or_else(|| {
+        DecodeError::Malformed(format!("the record of account {account} fails its digest")).into()
+    })
+}
+
+/// Returns the position of the account's record in the adoption order.
+pub(super) fn read_version(
+    node: &Node,
+    account: &AccountId,
+) -> Result<Option<RecordVersion>, StoreError> {
+    Ok(RecordRow::read(node, account)?.map(|row| row.get_version()))
+}
+
+impl Index {
+    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let rows = parameters.store.scan(Table::Digests, &[0; 2], &[0xff; 2], 1 << 16)?;
+        let buckets = rows
+            .iter()
+            .map(|(key, value)| Ok((u16::from_be_bytes(parse_key(key)?), decode(value)?)))
+            .collect::<Result<_, StoreError>>()?;
+        let feed_end = FeedCursor::load_end(parameters)?;
+        Ok(Self { buckets: Mutex::new(buckets), feed_end: Mutex::new(feed_end) })
+    }
+
+    pub(super) fn get_feed_end(&self) -> FeedCursor {
+        *self.feed_end.lock()
+    }
+
+    /// Returns the summary of the records in `ranges`.
+    pub(super) fn summarize_ranges(&self, ranges: &[BucketRange]) -> Summary {
+        let buckets = self.buckets.lock();
+        let selected = ranges.iter().flat_map(|range| buckets.range(range.first..=range.last));
+        selected.map(|(_, bucket)| bucket.summary).fold(Summary::default(), Summary::add_summary)
+    }
+
+    /// Returns the number of registered accounts in `ranges` by the state of this operator's share.
+    pub(super) fn count_shares(&self, ranges: &[BucketRange]) -> BTreeMap<ShareStatus, u64> {
+        let buckets = self.buckets.lock();
+        let selected = ranges.iter().flat_map(|range| buckets.range(range.first..=range.last));
+        let mut totals = BTreeMap::new();
+        for (status, count) in selected.flat_map(|(_, bucket)| &bucket.share_counts) {
+            *totals.entry(*status).or_default() += u64::from(*count);
+        }
+        totals
+    }
+}
+
+impl<'a> RecordBatch<'a> {
+    pub(super) fn new(node: &'a Node) -> Self {
+        let batch = WriteBatch::default();
+        Self { node, batch, buckets: BTreeMap::new(), feed_entries: Vec::new() }
+    }
+
+    /// Replaces the account's `held` row with `rows`, or deletes its record.
+    pub(super) fn replace_record(
+        &mut self,
+        account: &AccountId,
+        held: Option<&RecordRow>,
+        rows: Option<(&RecordRow, &LoginRecord)>,
+    ) {
+        let bucket = self.buckets.entry(get_bucket(account)).or_insert_with_key(|number| {
+            self.node.repair.index.buckets.lock().get(number).cloned().unwrap_or_default()
+        });
+        if let Some(held) = held {
+            bucket.remove_record(account, &held.get_version(), held.get_share_status());
+        }
+        let key = &account.0;
+        if let Some((row, login)) = rows {
+            bucket.add_record(account, &row.get_version(), row.get_share_status());
+            self.batch.put(Table::Records, key, row).put(Table::Logins, key, login);
+        } else {
+            self.batch.delete(Table::Records, key).delete(Table::Logins, key);
+        }
+    }
+
+    /// Writes the changes as one batch.
+    pub(super) fn commit(mut self) -> Result<(), StoreError> {
+        if self.batch.0.is_empty() {
+            return Ok(());
+        }
+        for (number, bucket) in &self.buckets {
+            match bucket.summary.record_count {
+                0 => self.batch.delete(Table::Digests, &number.to_be_bytes()),
+                _ => self.batch.put(Table::Digests, &number.to_be_bytes(), bucket),
+            };
+        }
+        let index = &self.node.repair.index;
+        if self.feed_entries.is_empty() {
+            self.node.store.write(self.batch)?;
+        } else {
+            let mut feed_end = index.feed_end.lock();
+            let new_end = feed_end.append_entries(&self.feed_entries, &mut self.batch);
+            self.node.store.write(self.batch)?;
+            *feed_end = new_end;
+        }
+        let mut buckets = index.buckets.lock();
+        for (number, bucket) in self.buckets {
+            match bucket.summary.record_count {
+                0 => buckets.remove(&number),
+                _ => buckets.insert(number, bucket),
+            };
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn parse_key<const N: usize>(key: &[u8]) -> Result<[u8; N], DecodeError> {
+    key.try_into()
+        .map_err(|_| DecodeError::Malformed(format!("a key has {} bytes, not {N}", key.len())))
+}

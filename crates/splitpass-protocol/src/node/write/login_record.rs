@@ -1,0 +1,76 @@
+//! The part of a committed record that a login reads, with this operator's share.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::{Digest, PublicSigningKey, Share, compute_digest};
+
+use crate::account::{Credential, CredentialHeader};
+use crate::cluster::OperatorKeys;
+use crate::context::build_share_context;
+use crate::{AccountId, ClusterId, Subject};
+
+/// The value in `Table::Logins`: what a login needs of a committed record.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LoginRecord {
+    /// The committed version.
+    pub version: u64,
+    /// The `abort_count` of the next instance.
+    pub abort_count: u32,
+    /// `None` for a tombstone, or for an unused name with aborts.
+    pub account: Option<LoginCredential>,
+}
+
+/// What a login needs of a registered account.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LoginCredential {
+    /// Assigned at registration.
+    pub subject: Subject,
+    /// The version that last set the password.
+    pub generation: u64,
+    /// Verifies resets.
+    pub recovery_key: PublicSigningKey,
+    /// The shared part of the credential.
+    pub header: CredentialHeader,
+    /// The digest of `header`.
+    pub credential_digest: Digest,
+    /// This operator's share under its storage key, or `None` if the sealed share did not open.
+    pub encrypted_share: Option<Vec<u8>>,
+}
+
+impl LoginCredential {
+    /// Returns this operator's share, or `None` if it is missing or does not decrypt.
+    pub fn decrypt_share(&self, keys: &OperatorKeys, account: &AccountId) -> Option<Share> {
+        let associated_data = build_associated_data(account, &self.credential_digest);
+        let ciphertext = self.encrypted_share.as_ref()?;
+        let plaintext = keys.get_storage_key().decrypt(&associated_data, ciphertext).ok()?;
+        Share::from_bytes(plaintext.as_slice().try_into().ok()?).ok()
+    }
+}
+
+/// Opens the sealed share of the operator of `keys` and encrypts it under the storage key.
+pub(in crate::node) fn reencrypt_share(
+    cluster_id: &ClusterId,
+    keys: &OperatorKeys,
+    account: &AccountId,
+    credential: &Credential,
+) -> Option<Vec<u8>> {
+    let (operator, digest) = (keys.get_operator(), credential.header.compute_digest());
+    let context = build_share_context(cluster_id, account, operator, &digest);
+    let sealed_share = &credential.sealed_shares[operator.to_offset()];
+    let epoch_keys = keys.get_epoch(credential.header.key_epochs[operator.to_offset()])?;
+    let share = epoch_keys.sealing_key.open_share(&context, sealed_share).ok()?;
+    // The context and the sealed share determine the plaintext, so equal nonces have equal inputs.
+    let nonce = compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, &context]);
+    let nonce = nonce.0.first_chunk()?;
+    let associated_data = build_associated_data(account, &digest);
+    let ciphertext =
+        keys.get_storage_key().encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
+    Some([&nonce[..], &ciphertext].concat())
+}
+
+/// Binds an encrypted share to its row, so that a copy in another row does not decrypt.
+fn build_associated_data(account: &AccountId, credential_digest: &Digest) -> [u8; 64] {
+    let mut associated_data = [0; 64];
+    associated_data[..32].copy_from_slice(&account.0);
+    associated_data[32..].copy_from_slice(&credential_digest.0);
+    associated_data
+}

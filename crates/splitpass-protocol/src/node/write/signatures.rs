@@ -1,0 +1,142 @@
+//! Batched verification of operators' signatures, each at most once per node.
+
+use std::collections::HashSet;
+
+use parking_lot::Mutex;
+use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, compute_digest, verify_batch};
+
+use crate::cluster::{Cluster, KeyPolicy};
+use crate::message::Refusal;
+use crate::node::Node;
+use crate::statement::{OperatorSignature, Signable};
+use crate::{OperatorIndex, THRESHOLD};
+
+/// The cache holds between one and two times this many signatures.
+const GENERATION_CAPACITY: usize = 16 * 1024;
+
+/// Signatures that this node recently made or verified. A write shows the same authorization,
+/// promises and votes in several messages.
+#[derive(Default)]
+pub(super) struct SignatureCache(Mutex<[HashSet<Digest>; 2]>);
+
+/// Signatures that must all be valid.
+pub(in crate::node) struct SignatureChecks<'a> {
+    cache: &'a SignatureCache,
+    cluster: &'a Cluster,
+    policy: KeyPolicy,
+    unverified: Vec<Check<'a>>,
+}
+
+struct Check<'a> {
+    key: &'a VerifyingKey,
+    message: Vec<u8>,
+    signature: OperatorSignature,
+    cache_key: Digest,
+}
+
+impl SignatureCache {
+    fn contains(&self, cache_key: &Digest) -> bool {
+        self.0.lock().iter().any(|generation| generation.contains(cache_key))
+    }
+
+    fn insert(&self, cache_key: Digest) {
+        let mut generations = self.0.lock();
+        if generations[0].len() >= GENERATION_CAPACITY {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].insert(cache_key);
+    }
+}
+
+impl<'a> SignatureChecks<'a> {
+    pub(in crate::node) fn new(node: &'a Node, cluster: &'a Cluster, policy: KeyPolicy) -> Self {
+        Self { cache: &node.write.signatures, cluster, policy, unverified: Vec::new() }
+    }
+
+    /// Adds one signature. Fails if the policy does not admit its key.
+    pub(super) fn add_signature(
+        &mut self,
+        statement: &impl Signable,
+        signature: &OperatorSignature,
+    ) -> Result<(), Refusal> {
+        let key = self
+            .cluster
+            .get_verifying_key(signature, self.policy)
+            .map_err(|_| Refusal::InvalidProof)?;
+        let (message, cache_key) = build_message(self.cluster, statement, signature);
+        if !self.cache.contains(&cache_key) {
+            self.unverified.push(Check { key, message, signature: *signature, cache_key });
+        }
+        Ok(())
+    }
+
+    /// Adds three signatures over `statement`. Fails unless the signers are distinct.
+    pub(super) fn add_quorum(
+        &mut self,
+        statement: &impl Signable,
+        signatures: &[OperatorSignature; THRESHOLD],
+    ) -> Result<(), Refusal> {
+        check_distinct_signers(signatures.map(|signature| signature.operator))?;
+        signatures.iter().try_for_each(|signature| self.add_signature(statement, signature))
+    }
+
+    /// Verifies everything that was added.
+    pub(in crate::node) fn verify(self) -> Result<(), Refusal> {
+        let jobs: Vec<_> = self.unverified.iter().map(Check::to_job).collect();
+        if verify_batch(&jobs).contains(&false) {
+            return Err(Refusal::InvalidProof);
+        }
+        self.unverified.iter().for_each(|check| self.cache.insert(check.cache_key));
+        Ok(())
+    }
+}
+
+impl Check<'_> {
+    fn to_job(&self) -> VerifyJob<'_> {
+        VerifyJob { key: self.key, message: &self.message, signature: &self.signature.signature }
+    }
+}
+
+/// Signs `statement` as this node's operator.
+pub(super) fn sign_statement(node: &Node, statement: &impl Signable) -> OperatorSignature {
+    let cluster = node.get_cluster();
+    let signature = node.get_keys().sign(&cluster, statement);
+    node.write.signatures.insert(build_message(&cluster, statement, &signature).1);
+    signature
+}
+
+/// Verifies that `signer` made `signature` with an active key.
+pub(super) fn verify_signature(
+    node: &Node,
+    statement: &impl Signable,
+    signer: OperatorIndex,
+    signature: &OperatorSignature,
+) -> Result<(), Refusal> {
+    if signature.operator != signer {
+        return Err(Refusal::InvalidProof);
+    }
+    let cluster = node.get_cluster();
+    let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Active);
+    checks.add_signature(statement, signature)?;
+    checks.verify()
+}
+
+pub(super) fn check_distinct_signers(signers: [OperatorIndex; THRESHOLD]) -> Result<(), Refusal> {
+    let [first, second, third] = signers;
+    let is_distinct = first != second && first != third && second != third;
+    is_distinct.then_some(()).ok_or(Refusal::InvalidProof)
+}
+
+/// Returns the signed bytes and the cache key.
+fn build_message(
+    cluster: &Cluster,
+    statement: &impl Signable,
+    signature: &OperatorSignature,
+) -> (Vec<u8>, Digest) {
+    let OperatorSignature { operator, key_epoch, signature } = signature;
+    let message = statement.build_signing_input(cluster.get_id(), *operator, *key_epoch);
+    let parts = [&[operator.get()][..], &key_epoch.to_le_bytes(), &signature.0, &message];
+    let cache_key = compute_digest("splitpass/1/verified", &parts);
+    (message, cache_key)
+}
