@@ -1,84 +1,144 @@
-//! Logins and the guess limit.
-#![allow(missing_docs, unused)]
+//! Logins and the guess limit. `docs/guess-limit.md` gives the rules and the argument for the bound.
+//!
+//! Only the durable log in `attempts` enforces the limit. Everything in [`State`] is advisory or
+//! recomputable: losing it fails some logins in progress and never frees a guess.
+
+mod admission;
+mod attempts;
+mod confirmation;
+mod credential;
+mod expiring_map;
+mod finish;
+mod peer_check;
+mod retention;
+mod start;
+mod statistics;
+mod sweep;
+mod transfer;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::*;
+use splitpass_crypto::SignJob;
 
-use super::*;
-use crate::{account::*, message::*, statement::*, *};
+pub(super) use self::admission::release;
+pub(super) use self::confirmation::confirm;
+use self::expiring_map::ExpiringMap;
+pub(super) use self::finish::{check_session, finish};
+pub(super) use self::start::start;
+pub use self::statistics::LoginStatistics;
+pub use self::transfer::ExportedAttempts;
+pub(super) use self::transfer::{export_attempts, import_attempts};
+use super::{Node, NodeParameters, StoreError};
+use crate::cluster::Cluster;
+use crate::message::Refusal;
+use crate::statement::{Confirmation, OperatorSignature, Signable};
+use crate::{AttemptId, HandshakeId, OperatorIndex};
 
+/// The most handshakes that await their `KE3`, at about 500 bytes each. The oldest is evicted.
+const MAX_HANDSHAKE_COUNT: usize = 1 << 17;
+/// The most confirmed attempts in memory, at about 100 bytes each. The oldest is evicted.
+const MAX_CONFIRMED_COUNT: usize = 1 << 20;
+/// How long a confirmed attempt stays in memory: at least two context lifetimes.
+const CONFIRMED_LIFETIME: Duration = Duration::from_secs(60);
+/// The interval between two passes over the in-memory state.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A request from a node of another operator.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerRequest {
-    Placeholder,
+    /// Asks for a signature over each attempt for which the peer has seen proof of the password.
+    SignConfirmations(Vec<Confirmation>),
 }
+
+/// The response to a [`PeerRequest`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
-    Placeholder,
+    /// One element per requested confirmation, in order.
+    Signatures(Vec<Option<OperatorSignature>>),
 }
 
-pub(super) struct State {}
+pub(super) struct State {
+    /// Starts whose keyed hash is below this value are shed.
+    shed_threshold: AtomicU32,
+    admission: admission::Queues,
+    handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
+    /// The highest version whose password each recent attempt proved.
+    confirmed: ExpiringMap<AttemptId, u64>,
+    retention: retention::Retention,
+    checks: peer_check::Schedule,
+    counters: statistics::Counters,
+}
 
 impl State {
-    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        Ok(Self {})
+    pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self {
+            shed_threshold: AtomicU32::new(0),
+            admission: admission::Queues::default(),
+            handshakes: ExpiringMap::new(MAX_HANDSHAKE_COUNT),
+            confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
+            retention: retention::Retention::new(),
+            checks: peer_check::Schedule::default(),
+            counters: statistics::Counters::default(),
+        })
     }
-}
-
-pub(super) fn spawn_tasks(node: &Arc<Node>) {}
-
-pub(super) async fn handle_peer_request(
-    node: &Arc<Node>,
-    sender: OperatorIndex,
-    request: PeerRequest,
-) -> Result<PeerResponse, Refusal> {
-    todo!()
-}
-pub(super) async fn start(node: &Arc<Node>, request: StartRequest) -> Result<Response, Refusal> {
-    todo!()
-}
-pub(super) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<Response, Refusal> {
-    todo!()
-}
-pub(super) fn release(
-    node: &Node,
-    account: AccountId,
-    attempt: AttemptId,
-) -> Result<Response, Refusal> {
-    todo!()
-}
-pub(super) fn confirm(node: &Node, certified: &Certified<Statement>) -> Result<Response, Refusal> {
-    todo!()
-}
-pub(super) async fn check_session(
-    node: &Arc<Node>,
-    certified: &Certified<SessionClaims>,
-) -> Result<Response, Refusal> {
-    todo!()
-}
-
-/// One account's unconfirmed attempts, with remaining lifetimes, as a rebuilding node receives them.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ExportedAttempts {
-    pub account: AccountId,
-}
-/// Returns the attempts of the first `limit` accounts in `accounts` that have a row. Fewer than `limit` means the end.
-pub(super) fn export_attempts(
-    node: &Node,
-    accounts: std::ops::RangeInclusive<AccountId>,
-    limit: usize,
-) -> Result<Vec<ExportedAttempts>, Refusal> {
-    todo!()
-}
-/// Adds a peer's attempts to this node's. The partition is not being served.
-pub(super) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
-    todo!()
 }
 
 impl Node {
     /// Sets the fraction of start requests, from 0 to 1, to refuse before any cryptography.
+    ///
+    /// All operators rank starts by the same keyed hash, so the starts that a node sheds include
+    /// those that any node with a lower `fraction` sheds.
     pub fn set_shed_fraction(&self, fraction: f32) {
-        todo!()
+        let threshold = f64::from(fraction) * f64::from(u32::MAX);
+        self.login.shed_threshold.store(threshold as u32, Ordering::Relaxed);
     }
+}
+
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(run_maintenance(Arc::clone(node))));
+    node.environment.spawn(Box::pin(sweep::run_sweeps(Arc::clone(node))));
+    node.environment.spawn(Box::pin(peer_check::run_checks(Arc::clone(node))));
+}
+
+pub(super) async fn handle_peer_request(
+    node: &Arc<Node>,
+    _: OperatorIndex,
+    request: PeerRequest,
+) -> Result<PeerResponse, Refusal> {
+    let PeerRequest::SignConfirmations(confirmations) = request;
+    confirmation::sign_confirmations(node, &confirmations).await.map(PeerResponse::Signatures)
+}
+
+async fn run_maintenance(node: Arc<Node>) {
+    retention::load(&node).await;
+    let mut retained_until = Duration::ZERO;
+    loop {
+        node.environment.sleep(MAINTENANCE_INTERVAL).await;
+        let now = node.environment.get_monotonic_time();
+        // After a pause of this node, the expiry below would remove what silent peers need.
+        if let Err(error) = retention::retain_for_silent_peers(&node, &mut retained_until, now) {
+            tracing::warn!(%error, "cannot store confirmations for a silent peer");
+        }
+        node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME));
+        node.login.admission.remove_expired(now);
+    }
+}
+
+/// Signs `statement` with the operator's current key, through the driver's batch queue.
+async fn sign_statement(
+    node: &Node,
+    cluster: &Cluster,
+    statement: &impl Signable,
+) -> OperatorSignature {
+    let keys = node.get_keys();
+    let (key_epoch, epoch_keys) = keys.get_current(cluster);
+    let job = SignJob {
+        key: Arc::clone(&epoch_keys.signing_key),
+        message: statement.build_signing_input(cluster.get_id(), node.operator, key_epoch),
+    };
+    let signature = node.environment.sign(job).await;
+    OperatorSignature { operator: node.operator, key_epoch, signature }
 }

@@ -1,0 +1,286 @@
+//! Reservations and waiting starts, which keep correct logins from using up the guess limit.
+//!
+//! Every function here runs under the account's lock. A reservation is never preempted: clients
+//! that claim revoked reservations would fill the log with attempts that cannot complete.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+
+use super::attempts::{AttemptLog, Class, EntryKey, Limits};
+use super::expiring_map::SHARD_COUNT;
+use crate::message::{Refusal, Response};
+use crate::node::Node;
+use crate::{AccountId, AttemptId, Timestamp};
+
+/// How long a reservation holds room.
+const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
+/// For this long after its answer, an entry's handshake is expected to finish and free its room.
+const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
+/// The most starts that wait for room in one account.
+const MAX_WAITER_COUNT: usize = 256;
+/// The most accounts with reservations in one shard.
+const MAX_QUEUE_COUNT: usize = 1 << 14;
+
+/// The admission state of the accounts that have a login in progress.
+#[derive(Default)]
+pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
+
+/// A start that asks for room.
+#[derive(Clone, Copy)]
+pub(super) struct Applicant {
+    pub key: EntryKey,
+    pub timestamp: Timestamp,
+    /// [`Class::Owner`] if the request's proof has been verified.
+    pub class: Class,
+    pub is_claim: bool,
+}
+
+/// What an [`Applicant`] may do with the room that it now holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Evaluate(Class),
+    Reserve,
+}
+
+/// The reservations and waiting starts of one account.
+#[derive(Default)]
+pub(super) struct Queue {
+    reservations: Vec<Reservation>,
+    /// In ascending order of rank.
+    waiters: Vec<Waiter>,
+}
+
+struct Reservation {
+    attempt: AttemptId,
+    class: Class,
+    expiry: Duration,
+}
+
+struct Waiter {
+    /// Equal at all operators, so that they give freed room to the same login.
+    rank: (Timestamp, AttemptId),
+    class: Class,
+    sender: oneshot::Sender<()>,
+}
+
+/// Gives up the reservation of `attempt`, if it has one.
+pub(in crate::node) fn release(
+    node: &Node,
+    account: AccountId,
+    attempt: AttemptId,
+) -> Result<Response, Refusal> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let _guard = node.lock_account(&account);
+    release_locked(node, &account, &attempt, &AttemptLog::load(node, &account)?, &limits);
+    Ok(Response::Done)
+}
+
+/// As [`release`], and passes on any room that the current `log` leaves to waiting starts.
+pub(super) fn release_locked(
+    node: &Node,
+    account: &AccountId,
+    attempt: &AttemptId,
+    log: &AttemptLog,
+    limits: &Limits,
+) {
+    let mut shard = node.login.admission.get_shard(account).lock();
+    if let Some(queue) = shard.get_mut(account) {
+        queue.reservations.retain(|reservation| reservation.attempt != *attempt);
+        if !queue.waiters.is_empty() {
+            queue.serve_waiters(log, limits, node.environment.get_monotonic_time());
+        }
+        if queue.is_empty() {
+            shard.remove(account);
+        }
+    }
+}
+
+/// Returns the refusal for an `applicant` without room.
+pub(super) fn build_refusal(
+    node: &Node,
+    applicant: &Applicant,
+    log: &AttemptLog,
+    limits: &Limits,
+) -> Refusal {
+    let stamp = node.get_aging_stamp();
+    let mut expiries: Vec<_> = (log.iter_others(applicant.key))
+        .filter(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE)
+        .map(|entry| entry.get_expiry())
+        .collect();
+    let Some(excess) = expiries.len().checked_sub(limits.get_capacity(applicant.class)) else {
+        return Refusal::Busy;
+    };
+    let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
+    Refusal::Throttled { retry_after_s: u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX) }
+}
+
+impl Queues {
+    /// Calls `update` with the queue of `account`.
+    pub(super) fn update_queue<T>(
+        &self,
+        account: &AccountId,
+        update: impl FnOnce(&mut Queue) -> T,
+    ) -> Result<T, Refusal> {
+        let mut shard = self.get_shard(account).lock();
+        if shard.len() >= MAX_QUEUE_COUNT && !shard.contains_key(account) {
+            return Err(Refusal::Overloaded);
+        }
+        let queue = shard.entry(*account).or_default();
+        let output = update(queue);
+        if queue.is_empty() {
+            shard.remove(account);
+        }
+        Ok(output)
+    }
+
+    pub(super) fn has_reservation(&self, account: &AccountId, attempt: &AttemptId) -> bool {
+        let shard = self.get_shard(account).lock();
+        shard.get(account).is_some_and(|queue| queue.find_reservation(attempt).is_some())
+    }
+
+    /// Frees the memory of abandoned reservations. It needs no account lock.
+    pub(super) fn remove_expired(&self, now: Duration) {
+        for shard in &self.0 {
+            shard.lock().retain(|_, queue| {
+                queue.remove_expired(now);
+                !queue.is_empty()
+            });
+        }
+    }
+
+    fn get_shard(&self, account: &AccountId) -> &Mutex<BTreeMap<AccountId, Queue>> {
+        // The first bytes select the partition, of which a node may own only a few.
+        &self.0[usize::from(account.0[31]) % SHARD_COUNT]
+    }
+}
+
+impl Queue {
+    /// Finds room for `applicant` and holds it until the attempt is recorded or released.
+    pub(super) fn admit(
+        &mut self,
+        applicant: &Applicant,
+        log: &AttemptLog,
+        limits: &Limits,
+        now: Duration,
+    ) -> Option<Admission> {
+        self.serve_waiters(log, limits, now);
+        let Applicant { key, is_claim, .. } = *applicant;
+        let is_permitted =
+            |class: &Class| *class <= applicant.class && log.permits(key, *class, limits);
+        if let Some(entry) = log.find_entry(&key)
+            && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
+        {
+            return Some(Admission::Evaluate(class));
+        }
+        let (class, is_immediate) = match self.find_reservation(&key.attempt) {
+            Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
+            None => {
+                let used_count = log.iter_others(key).count() + self.reservations.len();
+                let class = select_class(used_count, applicant.class, limits)?;
+                self.reserve(key.attempt, class, now);
+                (class, used_count < limits.immediate)
+            }
+        };
+        Some(if is_immediate || is_claim { Admission::Evaluate(class) } else { Admission::Reserve })
+    }
+
+    /// Enqueues `applicant`, unless the queue is full. The receiver completes once it holds room.
+    pub(super) fn add_waiter(&mut self, applicant: &Applicant) -> Option<oneshot::Receiver<()>> {
+        (self.waiters.len() < MAX_WAITER_COUNT).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            let rank = (applicant.timestamp, applicant.key.attempt);
+            let index = self.waiters.partition_point(|waiter| waiter.rank <= rank);
+            self.waiters.insert(index, Waiter { rank, class: applicant.class, sender });
+            receiver
+        })
+    }
+
+    fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Duration) {
+        self.remove_expired(now);
+        loop {
+            let used_count = log.get_entries().len() + self.reservations.len();
+            let next = self.waiters.iter().enumerate().find_map(|(index, waiter)| {
+                Some((index, select_class(used_count, waiter.class, limits)?))
+            });
+            let Some((index, class)) = next else { return };
+            let Waiter { rank: (_, attempt), sender, .. } = self.waiters.remove(index);
+            if sender.send(()).is_ok() && self.find_reservation(&attempt).is_none() {
+                self.reserve(attempt, class, now);
+            }
+        }
+    }
+
+    fn reserve(&mut self, attempt: AttemptId, class: Class, now: Duration) {
+        self.reservations.push(Reservation { attempt, class, expiry: now + RESERVATION_LIFETIME });
+    }
+
+    fn find_reservation(&self, attempt: &AttemptId) -> Option<&Reservation> {
+        self.reservations.iter().find(|reservation| reservation.attempt == *attempt)
+    }
+
+    fn remove_expired(&mut self, now: Duration) {
+        self.reservations.retain(|reservation| reservation.expiry > now);
+        self.waiters.retain(|waiter| !waiter.sender.is_canceled());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.reservations.is_empty() && self.waiters.is_empty()
+    }
+}
+
+/// Returns the lowest class up to `highest` that has room beside `used_count` others.
+fn select_class(used_count: usize, highest: Class, limits: &Limits) -> Option<Class> {
+    [Class::Open, highest].into_iter().find(|class| used_count < limits.get_capacity(*class))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::attempts::tests::{build_key, build_log};
+    use super::*;
+    use crate::cluster::Settings;
+
+    fn build_applicant(index: u8, class: Class) -> Applicant {
+        let timestamp = Timestamp(index.into());
+        Applicant { key: build_key(index), timestamp, class, is_claim: false }
+    }
+
+    fn admit(queue: &mut Queue, applicant: Applicant, log: &AttemptLog) -> Option<Admission> {
+        queue.admit(&applicant, log, &Limits::new(&Settings::default()), Duration::ZERO)
+    }
+
+    #[test]
+    fn starts_are_evaluated_then_reserved_then_refused() {
+        let (mut queue, log) = (Queue::default(), build_log(1, 0));
+        let admissions: Vec<_> = (1..9)
+            .map(|index| admit(&mut queue, build_applicant(index, Class::Open), &log))
+            .collect();
+        assert_eq!(admissions[..2], [Some(Admission::Evaluate(Class::Open)); 2]);
+        assert_eq!(admissions[2..7], [Some(Admission::Reserve); 5]);
+        assert_eq!(admissions[7], None);
+        let claim = Applicant { is_claim: true, ..build_applicant(7, Class::Open) };
+        assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Open)));
+    }
+
+    #[test]
+    fn owner_reservation_is_claimed_only_with_a_proof() {
+        let (mut queue, log) = (Queue::default(), build_log(8, 0));
+        let owner = build_applicant(9, Class::Owner);
+        assert_eq!(admit(&mut queue, owner, &log), Some(Admission::Reserve));
+        let claim = Applicant { is_claim: true, ..owner };
+        assert_eq!(admit(&mut queue, Applicant { class: Class::Open, ..claim }, &log), None);
+        assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Owner)));
+    }
+
+    #[test]
+    fn freed_room_goes_to_the_lowest_rank_that_still_waits() {
+        let mut queue = Queue::default();
+        let [mut late, mut early, earliest] = [22, 21, 20]
+            .map(|index| queue.add_waiter(&build_applicant(index, Class::Open)).unwrap());
+        drop(earliest);
+        assert_eq!(admit(&mut queue, build_applicant(19, Class::Open), &build_log(7, 0)), None);
+        assert_eq!((early.try_recv(), late.try_recv()), (Ok(Some(())), Ok(None)));
+    }
+}

@@ -1,0 +1,257 @@
+//! The durable sliding log of one account's unconfirmed attempts.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::cluster::Settings;
+use crate::encoding::decode;
+use crate::node::{LogPosition, Node, StoreError, Table, WriteBatch};
+use crate::statement::Confirmation;
+use crate::{AccountId, AttemptId};
+
+/// The guess limit's parameters, derived from the cluster's settings.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Limits {
+    /// L: the most entries of both classes.
+    pub total: usize,
+    /// The most entries of [`Class::Open`].
+    pub open: usize,
+    /// Below this many entries and reservations, a start is evaluated without a reservation.
+    pub immediate: usize,
+    /// How long an entry counts after its latest answer.
+    pub attempt_lifetime: Duration,
+    /// The largest difference between a start's timestamp and the node's time.
+    pub context_lifetime: Duration,
+}
+
+/// The part of the guess limit that an entry occupies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Class {
+    /// Available to any request.
+    Open,
+    /// Available only with a signature by the device key or the recovery key.
+    Owner,
+}
+
+/// Identifies an entry. Evaluations with equal keys test the same guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct EntryKey {
+    pub attempt: AttemptId,
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Entry {
+    pub key: EntryKey,
+    pub class: Class,
+    /// Milliseconds on the aging clock.
+    expiry_ms: u64,
+    /// Whether more than one answer may depend on the entry, which forbids a rollback.
+    is_renewed: bool,
+}
+
+/// The unexpired entries of one account: its row in [`Table::Attempts`].
+#[derive(Debug, Default)]
+pub(super) struct AttemptLog(Vec<Entry>);
+
+impl Limits {
+    pub(super) fn new(settings: &Settings) -> Self {
+        let total = settings.guess_limit as usize;
+        let context_lifetime = settings.get_context_lifetime();
+        Self {
+            total,
+            open: total - total / 3,
+            immediate: (total / 4).max(1),
+            attempt_lifetime: settings.get_guess_window() + 3 * context_lifetime,
+            context_lifetime,
+        }
+    }
+
+    /// Returns the number of entries and reservations at which `class` has no room.
+    pub(super) fn get_capacity(&self, class: Class) -> usize {
+        match class {
+            Class::Open => self.open,
+            Class::Owner => self.total,
+        }
+    }
+}
+
+impl Entry {
+    /// Returns the end of the entry's lifetime on the aging clock.
+    pub(super) fn get_expiry(&self) -> Duration {
+        Duration::from_millis(self.expiry_ms)
+    }
+
+    /// Returns how far the latest answer is from `stamp`, the current [`Node::get_aging_stamp`].
+    pub(super) fn get_age(&self, limits: &Limits, stamp: Duration) -> Duration {
+        self.get_expiry().abs_diff(stamp + limits.attempt_lifetime)
+    }
+}
+
+impl AttemptLog {
+    /// Reads the log of `account`. A caller that stores it again holds the account's lock.
+    pub(super) fn load(node: &Node, account: &AccountId) -> Result<Self, StoreError> {
+        match node.store.get(Table::Attempts, &account.0)? {
+            Some(bytes) => Self::decode(&bytes, node.get_aging_time()),
+            None => Ok(Self::default()),
+        }
+    }
+
+    /// Decodes a row without the entries that have expired at `aging_time`.
+    pub(super) fn decode(bytes: &[u8], aging_time: Duration) -> Result<Self, StoreError> {
+        let mut entries: Vec<Entry> = decode(bytes)?;
+        entries.retain(|entry| entry.get_expiry() > aging_time);
+        Ok(Self(entries))
+    }
+
+    /// Writes the log, or deletes its row if it is empty.
+    pub(super) fn store(
+        &self,
+        node: &Node,
+        account: &AccountId,
+    ) -> Result<LogPosition, StoreError> {
+        let mut batch = WriteBatch::default();
+        if self.0.is_empty() {
+            batch.delete(Table::Attempts, &account.0);
+        } else {
+            batch.put(Table::Attempts, &account.0, &self.0);
+        }
+        node.store.write(batch)
+    }
+
+    pub(super) fn get_entries(&self) -> &[Entry] {
+        &self.0
+    }
+
+    pub(super) fn find_entry(&self, key: &EntryKey) -> Option<&Entry> {
+        self.0.iter().find(|entry| entry.key == *key)
+    }
+
+    pub(super) fn iter_others(&self, key: EntryKey) -> impl Iterator<Item = &Entry> {
+        self.0.iter().filter(move |entry| entry.key != key)
+    }
+
+    /// Returns whether `key` may be evaluated in `class`. This rule alone bounds the guesses.
+    ///
+    /// It applies to renewals too. After a rebuild the log can exceed the limit with entries that
+    /// only peers evaluated, and renewing those would give this operator more than L answers.
+    pub(super) fn permits(&self, key: EntryKey, class: Class, limits: &Limits) -> bool {
+        let open_entries = self.iter_others(key).filter(|entry| entry.class == Class::Open);
+        self.iter_others(key).count() < limits.total
+            && (class == Class::Owner || open_entries.count() < limits.open)
+    }
+
+    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`.
+    pub(super) fn record(&mut self, key: EntryKey, class: Class, expiry: Duration) -> Entry {
+        let expiry_ms = u64::try_from(expiry.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX);
+        let entry = Entry { key, class, expiry_ms, is_renewed: false };
+        match self.0.iter_mut().find(|existing| existing.key == key) {
+            Some(existing) => {
+                let expiry_ms = expiry_ms.max(existing.expiry_ms);
+                *existing = Entry { expiry_ms, is_renewed: true, ..entry };
+                *existing
+            }
+            None => {
+                self.0.push(entry);
+                entry
+            }
+        }
+    }
+
+    /// Removes `recorded`, whose answer never left, unless another answer may depend on it.
+    pub(super) fn roll_back(&mut self, recorded: &Entry) -> bool {
+        self.remove_where(|entry| entry == recorded && !entry.is_renewed)
+    }
+
+    /// Removes the confirmed attempt's entries at the confirmed version or older, and no others.
+    pub(super) fn remove_confirmed(&mut self, confirmation: &Confirmation) -> bool {
+        self.remove_where(|entry| entry.key.is_covered_by(confirmation))
+    }
+
+    /// Keeps the `count` entries that expire last.
+    pub(super) fn truncate(&mut self, count: usize) {
+        self.0.sort_by_key(|entry| std::cmp::Reverse(entry.expiry_ms));
+        self.0.truncate(count);
+    }
+
+    fn remove_where(&mut self, predicate: impl Fn(&Entry) -> bool) -> bool {
+        self.0.extract_if(.., |entry| predicate(entry)).count() > 0
+    }
+}
+
+impl EntryKey {
+    pub(super) fn is_covered_by(&self, confirmation: &Confirmation) -> bool {
+        self.attempt == confirmation.attempt && self.version <= confirmation.version
+    }
+
+    /// Returns the confirmation that removes this entry of `account`.
+    pub(super) fn to_confirmation(self, account: AccountId) -> Confirmation {
+        Confirmation { account, attempt: self.attempt, version: self.version }
+    }
+}
+
+impl From<&Confirmation> for EntryKey {
+    fn from(confirmation: &Confirmation) -> Self {
+        Self { attempt: confirmation.attempt, version: confirmation.version }
+    }
+}
+
+impl Node {
+    /// Returns the number of unconfirmed attempts that count against `account` at this node.
+    pub fn count_attempts(&self, account: &AccountId) -> Result<usize, StoreError> {
+        Ok(AttemptLog::load(self, account)?.0.len())
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub const EXPIRY: Duration = Duration::from_secs(3690);
+
+    pub fn build_key(index: u8) -> EntryKey {
+        EntryKey { attempt: AttemptId([index; 32]), version: 1 }
+    }
+
+    pub fn build_log(open_count: u8, owner_count: u8) -> AttemptLog {
+        let mut log = AttemptLog::default();
+        for index in 0..open_count + owner_count {
+            let class = if index < open_count { Class::Open } else { Class::Owner };
+            log.record(build_key(index), class, EXPIRY);
+        }
+        log
+    }
+
+    #[test]
+    fn overfull_log_permits_no_renewal() {
+        let limits = Limits::new(&Settings::default());
+        assert!(build_log(8, 4).permits(build_key(0), Class::Open, &limits));
+        assert!(!build_log(9, 0).permits(build_key(0), Class::Open, &limits));
+        assert!(build_log(12, 0).permits(build_key(0), Class::Owner, &limits));
+        assert!(!build_log(13, 0).permits(build_key(0), Class::Owner, &limits));
+    }
+
+    #[test]
+    fn renewed_entry_is_not_rolled_back() {
+        let mut log = AttemptLog::default();
+        let first = log.record(build_key(0), Class::Open, EXPIRY);
+        let second = log.record(build_key(0), Class::Open, EXPIRY);
+        assert!(!log.roll_back(&first) && !log.roll_back(&second));
+        let other = log.record(build_key(1), Class::Open, EXPIRY);
+        assert!(log.roll_back(&other));
+        assert_eq!(log.get_entries(), [second]);
+    }
+
+    #[test]
+    fn confirmation_keeps_newer_versions_and_other_attempts() {
+        let mut log = build_log(2, 0);
+        for version in [2, 3] {
+            log.record(EntryKey { version, ..build_key(0) }, Class::Open, EXPIRY);
+        }
+        let confirmed = EntryKey { version: 2, ..build_key(0) };
+        assert!(log.remove_confirmed(&confirmed.to_confirmation(AccountId([0; 32]))));
+        let keys: Vec<_> = log.get_entries().iter().map(|entry| entry.key).collect();
+        assert_eq!(keys, [build_key(1), EntryKey { version: 3, ..build_key(0) }]);
+    }
+}

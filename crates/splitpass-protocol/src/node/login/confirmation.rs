@@ -1,0 +1,98 @@
+//! Removal of attempts that proved the password: by `KE3`, or by three operators' signatures.
+
+use futures::future::join_all;
+
+use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
+use super::{admission, sign_statement};
+use crate::cluster::KeyPolicy;
+use crate::message::{Refusal, Response};
+use crate::node::{Node, StoreError};
+use crate::statement::{Certified, Confirmation, OperatorSignature, Statement};
+
+/// The most signatures for a peer that are queued ahead of logins at one time.
+const SIGNATURE_CHUNK_LENGTH: usize = 16;
+
+/// Removes the attempt of a statement that three operators signed.
+pub(in crate::node) fn confirm(
+    node: &Node,
+    certified: &Certified<Statement>,
+) -> Result<Response, Refusal> {
+    let confirmation = certified.statement.get_confirmation().ok_or_else(|| {
+        Refusal::InvalidRequest("the statement names no attempt to confirm".to_owned())
+    })?;
+    if !is_confirmed(node, &EntryKey::from(&confirmation)) {
+        (node.get_cluster().verify_quorum(certified, KeyPolicy::Active))
+            .map_err(|_| Refusal::InvalidProof)?;
+        apply(node, &confirmation)?;
+    }
+    Ok(Response::Done)
+}
+
+/// Returns whether the attempt recently proved the password of `key.version` or of a later version.
+pub(super) fn is_confirmed(node: &Node, key: &EntryKey) -> bool {
+    let shard = node.login.confirmed.lock_shard(&key.attempt);
+    shard.get(&key.attempt).is_some_and(|version| *version >= key.version)
+}
+
+/// Removes a proven attempt's entries and reservation, and remembers it for late starts and peers.
+pub(super) fn apply(node: &Node, confirmation: &Confirmation) -> Result<(), StoreError> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let _guard = node.lock_account(&confirmation.account);
+    apply_locked(node, confirmation, &limits)
+}
+
+/// As [`apply`], for a caller that holds the account's lock.
+///
+/// No reply waits for the removal to be durable: a crash that undoes it frees no guess.
+pub(super) fn apply_locked(
+    node: &Node,
+    confirmation: &Confirmation,
+    limits: &Limits,
+) -> Result<(), StoreError> {
+    let Confirmation { account, attempt, version } = confirmation;
+    {
+        let mut shard = node.login.confirmed.lock_shard(attempt);
+        let version = *shard.get(attempt).map_or(version, |known| known.max(version));
+        shard.insert(*attempt, version, node.environment.get_monotonic_time());
+    }
+    let remove_entries = || {
+        let mut log = AttemptLog::load(node, account)?;
+        if log.remove_confirmed(confirmation) {
+            log.store(node, account)?;
+        }
+        admission::release_locked(node, account, attempt, &log, limits);
+        Ok(())
+    };
+    remove_entries().inspect_err(|_| peer_check::schedule(node, *confirmation))
+}
+
+/// Signs each of a peer's `confirmations` for which this node has seen proof of the password.
+pub(super) async fn sign_confirmations(
+    node: &Node,
+    confirmations: &[Confirmation],
+) -> Result<Vec<Option<OperatorSignature>>, Refusal> {
+    if confirmations.len() > MAX_CHECKS_PER_REQUEST {
+        return Err(Refusal::InvalidRequest(format!(
+            "the request has {} confirmations; the maximum is {MAX_CHECKS_PER_REQUEST}",
+            confirmations.len()
+        )));
+    }
+    let retention = &node.login.retention;
+    retention.check_loaded()?;
+    let is_known = |index: &usize| {
+        let key = EntryKey::from(&confirmations[*index]);
+        is_confirmed(node, &key) || retention.contains(&key)
+    };
+    let indices: Vec<_> = (0..confirmations.len()).filter(is_known).collect();
+
+    let cluster = node.get_cluster();
+    let mut signatures = vec![None; confirmations.len()];
+    for chunk in indices.chunks(SIGNATURE_CHUNK_LENGTH) {
+        let jobs = chunk.iter().map(|index| sign_statement(node, &cluster, &confirmations[*index]));
+        for (index, signature) in chunk.iter().zip(join_all(jobs).await) {
+            signatures[*index] = Some(signature);
+        }
+    }
+    Ok(signatures)
+}

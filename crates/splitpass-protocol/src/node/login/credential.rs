@@ -1,0 +1,75 @@
+//! The committed credential of an account, or the fake one that takes its place.
+
+use splitpass_crypto::{
+    Digest, FakeCredential, OpaqueRecord, Share, VerifyingKey,
+};
+
+use crate::cluster::{Cluster, OperatorKeys};
+use crate::context::build_reserve_proof_input;
+use crate::message::{Refusal, ReserveProof};
+use crate::node::write::LoginRecord;
+use crate::node::{Node, StoreError, Table};
+use crate::{AccountId, AttemptId, Timestamp};
+
+/// What an evaluation needs of a real or fake credential.
+pub(super) struct EvaluationInput {
+    pub share: Share,
+    pub record: OpaqueRecord,
+    pub argon2_profile: u8,
+}
+
+/// Reads the committed record of `account`. A name that was never used has version 0.
+pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecord, StoreError> {
+    let record = node.store.read(Table::Logins, &account.0)?;
+    Ok(record.unwrap_or(LoginRecord { version: 0, abort_count: 0, account: None }))
+}
+
+/// Returns the digest in the OPRF context. Clients see the context only through keyed functions, so
+/// all fake credentials can share one digest.
+pub(super) fn get_credential_digest(record: &LoginRecord) -> Digest {
+    record.account.as_ref().map_or(Digest([0; 32]), |credential| credential.credential_digest)
+}
+
+/// Returns this operator's share. Real and unknown accounts cost one derivation and one decryption.
+pub(super) fn open_credential(
+    cluster: &Cluster,
+    keys: &OperatorKeys,
+    account: &AccountId,
+    record: &LoginRecord,
+) -> Result<EvaluationInput, Refusal> {
+    let fake = FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
+    let Some(credential) = &record.account else {
+        let nonce = [0; splitpass_crypto::SymmetricKey::NONCE_LENGTH];
+        let storage_key = keys.get_storage_key();
+        std::hint::black_box(storage_key.encrypt_with_nonce(&nonce, &account.0, &[0; Share::LENGTH]));
+        let argon2_profile = cluster.get_settings().current_argon2_profile;
+        return Ok(EvaluationInput { share: fake.share, record: fake.record, argon2_profile });
+    };
+    let share = credential.decrypt_share(keys, account).ok_or_else(|| {
+        Refusal::NotReady(format!("the share of version {} does not open", record.version))
+    })?;
+    let header = &credential.header;
+    Ok(EvaluationInput { share, record: header.record, argon2_profile: header.argon2_profile })
+}
+
+/// Returns whether `proof` is by the device key or the recovery key in `record`. An unknown account
+/// has a public key whose private key nobody knows, so the verification takes equally long.
+pub(super) fn verify_reserve_proof(
+    keys: &OperatorKeys,
+    account: &AccountId,
+    record: &LoginRecord,
+    proof: &ReserveProof,
+    attempt: &AttemptId,
+    timestamp: Timestamp,
+) -> bool {
+    let fake = FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
+    let (public_key, signature) = match (&record.account, proof) {
+        (Some(real), ReserveProof::Device(signature)) => (&real.header.device_key, signature),
+        (Some(real), ReserveProof::Recovery(signature)) => (&real.recovery_key, signature),
+        (None, ReserveProof::Device(signature) | ReserveProof::Recovery(signature)) => {
+            (&fake.device_key, signature)
+        }
+    };
+    let message = build_reserve_proof_input(attempt, timestamp);
+    VerifyingKey::parse(public_key).and_then(|key| key.verify(&message, signature)).is_ok()
+}

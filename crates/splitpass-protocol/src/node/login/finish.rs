@@ -1,0 +1,149 @@
+//! The second round of a login: verify `KE3`, confirm the attempt, sign the statement.
+
+use std::sync::Arc;
+
+use splitpass_crypto::{ServerHandshake, SymmetricKey};
+
+use super::attempts::{EntryKey, Limits};
+use super::start::check_freshness;
+use super::{confirmation, credential, sign_statement};
+use crate::account::Instance;
+use crate::cluster::{Cluster, KeyPolicy};
+use crate::message::{
+    FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
+};
+use crate::node::Node;
+use crate::node::write::LoginCredential;
+use crate::statement::{Authorization, Certified, SessionClaims, Statement};
+use crate::{AccountId, Epochs, Timestamp};
+
+/// What a node keeps between the two rounds.
+pub(super) struct Handshake {
+    pub state: ServerHandshake,
+    pub account: AccountId,
+    pub key: EntryKey,
+    pub timestamp: Timestamp,
+    pub epochs: Epochs,
+    pub purpose: Purpose,
+}
+
+/// Serves a [`FinishRequest`].
+pub(in crate::node) async fn finish(
+    node: &Arc<Node>,
+    request: FinishRequest,
+) -> Result<Response, Refusal> {
+    // `KE3` is verified first, so that only a holder of the password learns the account's state.
+    let (handshake, session_key) = take_handshake(node, &request)?;
+    let cluster = node.get_cluster();
+    let limits = Limits::new(cluster.get_settings());
+    let record = {
+        let guard = node.lock_account(&handshake.account);
+        // The password was correct, so the attempt is no guess even if a check below fails.
+        let confirmation = handshake.key.to_confirmation(handshake.account);
+        confirmation::apply_locked(node, &confirmation, &limits)?;
+        guard.check_epochs(Some(handshake.epochs))?;
+        credential::load_record(node, &handshake.account)?
+    };
+    check_freshness(node, handshake.timestamp, &limits).map_err(|refusal| match refusal {
+        Refusal::ClockSkew => Refusal::UnknownHandshake,
+        other => other,
+    })?;
+    if record.version != handshake.key.version {
+        return Err(Refusal::UnknownHandshake);
+    }
+    let credential = record.account.ok_or(Refusal::InvalidProof)?;
+
+    let statement = match handshake.purpose {
+        Purpose::Write(intent) => Statement::Write(Authorization {
+            instance: Instance {
+                account: handshake.account,
+                version: record.version + 1,
+                abort_count: record.abort_count,
+            },
+            intent,
+            expiry: validate_expiry(node, request.expiry)?,
+            attempt: Some(handshake.key.attempt),
+            epochs: handshake.epochs,
+        }),
+        Purpose::Session { ref audience, nonce, client_key } => {
+            let issued_at = handshake.timestamp.0 / 1000;
+            Statement::Session(SessionClaims {
+                cluster_id: *cluster.get_id(),
+                subject: credential.subject,
+                audience: audience.clone(),
+                issued_at,
+                expires_at: issued_at + cluster.get_settings().get_token_lifetime().as_secs(),
+                attempt: handshake.key.attempt,
+                nonce,
+                client_key,
+                account: handshake.account,
+                version: record.version,
+                generation: credential.generation,
+                epochs: handshake.epochs,
+            })
+        }
+    };
+    let payload = build_payload(node, &cluster, statement, &credential).await;
+    node.login.counters.count_finish();
+    Ok(Response::Finish(payload.encrypt(&session_key)))
+}
+
+/// Reports whether this operator knows of no password, reset or deletion later than the token's.
+pub(in crate::node) async fn check_session(
+    node: &Arc<Node>,
+    certified: &Certified<SessionClaims>,
+) -> Result<Response, Refusal> {
+    let (claims, cluster) = (&certified.statement, node.get_cluster());
+    // Without the quorum, anyone could probe an account's existence and generation.
+    if claims.cluster_id != *cluster.get_id()
+        || cluster.verify_quorum(certified, KeyPolicy::Active).is_err()
+    {
+        return Err(Refusal::InvalidProof);
+    }
+    let (epochs, record) = {
+        let guard = node.lock_account(&claims.account);
+        (guard.check_serving()?, credential::load_record(node, &claims.account)?)
+    };
+    let is_current = record.version < claims.version
+        || record.account.is_some_and(|credential| {
+            credential.subject == claims.subject && credential.generation == claims.generation
+        });
+    Ok(Response::CheckSession { is_current, epochs })
+}
+
+/// Removes the handshake if `request` completes it. Any other request leaves it in place.
+fn take_handshake(
+    node: &Node,
+    request: &FinishRequest,
+) -> Result<(Box<Handshake>, SymmetricKey), Refusal> {
+    let mut shard = node.login.handshakes.lock_shard(&request.handshake);
+    let handshake = (shard.get(&request.handshake))
+        .filter(|handshake| handshake.account == request.account)
+        .ok_or(Refusal::UnknownHandshake)?;
+    let session_key = handshake.state.finish(&request.ke3).map_err(|_| Refusal::InvalidProof)?;
+    Ok((shard.remove(&request.handshake).ok_or(Refusal::UnknownHandshake)?, session_key))
+}
+
+fn validate_expiry(node: &Node, expiry: Option<Timestamp>) -> Result<Timestamp, Refusal> {
+    let expiry = expiry.ok_or_else(|| {
+        Refusal::InvalidRequest("the finish request of a write has no expiry".to_owned())
+    })?;
+    let now = node.get_trusted_time()?;
+    (now < expiry && expiry <= now + MAX_AUTHORIZATION_LIFETIME)
+        .then_some(expiry)
+        .ok_or(Refusal::ClockSkew)
+}
+
+async fn build_payload(
+    node: &Node,
+    cluster: &Cluster,
+    statement: Statement,
+    credential: &LoginCredential,
+) -> FinishPayload {
+    FinishPayload {
+        signature: sign_statement(node, cluster, &statement).await,
+        statement,
+        wrapped_device_key: credential.header.wrapped_device_key,
+        key_epochs: credential.header.key_epochs,
+    }
+}

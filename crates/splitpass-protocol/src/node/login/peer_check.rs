@@ -1,0 +1,202 @@
+//! Asks the peers whether this node's unconfirmed attempts proved the password elsewhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::{PeerRequest, PeerResponse, confirmation};
+use crate::cluster::{Cluster, KeyPolicy};
+use crate::node::{self, Node};
+use crate::statement::{Confirmation, OperatorSignature};
+use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+/// The most attempts in one round, and therefore in one request.
+pub(super) const MAX_CHECKS_PER_REQUEST: usize = 8192;
+/// The most scheduled checks, at about 150 bytes each. The one that is due last is dropped.
+pub(super) const MAX_SCHEDULED_COUNT: usize = 1 << 17;
+/// The time from an answer to the first check of its unfinished handshake.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
+/// The longest delay after peers did not know an attempt. They remember one for twice as long.
+const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The delay after too few peers answered.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
+/// The time between two rounds, if a handshake or a check is outstanding.
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The number of quorums verified before the task lets logins run.
+const VERIFICATION_CHUNK_LENGTH: usize = 8;
+
+/// The scheduled checks: by due time and a sequence number, the attempt and its last delay.
+#[derive(Default)]
+pub(super) struct Schedule(Mutex<(BTreeMap<(Duration, u64), Check>, u64)>);
+
+#[derive(Clone, Copy)]
+struct Check {
+    confirmation: Confirmation,
+    delay: Duration,
+}
+
+/// One round's state for one attempt that is still in the log.
+struct Inquiry {
+    check: Check,
+    /// Whether every context of the attempt has expired, so that no peer can still confirm it.
+    is_final: bool,
+    signatures: Vec<OperatorSignature>,
+    answer_count: usize,
+}
+
+impl Schedule {
+    pub(super) fn count_checks(&self) -> usize {
+        self.0.lock().0.len()
+    }
+
+    fn insert(&self, due_time: Duration, check: Check) {
+        let (checks, sequence) = &mut *self.0.lock();
+        *sequence += 1;
+        checks.insert((due_time, *sequence), check);
+        if checks.len() > MAX_SCHEDULED_COUNT {
+            checks.pop_last();
+        }
+    }
+
+    fn take_due(&self, now: Duration) -> Vec<Check> {
+        let (checks, _) = &mut *self.0.lock();
+        let take_first = || checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove());
+        std::iter::from_fn(take_first).take(MAX_CHECKS_PER_REQUEST).collect()
+    }
+}
+
+/// Schedules a check of an entry that has no handshake at this node.
+pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
+    let check = Check { confirmation, delay: FIRST_DELAY };
+    node.login.checks.insert(node.environment.get_monotonic_time(), check);
+}
+
+/// Checks unfinished handshakes and scheduled entries, and expires handshakes after their check.
+pub(super) async fn run_checks(node: Arc<Node>) {
+    let state = &node.login;
+    let mut checked_until = Duration::ZERO;
+    loop {
+        let is_idle = state.checks.count_checks() == 0 && state.handshakes.count_entries() == 0;
+        node.environment.sleep(if is_idle { FIRST_DELAY } else { ROUND_INTERVAL }).await;
+
+        let now = node.environment.get_monotonic_time();
+        let period = checked_until..now.saturating_sub(FIRST_DELAY);
+        let mut unfinished = Vec::new();
+        state.handshakes.visit_period(&period, |_, handshake| {
+            unfinished.push(handshake.key.to_confirmation(handshake.account));
+        });
+        for confirmation in unfinished {
+            state.checks.insert(now, Check { confirmation, delay: FIRST_DELAY });
+        }
+        checked_until = period.end;
+
+        let cluster = node.get_cluster();
+        let limits = Limits::new(cluster.get_settings());
+        // A timestamp may be one context lifetime ahead of the answer.
+        let expiry_cutoff = now.saturating_sub(2 * limits.context_lifetime);
+        state.handshakes.remove_older_than(expiry_cutoff.min(checked_until));
+        run_round(&node, &cluster, &limits, state.checks.take_due(now)).await;
+    }
+}
+
+async fn run_round(node: &Node, cluster: &Cluster, limits: &Limits, checks: Vec<Check>) {
+    let mut inquiries: Vec<_> =
+        checks.into_iter().filter_map(|check| begin_inquiry(node, limits, check)).collect();
+    ask_peers(node, cluster, &mut inquiries).await;
+
+    let mut verification_count = 0;
+    for inquiry in inquiries {
+        let may_verify = inquiry.signatures.len() >= THRESHOLD;
+        conclude_inquiry(node, cluster, inquiry);
+        verification_count += usize::from(may_verify);
+        if verification_count == VERIFICATION_CHUNK_LENGTH {
+            verification_count = 0;
+            node.environment.sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+/// Returns `None` if the peers need not be asked in this round.
+fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> {
+    let key = EntryKey::from(&check.confirmation);
+    let Ok(log) = AttemptLog::load(node, &check.confirmation.account) else {
+        reschedule(node, check.confirmation, UNREACHABLE_DELAY);
+        return None;
+    };
+    let entry = log.get_entries().iter().find(|entry| entry.key.is_covered_by(&check.confirmation))?;
+    if confirmation::is_confirmed(node, &key) {
+        // An earlier removal met a storage error. Another error schedules the check again.
+        let _ = confirmation::apply(node, &check.confirmation);
+        return None;
+    }
+    let age = entry.get_age(limits, node.get_aging_stamp());
+    let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
+    Some(Inquiry { check, is_final, signatures: Vec::new(), answer_count: 0 })
+}
+
+/// Sends one request to each peer node that holds any of the accounts, and adds up the answers.
+async fn ask_peers(node: &Node, cluster: &Cluster, inquiries: &mut [Inquiry]) {
+    let mut groups = BTreeMap::new();
+    for (index, inquiry) in inquiries.iter().enumerate() {
+        let partition = cluster.get_partition(&inquiry.check.confirmation.account);
+        for operator in node.operator.iter_peers() {
+            let address = node.get_holder(cluster, operator, partition);
+            let group = groups.entry((operator, address.id));
+            group.or_insert_with(|| (address, Vec::new())).1.push(index);
+        }
+    }
+    let calls = groups.iter().map(|((operator, _), (address, indices))| {
+        let confirmations = indices.iter().map(|index| inquiries[*index].check.confirmation);
+        let request = PeerRequest::SignConfirmations(confirmations.collect());
+        let request = node::PeerRequest::Login(request);
+        async move { node.call_node(*operator, address, &request, REQUEST_TIMEOUT).await }
+    });
+    let responses = join_all(calls.collect::<Vec<_>>()).await;
+
+    for (((operator, _), (_, indices)), response) in groups.iter().zip(responses) {
+        let Ok(PeerResponse::Signatures(signatures)) = response else { continue };
+        for (index, signature) in indices.iter().zip(signatures) {
+            inquiries[*index].add_answer(*operator, signature);
+        }
+    }
+}
+
+fn conclude_inquiry(node: &Node, cluster: &Cluster, inquiry: Inquiry) {
+    let Inquiry { check: Check { confirmation, delay }, is_final, .. } = inquiry;
+    let mut signature_count = inquiry.signatures.len();
+    if signature_count >= THRESHOLD {
+        let is_valid = |signature: &&OperatorSignature| {
+            cluster.verify_signature(&confirmation, signature, KeyPolicy::Active).is_ok()
+        };
+        signature_count = inquiry.signatures.iter().filter(is_valid).take(THRESHOLD).count();
+    }
+    let silent_count = OPERATOR_COUNT - 1 - inquiry.answer_count;
+    if signature_count >= THRESHOLD {
+        // A storage error schedules the check again.
+        if confirmation::apply(node, &confirmation).is_ok() {
+            node.login.counters.count_peer_confirmation();
+        }
+    } else if signature_count + silent_count >= THRESHOLD {
+        reschedule(node, confirmation, UNREACHABLE_DELAY);
+    } else if !is_final {
+        reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
+    }
+}
+
+fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
+    let due_time = node.environment.get_monotonic_time() + delay;
+    node.login.checks.insert(due_time, Check { confirmation, delay });
+}
+
+impl Inquiry {
+    /// A peer counts only for itself, so the signers are distinct.
+    fn add_answer(&mut self, operator: OperatorIndex, signature: Option<OperatorSignature>) {
+        self.answer_count += 1;
+        self.signatures.extend(signature.filter(|signature| signature.operator == operator));
+    }
+}

@@ -1,0 +1,318 @@
+//! The first round of a login: admit, evaluate, record durably, answer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use splitpass_crypto::{StartJob, Zeroizing};
+
+use super::admission::{self, Admission, Applicant};
+use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
+use super::finish::Handshake;
+use super::{confirmation, credential};
+use crate::account::WriteKind;
+use crate::cluster::{Cluster, OperatorKeys};
+use crate::context::{build_opaque_context, build_oprf_context};
+use crate::message::{
+    Evaluation, MAX_AUDIENCE_BYTES, Purpose, Refusal, Response, StartRequest, StartResponse,
+};
+use crate::node::write::LoginRecord;
+use crate::node::{LogPosition, Node, StoreError, repair};
+use crate::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
+
+/// How long a start waits for room before it is refused as busy.
+const MAX_WAIT: Duration = Duration::from_millis(500);
+/// Starts of one account whose timestamps fall in one such interval are shed together.
+const SHED_BUCKET_MS: u64 = 250;
+
+/// Serves a [`StartRequest`].
+pub(in crate::node) async fn start(
+    node: &Arc<Node>,
+    request: StartRequest,
+) -> Result<Response, Refusal> {
+    let result = serve_start(node, request).await;
+    node.login.counters.count_start(&result);
+    result.map(|response| Response::Start(Box::new(response)))
+}
+
+/// Fails unless the node trusts its time and `timestamp` is within one context lifetime of it.
+pub(super) fn check_freshness(
+    node: &Node,
+    timestamp: Timestamp,
+    limits: &Limits,
+) -> Result<(), Refusal> {
+    let is_fresh = node.get_trusted_time()?.abs_diff(timestamp) <= limits.context_lifetime;
+    is_fresh.then_some(()).ok_or(Refusal::ClockSkew)
+}
+
+/// One start in progress. Dropping it undoes what no answer depends on.
+struct Start<'a> {
+    node: &'a Node,
+    cluster: Arc<Cluster>,
+    keys: Arc<OperatorKeys>,
+    limits: Limits,
+    account: AccountId,
+    attempt: AttemptId,
+    progress: Progress,
+}
+
+enum Progress {
+    NothingToUndo,
+    HoldsRoom,
+    Recorded(Entry),
+}
+
+/// The account's state at the time of an admission decision.
+struct Snapshot {
+    record: LoginRecord,
+    epochs: Epochs,
+}
+
+enum Decision {
+    Admitted(Admission),
+    NeedsProof,
+    Wait(oneshot::Receiver<()>),
+}
+
+async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartResponse, Refusal> {
+    validate_purpose(&request.purpose)?;
+    let cluster = node.get_cluster();
+    let limits = Limits::new(cluster.get_settings());
+    check_freshness(node, request.timestamp, &limits)?;
+
+    let account = request.account;
+    let blinded_element = request.ke1.get_blinded_element();
+    let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
+    let (keys, progress) = (node.get_keys(), Progress::NothingToUndo);
+    let mut start = Start { node, cluster, keys, limits, account, attempt, progress };
+    if start.should_shed(&request) {
+        return Err(Refusal::Overloaded);
+    }
+    if request.sync {
+        repair::sync_account(node, account).await;
+    }
+
+    let (snapshot, admission) = start.admit(&request).await?;
+    let oprf_context = build_oprf_context(
+        start.cluster.get_id(),
+        &account,
+        snapshot.record.version,
+        &credential::get_credential_digest(&snapshot.record),
+        request.timestamp,
+        &snapshot.epochs,
+    );
+    let version_tag = (start.keys.get_enumeration_key())
+        .compute_mac("splitpass/1/version-tag", &[&oprf_context, &blinded_element.0]);
+    let evaluation = match admission {
+        Admission::Evaluate(class) => {
+            Some(start.evaluate(request, &snapshot, class, oprf_context).await?)
+        }
+        Admission::Reserve => None,
+    };
+    start.progress = Progress::NothingToUndo;
+    Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
+}
+
+fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
+    let message = match purpose {
+        Purpose::Session { audience, .. } if audience.len() > MAX_AUDIENCE_BYTES => {
+            format!("audience has {} bytes; the maximum is {MAX_AUDIENCE_BYTES}", audience.len())
+        }
+        Purpose::Write(intent) if matches!(intent.kind, WriteKind::Register | WriteKind::Reset) => {
+            format!("a login cannot authorize a write of kind {:?}", intent.kind)
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::InvalidRequest(message))
+}
+
+impl Start<'_> {
+    fn should_shed(&self, request: &StartRequest) -> bool {
+        let state = &self.node.login;
+        let threshold = state.shed_threshold.load(Ordering::Relaxed);
+        if threshold == 0
+            || request.claim_reservation
+                && state.admission.has_reservation(&self.account, &self.attempt)
+        {
+            return false;
+        }
+        let bucket = (request.timestamp.0 / SHED_BUCKET_MS).to_le_bytes();
+        let key = self.keys.get_enumeration_key();
+        let [a, b, c, d, ..] = key.compute_mac("splitpass/1/shed", &[&self.account.0, &bucket]).0;
+        u32::from_le_bytes([a, b, c, d]) <= threshold
+    }
+
+    /// Obtains room, verifying the request's proof and waiting only if there is none without.
+    async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
+        let mut unverified_proof = request.reserve_proof.as_ref();
+        let mut proved_version = None;
+        let mut may_wait = true;
+        loop {
+            let (snapshot, decision) =
+                self.decide(request, proved_version, unverified_proof.is_some(), may_wait)?;
+            match decision {
+                Decision::Admitted(admission) => return Ok((snapshot, admission)),
+                Decision::NeedsProof => {
+                    let is_valid = unverified_proof.take().is_some_and(|proof| {
+                        credential::verify_reserve_proof(
+                            &self.keys,
+                            &self.account,
+                            &snapshot.record,
+                            proof,
+                            &self.attempt,
+                            request.timestamp,
+                        )
+                    });
+                    proved_version = is_valid.then_some(snapshot.record.version);
+                }
+                Decision::Wait(receiver) => {
+                    may_wait = false;
+                    self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
+                }
+            }
+        }
+    }
+
+    fn decide(
+        &mut self,
+        request: &StartRequest,
+        proved_version: Option<u64>,
+        has_unverified_proof: bool,
+        may_wait: bool,
+    ) -> Result<(Snapshot, Decision), Refusal> {
+        let (node, account, limits) = (self.node, &self.account, &self.limits);
+        let guard = node.lock_account(account);
+        let epochs = guard.check_epochs(request.epochs)?;
+        let record = credential::load_record(node, account)?;
+        let applicant = Applicant {
+            key: EntryKey { attempt: self.attempt, version: record.version },
+            timestamp: request.timestamp,
+            class: if proved_version == Some(record.version) { Class::Owner } else { Class::Open },
+            is_claim: request.claim_reservation,
+        };
+        let snapshot = Snapshot { record, epochs };
+        if confirmation::is_confirmed(node, &applicant.key) {
+            return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
+        }
+
+        let log = AttemptLog::load(node, account)?;
+        let now = node.environment.get_monotonic_time();
+        let decision = node.login.admission.update_queue(account, |queue| {
+            if let Some(admission) = queue.admit(&applicant, &log, limits, now) {
+                return Ok(Decision::Admitted(admission));
+            }
+            if has_unverified_proof {
+                return Ok(Decision::NeedsProof);
+            }
+            match admission::build_refusal(node, &applicant, &log, limits) {
+                Refusal::Busy if may_wait => {
+                    queue.add_waiter(&applicant).map(Decision::Wait).ok_or(Refusal::Busy)
+                }
+                refusal => Err(refusal),
+            }
+        })??;
+        if !matches!(decision, Decision::NeedsProof) {
+            self.progress = Progress::HoldsRoom;
+        }
+        Ok((snapshot, decision))
+    }
+
+    /// Evaluates first and records afterwards, so that an invalid `KE1`, or a client that leaves
+    /// while its job is queued, writes nothing.
+    async fn evaluate(
+        &mut self,
+        request: StartRequest,
+        Snapshot { record, epochs }: &Snapshot,
+        class: Class,
+        oprf_context: Vec<u8>,
+    ) -> Result<Evaluation, Refusal> {
+        let StartRequest { account, ke1, timestamp, purpose, .. } = request;
+        let environment = &self.node.environment;
+        let input = credential::open_credential(&self.cluster, &self.keys, &account, record)?;
+        let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
+        let operator = self.node.operator;
+        let job = StartJob {
+            ke1,
+            share: input.share,
+            oprf_context,
+            record: input.record,
+            opaque_context: build_opaque_context(&account, &purpose, timestamp, epochs, operator),
+            server_key: Arc::clone(&epoch_keys.exchange_key),
+            cluster_id: self.cluster.get_id().0,
+            seed: Zeroizing::new(environment.generate_bytes()),
+        };
+        let output = (environment.evaluate(job).await)
+            .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+
+        let key = EntryKey { attempt: self.attempt, version: record.version };
+        let position = self.record_attempt(key, class, timestamp, *epochs)?;
+        self.node.store.wait_until_durable(position).await?;
+        // The entry's lifetime covers only an answer that leaves while its context is fresh.
+        check_freshness(self.node, timestamp, &self.limits)?;
+
+        let id = HandshakeId(environment.generate_bytes());
+        let state = output.state;
+        let handshake = Handshake { state, account, key, timestamp, epochs: *epochs, purpose };
+        let mut shard = self.node.login.handshakes.lock_shard(&id);
+        shard.insert(id, Box::new(handshake), environment.get_monotonic_time());
+        let argon2_profile = input.argon2_profile;
+        Ok(Evaluation { handshake: id, ke2: output.ke2, argon2_profile, key_epoch })
+    }
+
+    /// Turns the room into an entry. Returns the position that must be durable before the answer.
+    fn record_attempt(
+        &mut self,
+        key: EntryKey,
+        class: Class,
+        timestamp: Timestamp,
+        epochs: Epochs,
+    ) -> Result<LogPosition, Refusal> {
+        let (node, account, limits) = (self.node, &self.account, &self.limits);
+        let guard = node.lock_account(account);
+        // A fence or a pause may have come between the admission and here.
+        guard.check_epochs(Some(epochs))?;
+        let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
+        check_freshness(node, timestamp, limits)?;
+
+        let mut log = AttemptLog::load(node, account)?;
+        let (position, progress) = if confirmation::is_confirmed(node, &key) {
+            (node.store.get_written_position(), Progress::NothingToUndo)
+        } else if log.permits(key, class, limits) {
+            let entry = log.record(key, class, expiry);
+            (log.store(node, account)?, Progress::Recorded(entry))
+        } else {
+            return Err(Refusal::Busy);
+        };
+        admission::release_locked(node, account, &key.attempt, &log, limits);
+        self.progress = progress;
+        Ok(position)
+    }
+
+    /// Returns whether `entry` was removed.
+    fn roll_back(&self, entry: &Entry) -> Result<bool, StoreError> {
+        let _guard = self.node.lock_account(&self.account);
+        let mut log = AttemptLog::load(self.node, &self.account)?;
+        let is_removed = log.roll_back(entry);
+        if is_removed {
+            log.store(self.node, &self.account)?;
+            admission::release_locked(self.node, &self.account, &self.attempt, &log, &self.limits);
+        }
+        Ok(is_removed)
+    }
+}
+
+impl Drop for Start<'_> {
+    fn drop(&mut self) {
+        match &self.progress {
+            Progress::NothingToUndo => {}
+            // After a storage error the reservation expires by itself.
+            Progress::HoldsRoom => drop(admission::release(self.node, self.account, self.attempt)),
+            Progress::Recorded(entry) => {
+                if self.roll_back(entry) != Ok(true) {
+                    super::peer_check::schedule(self.node, entry.key.to_confirmation(self.account));
+                }
+            }
+        }
+    }
+}
