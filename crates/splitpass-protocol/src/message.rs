@@ -256,6 +256,13 @@ pub struct FinishPayload {
     pub key_epochs: [u32; OPERATOR_COUNT],
 }
 
+impl FinishPayload {
+    /// Encrypts the payload under the OPAQUE `session_key`, which encrypts nothing else.
+    pub fn encrypt(&self, session_key: &splitpass_crypto::SymmetricKey) -> Vec<u8> {
+        session_key.encrypt_with_nonce(&[0; 24], &[], &crate::encoding::encode(self))
+    }
+}
+
 /// How an instance was decided, relative to the request's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WriteOutcome {

@@ -65,10 +65,12 @@ impl Database {
         let statistics = environment.unnamed_database_stat();
         let page_bytes = statistics.page_size as usize;
         let create_table = |name: &str| -> heed::Result<Rows> {
-            let outcome =
-                environment.create_databases_and_commit(environment.write_txn()?, |opener, txn| {
+            let outcome = environment.create_databases_and_commit(
+                environment.write_txn()?,
+                |opener, txn| {
                     opener.create_database(txn, Some(name)).map(CommitOrAbort::<_, ()>::Commit)
-                })?;
+                },
+            )?;
             Ok(outcome.unwrap_commit())
         };
         let tables = (Table::ALL.iter())

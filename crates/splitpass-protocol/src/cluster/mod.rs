@@ -113,6 +113,11 @@ impl Cluster {
         self.get_operator(operator).get_owner(partition)
     }
 
+    /// Returns the node of `operator` that owned `partition` at setup.
+    pub fn get_initial_owner(&self, operator: OperatorIndex, partition: Partition) -> NodeId {
+        self.document.genesis.operators[operator.to_offset()].shard_map.get_owner(partition)
+    }
+
     /// Returns the partitions that the shard map of `operator` assigns to `node`, ascending.
     pub fn list_partitions(&self, operator: OperatorIndex, node: NodeId) -> Vec<Partition> {
         self.get_operator(operator).get_shard_map().list_partitions(node)

@@ -129,7 +129,11 @@ impl Node {
     ///
     /// A request goes to the shard map's owner. While that node copies the partition, it passes the
     /// request on to the previous owner, which serves until it is fenced.
-    async fn route_request(self: &Arc<Self>, request: Request, hop: Hop) -> Result<Response, Refusal> {
+    async fn route_request(
+        self: &Arc<Self>,
+        request: Request,
+        hop: Hop,
+    ) -> Result<Response, Refusal> {
         let partition = request.get_account().map(|account| self.get_partition(&account));
         let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
             return self.serve_request(request).await;

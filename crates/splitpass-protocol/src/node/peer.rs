@@ -84,10 +84,12 @@ impl Node {
             Ok(PeerRequest::ForwardToHolder(request)) if sender == self.operator => {
                 encode(&self.serve_request(*request).await)
             }
-            Ok(PeerRequest::Forward(_) | PeerRequest::ForwardToHolder(_)) => encode_refusal(Refusal::InvalidRequest(format!(
-                "operator {sender} cannot forward to operator {}",
-                self.operator
-            ))),
+            Ok(PeerRequest::Forward(_) | PeerRequest::ForwardToHolder(_)) => {
+                encode_refusal(Refusal::InvalidRequest(format!(
+                    "operator {sender} cannot forward to operator {}",
+                    self.operator
+                )))
+            }
             Ok(PeerRequest::Login(request)) => {
                 encode(&login::handle_peer_request(self, sender, request).await)
             }
@@ -113,7 +115,8 @@ impl Node {
         timeout: Duration,
     ) -> Result<T, PeerError> {
         let cluster = self.get_cluster();
-        self.call_node(operator, self.get_holder(&cluster, operator, partition), request, timeout).await
+        self.call_node(operator, self.get_holder(&cluster, operator, partition), request, timeout)
+            .await
     }
 
     /// Sends `request` to `node` of `operator`.

@@ -1,8 +1,6 @@
 //! The committed credential of an account, or the fake one that takes its place.
 
-use splitpass_crypto::{
-    Digest, FakeCredential, OpaqueRecord, Share, VerifyingKey,
-};
+use splitpass_crypto::{Digest, FakeCredential, OpaqueRecord, Share, VerifyingKey};
 
 use crate::cluster::{Cluster, OperatorKeys};
 use crate::context::build_reserve_proof_input;
@@ -41,7 +39,11 @@ pub(super) fn open_credential(
     let Some(credential) = &record.account else {
         let nonce = [0; splitpass_crypto::SymmetricKey::NONCE_LENGTH];
         let storage_key = keys.get_storage_key();
-        std::hint::black_box(storage_key.encrypt_with_nonce(&nonce, &account.0, &[0; Share::LENGTH]));
+        std::hint::black_box(storage_key.encrypt_with_nonce(
+            &nonce,
+            &account.0,
+            &[0; Share::LENGTH],
+        ));
         let argon2_profile = cluster.get_settings().current_argon2_profile;
         return Ok(EvaluationInput { share: fake.share, record: fake.record, argon2_profile });
     };

@@ -65,7 +65,9 @@ impl Schedule {
 
     fn take_due(&self, now: Duration) -> Vec<Check> {
         let (checks, _) = &mut *self.0.lock();
-        let take_first = || checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove());
+        let take_first = || {
+            checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        };
         std::iter::from_fn(take_first).take(MAX_CHECKS_PER_REQUEST).collect()
     }
 }
@@ -128,7 +130,8 @@ fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> 
         reschedule(node, check.confirmation, UNREACHABLE_DELAY);
         return None;
     };
-    let entry = log.get_entries().iter().find(|entry| entry.key.is_covered_by(&check.confirmation))?;
+    let entry =
+        log.get_entries().iter().find(|entry| entry.key.is_covered_by(&check.confirmation))?;
     if confirmation::is_confirmed(node, &key) {
         // An earlier removal met a storage error. Another error schedules the check again.
         let _ = confirmation::apply(node, &check.confirmation);

@@ -96,5 +96,9 @@ pub(super) fn scan_logs(
         })?;
         Ok((account, AttemptLog::decode(&value, aging_time)?))
     };
-    node.store.scan(Table::Attempts, first_key, last_key, limit)?.into_iter().map(decode_row).collect()
+    node.store
+        .scan(Table::Attempts, first_key, last_key, limit)?
+        .into_iter()
+        .map(decode_row)
+        .collect()
 }

@@ -91,12 +91,7 @@ impl Clock {
         Ok(Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings()))
     }
 
-    fn resume(
-        row: ClockRow,
-        monotonic: Duration,
-        wall_offset: i64,
-        settings: &Settings,
-    ) -> Self {
+    fn resume(row: ClockRow, monotonic: Duration, wall_offset: i64, settings: &Settings) -> Self {
         let monotonic = convert_duration(monotonic);
         let time = monotonic + wall_offset + row.correction;
         let has_stepped_back = time + (STEP_THRESHOLD_MS as i64) < row.time;

@@ -35,6 +35,8 @@ pub(super) struct Links {
 #[derive(Clone, Copy, Default)]
 struct Link {
     is_reachable: bool,
+    /// The monotonic time of the last response, or of the first heartbeat if there was none.
+    contact_time: Option<Duration>,
     /// False for the node that was drawn only to spread `cluster.json`.
     shares_partition: bool,
     /// The peer's revision whose claims are recorded, for this node's `cluster.json` of that time.
@@ -60,6 +62,14 @@ impl Links {
 }
 
 impl Node {
+    /// Returns, for each node of another operator with which this node shares a partition, the
+    /// monotonic time at which it last answered a heartbeat.
+    pub(in crate::node) fn list_peer_contact_times(&self) -> Vec<Duration> {
+        let by_node = self.recovery.links.by_node.lock();
+        let links = by_node.iter().filter(|((operator, _), _)| *operator != self.operator);
+        links.filter_map(|(_, link)| link.contact_time).collect()
+    }
+
     /// Returns false if node `id` of `operator` failed to answer this node's last heartbeat.
     pub(in crate::node) fn is_reachable(&self, operator: OperatorIndex, id: NodeId) -> bool {
         self.recovery.links.by_node.lock().get(&(operator, id)).is_none_or(|link| link.is_reachable)
@@ -107,8 +117,9 @@ pub(super) async fn run_round(node: &Node) {
 /// Returns the owners and holders, at all operators, of the partitions that this node tracks, and
 /// one random node of its own operator.
 fn select_targets<'a>(node: &Node, cluster: &'a Cluster) -> BTreeMap<LinkKey, Target<'a>> {
-    let mut partitions: Vec<_> =
-        iter_partitions(cluster).filter(|partition| is_tracked(node, cluster, *partition)).collect();
+    let mut partitions: Vec<_> = iter_partitions(cluster)
+        .filter(|partition| is_tracked(node, cluster, *partition))
+        .collect();
     if partitions.is_empty() {
         // A node without partitions still needs peers for its time and its `cluster.json`.
         partitions.push(Partition(node.id.0 % cluster.get_settings().partition_count));
@@ -118,15 +129,17 @@ fn select_targets<'a>(node: &Node, cluster: &'a Cluster) -> BTreeMap<LinkKey, Ta
         for operator in OperatorIndex::ALL {
             let holder = node.get_holder(cluster, operator, partition);
             for address in [cluster.get_owner(operator, partition), holder] {
-                let target =
-                    targets.entry((operator, address.id)).or_insert(Target { address, partitions: None });
-                target.partitions.get_or_insert(PartitionRange::from_partition(partition)).last = partition;
+                let target = targets
+                    .entry((operator, address.id))
+                    .or_insert(Target { address, partitions: None });
+                target.partitions.get_or_insert(PartitionRange::from_partition(partition)).last =
+                    partition;
             }
         }
     }
-    let own_nodes = cluster.get_nodes(node.operator);
+    let mut own_nodes = cluster.get_operator(node.operator).iter_nodes();
     let draw = u32::from_le_bytes(node.environment.generate_bytes()) as usize;
-    if let Some(address) = own_nodes.get(draw % own_nodes.len().max(1)) {
+    if let Some(address) = own_nodes.nth(draw % own_nodes.len()) {
         targets.entry((node.operator, address.id)).or_insert(Target { address, partitions: None });
     }
     targets.remove(&(node.operator, node.id));
@@ -142,7 +155,7 @@ async fn send_heartbeat(
     let state = &node.recovery;
     let key = (operator, target.address.id);
     let mut link = state.links.by_node.lock().get(&key).copied().unwrap_or_default();
-    let cluster_digest = state.membership.get_digest();
+    let cluster_digest = *node.get_cluster().get_digest();
     let request = PeerRequest::Heartbeat(Box::new(HeartbeatRequest {
         node: node.id,
         partitions: target.partitions,
@@ -160,7 +173,7 @@ async fn send_heartbeat(
     if let Ok(PeerResponse::Heartbeat(response)) = result {
         sample = Some((round_trip, ClockSample::new(response.clock, sent_at, round_trip)));
         // First, because the position and the claims may be signed with a new key.
-        if response.cluster_digest != state.membership.get_digest()
+        if response.cluster_digest != *node.get_cluster().get_digest()
             && let Err(error) = membership::exchange_cluster(node, operator, target.address).await
         {
             tracing::debug!(%operator, %error, "the exchange of cluster.json failed");
@@ -174,6 +187,7 @@ async fn send_heartbeat(
         .then_some((cluster_digest, response.claims_revision));
     }
     link.is_reachable = sample.is_some();
+    link.contact_time = link.contact_time.filter(|_| !link.is_reachable).or(Some(sent_at));
     link.shares_partition = target.partitions.is_some();
     state.links.by_node.lock().insert(key, link);
     sample
@@ -197,7 +211,7 @@ pub(super) fn answer_heartbeat(
     Ok(PeerResponse::Heartbeat(Box::new(HeartbeatResponse {
         position: position::hold_position(node, sender, id, position, checked_position)?,
         clock: state.clock.build_report(&*node.environment),
-        cluster_digest: state.membership.get_digest(),
+        cluster_digest: *node.get_cluster().get_digest(),
         claims_revision,
         claims,
     })))

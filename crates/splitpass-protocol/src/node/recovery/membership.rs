@@ -3,69 +3,50 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use splitpass_crypto::Digest;
-
 use super::{PeerRequest, PeerResponse, build_variant_error, call};
 use crate::OperatorIndex;
-use crate::cluster::{Cluster, ClusterDocument, NodeAddress};
-use crate::encoding::hash_with_domain;
+use crate::cluster::{Cluster, ClusterDocument, ClusterError, NodeAddress};
 use crate::message::Refusal;
 use crate::node::{Node, NodeParameters, PeerError, StoreError, Table, WriteBatch};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) struct Membership {
-    /// Held during an update, so that concurrent updates merge instead of replacing each other.
-    update_lock: Mutex<()>,
-    /// Two documents can have one revision, because operators update them concurrently.
-    digest: Mutex<Digest>,
-}
-
-impl Membership {
-    pub(super) fn new(cluster: &Cluster) -> Self {
-        let digest = Mutex::new(compute_digest(cluster.get_document()));
-        Self { update_lock: Mutex::new(()), digest }
-    }
-
-    pub(super) fn get_digest(&self) -> Digest {
-        *self.digest.lock()
-    }
-}
-
 impl Node {
     /// Accepts the updates in `document` that chain from the current `cluster.json`, and persists
     /// them.
     pub fn update_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
-        let membership = &self.recovery.membership;
-        let _update_guard = membership.update_lock.lock();
-        let current = self.get_cluster();
-        if current.get_document() == document {
-            return Ok(());
-        }
-        let merged = current.merge(document).map_err(|error| {
+        let _update_guard = self.recovery.cluster_update_lock.lock();
+        let merged = self.get_cluster().merge(document).map_err(|error| {
             Refusal::InvalidRequest(format!("cluster.json is not accepted: {error}"))
         })?;
-        if merged.get_document() != current.get_document() {
+        if let Some(merged) = merged {
             let mut batch = WriteBatch::default();
             batch.put(Table::Metadata, CLUSTER_KEY, merged.get_document());
             self.store.write(batch)?;
             tracing::info!(target: "audit", revision = merged.get_revision(), "cluster.json updated");
-            let digest = compute_digest(merged.get_document());
             *self.cluster.write() = Arc::new(merged);
-            *membership.digest.lock() = digest;
         }
         Ok(())
     }
 }
 
 /// Returns the pinned `cluster.json` with the updates that the store holds.
-pub(in crate::node) fn load_cluster(parameters: &NodeParameters) -> Result<Arc<Cluster>, StoreError> {
+pub(in crate::node) fn load_cluster(
+    parameters: &NodeParameters,
+) -> Result<Arc<Cluster>, StoreError> {
     let Some(document) = parameters.store.read(Table::Metadata, CLUSTER_KEY)? else {
         return Ok(Arc::clone(&parameters.cluster));
     };
-    parameters.cluster.merge(&document).map(Arc::new).map_err(|error| {
+    // The stored document is the pinned one: it was verified when it was accepted, possibly under
+    // keys that are retired by now, and the configured file must not replace it with a fork.
+    let cluster = Cluster::verify(document).and_then(|stored| {
+        match stored.merge(parameters.cluster.get_document()) {
+            Err(ClusterError::Fork(_) | ClusterError::Signature(_)) => Ok(stored),
+            result => Ok(result?.unwrap_or(stored)),
+        }
+    });
+    cluster.map(Arc::new).map_err(|error| {
         StoreError::Unavailable(format!(
             "the stored cluster.json does not merge with the configured one: {error}"
         ))
@@ -91,8 +72,4 @@ pub(super) fn answer_exchange(
 ) -> Result<PeerResponse, Refusal> {
     node.update_cluster(document)?;
     Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
-}
-
-fn compute_digest(document: &ClusterDocument) -> Digest {
-    hash_with_domain("splitpass/1/cluster-gossip", document)
 }

@@ -19,13 +19,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 pub use self::claim::{Claim, PartitionRange, SignedClaim};
 pub use self::clock::ClockReport;
 pub(super) use self::membership::load_cluster;
 pub use self::messages::{
     ExportRequest, HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse,
 };
-pub(super) use self::ownership::PartitionGuard;
 pub use self::ownership::initialize_store;
 pub use self::position::{Position, RunId, SignedPosition};
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
@@ -38,7 +39,8 @@ use crate::message::Refusal;
 pub(super) struct State {
     ownership: ownership::Ownership,
     clock: clock::Clock,
-    membership: membership::Membership,
+    /// Held during an update of `cluster.json`, so that concurrent updates merge.
+    cluster_update_lock: Mutex<()>,
     positions: position::Positions,
     links: heartbeat::Links,
     takeovers: takeover::Takeovers,
@@ -56,7 +58,7 @@ impl State {
             positions: position::Positions::load(parameters)?,
             ownership: ownership::Ownership::load(parameters)?,
             clock: clock::Clock::load(parameters)?,
-            membership: membership::Membership::new(&parameters.cluster),
+            cluster_update_lock: Mutex::new(()),
             links: heartbeat::Links::default(),
             takeovers: takeover::Takeovers::default(),
             process_nonce: parameters.environment.generate_bytes(),

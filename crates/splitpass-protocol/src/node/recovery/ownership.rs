@@ -282,7 +282,7 @@ impl Node {
     /// Returns, without locking, whether this node answers and votes for `partition`.
     pub(in crate::node) fn is_serving(&self, partition: Partition) -> bool {
         let ownership = &self.recovery.ownership;
- ownership.get_data_state(partition) == DataState::Complete && ownership.is_checked()
+        ownership.get_data_state(partition) == DataState::Complete && ownership.is_checked()
     }
 
     /// Returns, without locking, the node of `operator` that last claimed `partition`.
@@ -300,7 +300,10 @@ impl Node {
             0 => cluster.get_initial_owner(operator, partition),
             id => NodeId(id),
         };
-        cluster.get_node(operator, id).unwrap_or_else(|| cluster.get_owner(operator, partition))
+        cluster
+            .get_operator(operator)
+            .get_node(id)
+            .unwrap_or_else(|| cluster.get_owner(operator, partition))
     }
 
     /// Returns whether the shard map in `cluster` assigns `partition` to this node.
@@ -314,7 +317,11 @@ pub(super) fn iter_partitions(cluster: &Cluster) -> impl Iterator<Item = Partiti
     (0..cluster.get_settings().partition_count).map(Partition)
 }
 
-fn write_row(store: &dyn Store, partition: Partition, row: &PartitionRow) -> Result<(), StoreError> {
+fn write_row(
+    store: &dyn Store,
+    partition: Partition,
+    row: &PartitionRow,
+) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
     batch.put(Table::Metadata, &build_row_key(partition), row);
     store.write(batch).map(drop)

@@ -85,10 +85,17 @@ struct Checkpoint {
 
 impl RunLog {
     /// Returns this log with a new run, which it has written to `store`.
-    fn begin_run(&self, store: &dyn Store, environment: &Arc<dyn Environment>) -> Result<Self, StoreError> {
+    fn begin_run(
+        &self,
+        store: &dyn Store,
+        environment: &Arc<dyn Environment>,
+    ) -> Result<Self, StoreError> {
         let index = self.0.last().map_or(0, |(run, _)| run.index + 1);
         let mut runs = self.0[self.0.len().saturating_sub(MAX_RUN_COUNT - 1)..].to_vec();
-        runs.push((RunId { index, nonce: environment.generate_bytes() }, store.get_written_position()));
+        runs.push((
+            RunId { index, nonce: environment.generate_bytes() },
+            store.get_written_position(),
+        ));
         let log = Self(runs);
         let mut batch = WriteBatch::default();
         batch.put(Table::Metadata, RUNS_KEY, &log);
@@ -252,7 +259,7 @@ pub(super) fn hold_position(
     let cluster = node.get_cluster();
     let key = [b"recovery/position/".as_slice(), &[sender.get()], &id.0.to_be_bytes()].concat();
     let held: Option<SignedPosition> = node.store.read(Table::Metadata, &key)?;
-    let is_replaceable = cluster.get_node(sender, id).is_some()
+    let is_replaceable = cluster.get_operator(sender).get_node(id).is_some()
         && held.as_ref().is_none_or(|held| Some(held.signature.signature) == checked);
     let max_range_count = usize::from(cluster.get_settings().partition_count);
     let offered = offered.filter(|offered| {
@@ -275,7 +282,11 @@ fn count_data_batches(node: &Node) -> u64 {
     node.store.get_written_position().0.saturating_sub(bookkeeping_batch_count)
 }
 
-fn write_bookkeeping(node: &Node, key: &[u8], value: &impl BorshSerialize) -> Result<(), StoreError> {
+fn write_bookkeeping(
+    node: &Node,
+    key: &[u8],
+    value: &impl BorshSerialize,
+) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
     batch.put(Table::Metadata, key, value);
     node.store.write(batch)?;
@@ -293,7 +304,8 @@ mod tests {
 
     #[test]
     fn a_log_that_grew_again_still_lacks_the_position_of_an_earlier_run() {
-        let log = RunLog(vec![(build_run(3, 1), LogPosition(10)), (build_run(4, 2), LogPosition(20))]);
+        let log =
+            RunLog(vec![(build_run(3, 1), LogPosition(10)), (build_run(4, 2), LogPosition(20))]);
         let lacks = |run, position| log.lacks(run, LogPosition(position), LogPosition(1000));
         assert!(!lacks(build_run(3, 1), 20));
         assert!(lacks(build_run(3, 1), 21));

@@ -25,7 +25,9 @@ pub(super) fn list_moved_partitions(node: &Node) -> Vec<Partition> {
 pub(super) async fn run_pass(node: Arc<Node>) {
     for partition in list_moved_partitions(&node) {
         let cluster = node.get_cluster();
-        if iter_partitions(&cluster).any(|other| super::takeover::is_missing(&node, &cluster, other)) {
+        if iter_partitions(&cluster)
+            .any(|other| super::takeover::is_missing(&node, &cluster, other))
+        {
             // A takeover is more urgent, and cannot run at the same time.
             return;
         }

@@ -63,12 +63,18 @@ pub(super) async fn grant_claim(
     Ok(response)
 }
 
-pub(super) fn export_instances(node: &Node, request: ExportRequest) -> Result<PeerResponse, Refusal> {
+pub(super) fn export_instances(
+    node: &Node,
+    request: ExportRequest,
+) -> Result<PeerResponse, Refusal> {
     let read_page = |accounts| write::export_instances(node, accounts, INSTANCE_PAGE_SIZE);
     export_page(node, request, read_page).map(PeerResponse::Instances)
 }
 
-pub(super) fn export_attempts(node: &Node, request: ExportRequest) -> Result<PeerResponse, Refusal> {
+pub(super) fn export_attempts(
+    node: &Node,
+    request: ExportRequest,
+) -> Result<PeerResponse, Refusal> {
     let read_page = |accounts| login::export_attempts(node, accounts, ATTEMPT_PAGE_SIZE);
     export_page(node, request, read_page).map(PeerResponse::Attempts)
 }

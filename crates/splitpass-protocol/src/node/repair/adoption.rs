@@ -163,7 +163,9 @@ fn prepare_record<'a>(
     digest: Digest,
 ) -> PreparedRecord<'a> {
     let live = record.state.live.as_ref();
-    let share = live.and_then(|live| reencrypt_share(cluster.get_id(), &node.get_keys(), &record.account, &live.credential));
+    let share = live.and_then(|live| {
+        reencrypt_share(cluster.get_id(), &node.get_keys(), &record.account, &live.credential)
+    });
     let (row, login) = RecordRow::split_record(node, record, digest, share);
     PreparedRecord { record, row, login }
 }
@@ -174,14 +176,15 @@ fn store_records(
     records: &[PreparedRecord<'_>],
     source: Source,
 ) -> Result<usize, StoreError> {
-    let (mut adopted, mut conflicting) = (Vec::new(), Vec::new());
+    let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
     let guard = records.first().map(|first| node.lock_account(&first.record.account));
     let mut changes = RecordBatch::new(node);
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;
         let held = RecordRow::read(node, account)?;
-        let (version, held_version) = (row.get_version(), held.as_ref().map(RecordRow::get_version));
-        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| record));
+        let (version, held_version) =
+            (row.get_version(), held.as_ref().map(RecordRow::get_version));
+        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| *record));
         if !version.supersedes(held_version.as_ref()) {
             continue;
         }

@@ -158,7 +158,9 @@ impl Peer {
             let PeerResponse::Records { records, is_complete: is_last_page } = response? else {
                 return Err(build_invalid_response("a page of records"));
             };
-            let entries = records.iter().map(|it| (it.account, it.write_certificate.or(it.abort_certificate).is_some()));
+            let entries = records
+                .iter()
+                .map(|it| (it.account, it.write_certificate.or(it.abort_certificate).is_some()));
             check_page(ranges, after, entries, is_last_page, MAX_RECORDS_PER_MESSAGE)?;
             (page, is_complete) = (records, is_last_page);
         }
@@ -205,7 +207,8 @@ fn check_page(
     is_last_page: bool,
     page_size: usize,
 ) -> Result<(), PeerError> {
-    let has_valid_length = entries.len() <= page_size && is_last_page == (entries.len() < page_size);
+    let has_valid_length =
+        entries.len() <= page_size && is_last_page == (entries.len() < page_size);
     let has_valid_entries = entries.all(|(account, has_decision)| {
         after.replace(account) < Some(account) && has_decision && contains_account(ranges, &account)
     });

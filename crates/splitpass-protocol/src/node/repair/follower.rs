@@ -122,8 +122,7 @@ async fn poll_feed(peer: &Peer, ranges: &[BucketRange]) -> Result<Option<Summary
             peer.fetch_listed_records(&page.entries, Source::Live).await?;
         }
         // The log is ordered, so the cursor is never durable before the records that it passes.
-        if page.cursor.sequence > 0 && cursor != Some(page.cursor)
-        {
+        if page.cursor.sequence > 0 && cursor != Some(page.cursor) {
             let mut batch = WriteBatch::default();
             batch.put(Table::Metadata, &cursor_key, &page.cursor);
             node.store.write(batch).map_err(Refusal::from)?;

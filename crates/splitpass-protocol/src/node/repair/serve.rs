@@ -35,7 +35,10 @@ pub(in crate::node) async fn handle_peer_request(
         PeerRequest::GetNewerRecord { account, held } => {
             let record = lock_and_read_record(node, &account)?;
             let is_newer = record.compute_version().supersedes(held.as_ref());
-            Ok(PeerResponse::Records { records: Vec::from_iter(is_newer.then_some(record)), is_complete: true })
+            Ok(PeerResponse::Records {
+                records: Vec::from_iter(is_newer.then_some(record)),
+                is_complete: true,
+            })
         }
         PeerRequest::GetRecords(accounts) => {
             check_length("accounts", accounts.len())?;
@@ -55,7 +58,8 @@ pub(in crate::node) async fn handle_peer_request(
         }
         PeerRequest::ListVersions { ranges, after } => {
             let convert = |account, row: RecordRow| Ok((account, row.get_version()));
-            let versions = read_page(node, &ranges, after, MAX_VERSIONS_PER_MESSAGE, convert).await?;
+            let versions =
+                read_page(node, &ranges, after, MAX_VERSIONS_PER_MESSAGE, convert).await?;
             let is_complete = versions.len() < MAX_VERSIONS_PER_MESSAGE;
             Ok(PeerResponse::Versions { versions, is_complete })
         }

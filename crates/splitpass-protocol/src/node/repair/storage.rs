@@ -56,7 +56,8 @@ impl RecordRow {
         accounts: &RangeInclusive<AccountId>,
         limit: usize,
     ) -> Result<Vec<(AccountId, Self)>, StoreError> {
-        let rows = node.store.scan(Table::Records, &accounts.start().0, &accounts.end().0, limit)?;
+        let rows =
+            node.store.scan(Table::Records, &accounts.start().0, &accounts.end().0, limit)?;
         rows.iter().map(|(key, value)| Ok((AccountId(parse_key(key)?), decode(value)?))).collect()
     }
 
@@ -103,8 +104,9 @@ impl RecordRow {
             recovery_key: live.recovery_key,
             credential: Credential { header: live.header, sealed_shares },
         });
-        let Self { version, predecessor, recent_writes, write_certificate, abort_certificate, .. } =
-            self;
+        let Self {
+            version, predecessor, recent_writes, write_certificate, abort_certificate, ..
+        } = self;
         let state = AccountState { version, predecessor, recent_writes, live };
         (state.compute_digest() == self.digest).then_some(Record {
             account,

@@ -68,7 +68,8 @@ pub(in crate::node) fn announce_record(node: &Arc<Node>, record: &Record) {
     let request = node::PeerRequest::Repair(PeerRequest::Announce(Box::new(record.clone())));
     let sender = Arc::clone(node);
     node.environment.spawn(Box::pin(async move {
-        let send = |peer| sender.call_owner::<PeerResponse>(peer, partition, &request, SHORT_TIMEOUT);
+        let send =
+            |peer| sender.call_owner::<PeerResponse>(peer, partition, &request, SHORT_TIMEOUT);
         join_all(sender.operator.iter_peers().map(send)).await;
     }));
 }

@@ -44,7 +44,9 @@ pub(super) async fn handle_prepare(
     let now = node.get_trusted_time()?;
     let response = update_instance(node, &instance, &ballot, |position| {
         let state = match position.state {
-            None => AcceptorState { authorization, opened_at: now, promised: ballot, accepted: None },
+            None => {
+                AcceptorState { authorization, opened_at: now, promised: ballot, accepted: None }
+            }
             Some(state) => {
                 let is_open = state.opened_at.abs_diff(now) < OPEN_PERIOD;
                 // Refusing an equal ballot lets a proposer restart without a durable counter.
@@ -62,7 +64,8 @@ pub(super) async fn handle_prepare(
         Err(rejection) => return Ok(rejection),
     };
     let durability = node.store.flush();
-    let promise = Promise { instance, ballot, accepted: accepted.as_ref().map(Accepted::get_digest) };
+    let promise =
+        Promise { instance, ballot, accepted: accepted.as_ref().map(Accepted::get_digest) };
     let signature = sign_statement(node, &promise);
     durability.await?;
     Ok(PeerResponse::Promised { accepted: accepted.map(Box::new), signature, recorded_epochs })

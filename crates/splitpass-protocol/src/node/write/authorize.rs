@@ -153,7 +153,7 @@ fn verify_grant(
     let grant_input = build_grant_input(cluster.get_id(), account, &grant.holder, grant.expiry);
     let proof_input = build_grant_proof_input(cluster.get_id(), account, intent, *expiry);
     let is_valid = now < grant.expiry
-        && cluster.get_settings().registrar_keys.contains(&grant.registrar)
+        && cluster.get_settings().registrars.contains(&grant.registrar)
         && is_signed_by(&grant.registrar, &grant_input, &grant.signature)
         && is_signed_by(&grant.holder, &proof_input, proof);
     is_valid.then_some(()).ok_or(Refusal::InvalidProof)

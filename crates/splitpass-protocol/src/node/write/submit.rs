@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use splitpass_crypto::VerifyingKey;
 
+use super::Record;
 use super::driver::drive_instance;
 use super::proposal::verify_authorization;
 use super::proposer::Candidate;
-use super::Record;
+use crate::Epochs;
 use crate::account::WriteValue;
 use crate::message::{Refusal, Response, WriteRequest};
 use crate::node::{Node, repair};
 use crate::statement::Authorization;
-use crate::Epochs;
 
 /// How long a request waits for the decision. It exceeds the lifetime of an authorization by the time
 /// that an abort takes.
@@ -70,7 +70,8 @@ fn validate_value(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
         WriteValue::Change(credential) | WriteValue::Refresh(credential) => (credential, None),
         WriteValue::Delete(_) => return Ok(()),
     };
-    let keys = [("device_key", Some(&credential.header.device_key)), ("recovery_key", recovery_key)];
+    let keys =
+        [("device_key", Some(&credential.header.device_key)), ("recovery_key", recovery_key)];
     for (name, key) in keys {
         if let Some(Err(error)) = key.map(VerifyingKey::parse) {
             return Err(Refusal::InvalidRequest(format!("{name}: {error}")));

@@ -105,7 +105,7 @@ async fn transfer_state(
                 PeerResponse::Instances(page) => Some(page),
                 _ => None,
             },
-            (INSTANCE_PAGE_SIZE, |instance| instance.account),
+            (INSTANCE_PAGE_SIZE, |instance: &write::ExportedInstance| instance.account),
             |page| write::import_instances(node, page),
         )
         .await?;
@@ -117,7 +117,7 @@ async fn transfer_state(
                 PeerResponse::Attempts(page) => Some(page),
                 _ => None,
             },
-            (ATTEMPT_PAGE_SIZE, |attempts| attempts.account),
+            (ATTEMPT_PAGE_SIZE, |attempts: &login::ExportedAttempts| attempts.account),
             |page| login::import_attempts(node, page),
         )
         .await?;
@@ -138,7 +138,8 @@ impl Source<'_> {
             self.partition.get_account_range(partition_count).into_inner();
         loop {
             let request = build_request(ExportRequest { first_account, source_epoch: self.epoch });
-            let response = call(self.node, self.operator, self.address, request, PAGE_TIMEOUT).await?;
+            let response =
+                call(self.node, self.operator, self.address, request, PAGE_TIMEOUT).await?;
             let page = extract_page(response).ok_or_else(build_variant_error)?;
             // A row outside the partition would change an account that this node already serves.
             let accounts = first_account..=last_account;

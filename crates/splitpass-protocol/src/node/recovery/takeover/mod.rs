@@ -126,7 +126,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
 /// check the two would take the partitions from each other forever.
 async fn is_at_own_address(node: &Node) -> bool {
     let cluster = node.get_cluster();
-    let Some(address) = cluster.get_node(node.operator, node.id) else { return false };
+    let Some(address) = cluster.get_operator(node.operator).get_node(node.id) else { return false };
     match call(node, node.operator, address, PeerRequest::Identify, REQUEST_TIMEOUT).await {
         Ok(PeerResponse::Identity(nonce)) => nonce == node.recovery.process_nonce,
         // Behind address translation a node may be unable to reach itself.
@@ -160,8 +160,9 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
         let request = PeerRequest::AnnounceClaim(signed.clone());
         call(node, node.operator, holder, request, FOURTH_PEER_TIMEOUT)
     });
-    let completions =
-        partitions.iter_partitions().map(|partition| fence::complete_partition(node, partition, &signed));
+    let completions = partitions
+        .iter_partitions()
+        .map(|partition| fence::complete_partition(node, partition, &signed));
     // A previous owner that misses the announcement learns of the claim from its next heartbeat.
     let (results, _) = join(join_all(completions), join_all(announcements)).await;
     results.into_iter().filter_map(Result::err).collect()

@@ -21,7 +21,10 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Copies the records of `partition` from three peers that serve it and accept this node as its
 /// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
-pub(super) async fn copy_partition(node: Arc<Node>, partition: Partition) -> Result<(), TakeoverError> {
+pub(super) async fn copy_partition(
+    node: Arc<Node>,
+    partition: Partition,
+) -> Result<(), TakeoverError> {
     let node = &node;
     if !super::is_missing(node, &node.get_cluster(), partition) {
         return Err(TakeoverError::Superseded);
@@ -51,16 +54,24 @@ pub(super) async fn copy_partition(node: Arc<Node>, partition: Partition) -> Res
 }
 
 /// Returns three or four peers that would grant a claim, and records the claims that they hold.
-async fn probe_peers(node: &Node, partition: Partition) -> Result<Vec<OperatorIndex>, TakeoverError> {
+async fn probe_peers(
+    node: &Node,
+    partition: Partition,
+) -> Result<Vec<OperatorIndex>, TakeoverError> {
     let peers = list_reachable_peers(node, partition);
     let probe = |peer| probe_peer(node, partition, peer);
-    let probes = collect_quorum(node, "probe", &peers, probe, |done| done.len() >= THRESHOLD).await?;
+    let probes =
+        collect_quorum(node, "probe", &peers, probe, |done| done.len() >= THRESHOLD).await?;
     let mut peers: Vec<_> = probes.into_iter().map(|(peer, ())| peer).collect();
     peers.sort_unstable();
     Ok(peers)
 }
 
-async fn probe_peer(node: &Node, partition: Partition, peer: OperatorIndex) -> Result<(), PeerError> {
+async fn probe_peer(
+    node: &Node,
+    partition: Partition,
+    peer: OperatorIndex,
+) -> Result<(), PeerError> {
     let request = node::PeerRequest::Recovery(PeerRequest::Probe(partition));
     let PeerResponse::Probe { owner, claims } =
         node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
@@ -69,7 +80,10 @@ async fn probe_peer(node: &Node, partition: Partition, peer: OperatorIndex) -> R
     };
     record_reported_claims(node, partition, &claims)?;
     if owner != node.id {
-        return Err(build_response_error(&format!("its shard map names node {} as owner", owner.0)));
+        return Err(build_response_error(&format!(
+            "its shard map names node {} as owner",
+            owner.0
+        )));
     }
     Ok(())
 }
