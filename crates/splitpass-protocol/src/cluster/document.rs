@@ -1,6 +1,7 @@
 //! The stored and transmitted form of `cluster.json`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::Digest;
 
@@ -8,6 +9,9 @@ use super::{ClusterError, NodeAddress, OperatorEntry, PublicKeys, Settings, Shar
 use crate::encoding::hash_with_domain;
 use crate::statement::OperatorSignature;
 use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable};
+
+/// The `format_version` of `cluster.json` and of the files that accompany it.
+pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -90,7 +94,7 @@ implement_signable!(SettingsUpdate, "splitpass/1/settings-update");
 
 impl ClusterDocument {
     /// The format that this release reads and writes.
-    pub const FORMAT_VERSION: u32 = 1;
+    pub const FORMAT_VERSION: u32 = FORMAT_VERSION;
 
     /// Returns the document of a new cluster.
     pub fn new(genesis: Genesis) -> Self {
@@ -104,16 +108,7 @@ impl ClusterDocument {
 
     /// Parses `text`, which may start with a byte-order mark. Nothing is verified.
     pub fn from_json(text: &str) -> Result<Self, ClusterError> {
-        #[derive(Deserialize)]
-        struct Header {
-            format_version: Option<u32>,
-        }
-        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        let convert_error = |error: serde_json::Error| ClusterError::Syntax(error.to_string());
-        match serde_json::from_str::<Header>(text).map_err(convert_error)?.format_version {
-            None | Some(Self::FORMAT_VERSION) => serde_json::from_str(text).map_err(convert_error),
-            Some(version) => Err(ClusterError::UnknownFormatVersion(version)),
-        }
+        parse_versioned_json(text)
     }
 
     /// Returns the text of `cluster.json`.
@@ -140,5 +135,20 @@ impl SettingsUpdate {
     /// Returns the `predecessor` of the next update.
     pub fn compute_digest(&self) -> Digest {
         hash_with_domain("splitpass/1/settings-link", self)
+    }
+}
+
+/// Parses a JSON object with a `format_version` member. `text` may start with a byte-order mark.
+pub fn parse_versioned_json<T: DeserializeOwned>(text: &str) -> Result<T, ClusterError> {
+    #[derive(Deserialize)]
+    #[serde(expecting = "an object")]
+    struct Header {
+        format_version: Option<u32>,
+    }
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    let convert_error = |error: serde_json::Error| ClusterError::Syntax(error.to_string());
+    match serde_json::from_str::<Header>(text).map_err(convert_error)?.format_version {
+        None | Some(FORMAT_VERSION) => serde_json::from_str(text).map_err(convert_error),
+        Some(version) => Err(ClusterError::UnknownFormatVersion(version)),
     }
 }

@@ -31,7 +31,9 @@ pub struct EpochKeys {
 pub struct OperatorKeys {
     operator: OperatorIndex,
     /// Never empty.
-    epochs: BTreeMap<u32, EpochKeys>,
+    pub(super) epochs: BTreeMap<u32, EpochKeys>,
+    /// All that is kept of a retired epoch: dormant accounts' shares are still sealed to it.
+    pub(super) retired_sealing_keys: BTreeMap<u32, SealingKey>,
     storage_key: SymmetricKey,
     enumeration_key: SymmetricKey,
 }
@@ -93,7 +95,13 @@ impl OperatorKeys {
         enumeration_key: SymmetricKey,
     ) -> Result<Self, ClusterError> {
         ensure_valid!(!epochs.is_empty(), "operator {operator} has the keys of no epoch");
-        Ok(Self { operator, epochs, storage_key, enumeration_key })
+        Ok(Self {
+            operator,
+            epochs,
+            retired_sealing_keys: BTreeMap::new(),
+            storage_key,
+            enumeration_key,
+        })
     }
 
     /// Returns these keys with those of `key_epoch` added.
@@ -103,12 +111,41 @@ impl OperatorKeys {
         operator_keys
     }
 
+    /// Returns these keys without the signing and 3DH keys of the epochs that `cluster` retires.
+    pub fn without_retired_keys(&self, cluster: &Cluster) -> Result<Self, ClusterError> {
+        self.validate(cluster)?;
+        let mut keys = self.clone();
+        let oldest_epoch = cluster.get_operator(self.operator).get_oldest_active_epoch();
+        let active_epochs = keys.epochs.split_off(&oldest_epoch);
+        for (key_epoch, retired) in std::mem::replace(&mut keys.epochs, active_epochs) {
+            keys.retired_sealing_keys.insert(key_epoch, retired.sealing_key);
+        }
+        Ok(keys)
+    }
+
+    /// Erases the sealing key of each retired epoch for which `is_unused` holds. Returns those epochs.
+    pub fn erase_retired_sealing_keys(&mut self, is_unused: impl Fn(u32) -> bool) -> Vec<u32> {
+        let erased = self.retired_sealing_keys.extract_if(.., |&key_epoch, _| is_unused(key_epoch));
+        erased.map(|(key_epoch, _)| key_epoch).collect()
+    }
+
     /// Returns the owner of the keys.
     pub fn get_operator(&self) -> OperatorIndex {
         self.operator
     }
 
-    /// Returns the keys of `key_epoch`, for example to open a share that was sealed in it.
+    /// Returns the key that opens the shares of `key_epoch`, even if that epoch is retired.
+    pub fn get_sealing_key(&self, key_epoch: u32) -> Option<&SealingKey> {
+        let active_key = self.epochs.get(&key_epoch).map(|keys| &keys.sealing_key);
+        active_key.or_else(|| self.retired_sealing_keys.get(&key_epoch))
+    }
+
+    /// Returns the highest epoch of these keys.
+    pub fn get_newest_key_epoch(&self) -> u32 {
+        *self.epochs.last_key_value().expect("epochs is never empty").0
+    }
+
+    /// Returns the keys of `key_epoch` unless it is retired. Open shares with [`Self::get_sealing_key`].
     pub fn get_epoch(&self, key_epoch: u32) -> Option<&EpochKeys> {
         self.epochs.get(&key_epoch)
     }

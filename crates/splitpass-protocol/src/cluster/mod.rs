@@ -9,6 +9,7 @@ mod document;
 mod entry;
 mod error;
 mod generate;
+mod key_file;
 mod keys;
 mod merge;
 mod settings;
@@ -16,10 +17,14 @@ mod shard_map;
 
 pub use self::document::{
     ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
+    parse_versioned_json,
 };
 pub use self::entry::{NodeAddress, Operator, OperatorEntry, PublicKeys};
 pub use self::error::{ClusterError, SignatureError};
 pub use self::generate::{GeneratedCluster, generate_cluster};
+pub use self::key_file::{
+    encode_application_key, encode_registrar_key, parse_application_key, parse_registrar_key,
+};
 pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
 pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};

@@ -28,6 +28,8 @@ pub struct Settings {
     pub argon2_profiles: Vec<Argon2Profile>,
     /// Index of the profile for new credentials.
     pub current_argon2_profile: u8,
+    /// The fewest characters of a new password. Clients enforce it: operators never see passwords.
+    pub min_password_length: u16,
     /// Who may register a free username.
     pub sign_up: SignUp,
     /// The keys that sign registration grants.
@@ -57,6 +59,7 @@ impl Default for Settings {
             token_lifetime_s: 300,
             argon2_profiles: vec![Argon2Profile::DEFAULT],
             current_argon2_profile: 0,
+            min_password_length: 8,
             sign_up: SignUp::Grant,
             registrars: Vec::new(),
             applications: BTreeMap::new(),
@@ -93,6 +96,7 @@ impl Settings {
         for (name, value, range) in [
             ("partition_count", self.partition_count.into(), 1..=16_384),
             ("guess_limit", self.guess_limit, 1..=10_000),
+            ("min_password_length", self.min_password_length.into(), 1..=128),
             ("guess_window_s", self.guess_window_s, 1..=30 * 86_400),
             ("token_lifetime_s", self.token_lifetime_s, 1..=30 * 86_400),
         ] {

@@ -56,8 +56,8 @@ pub(in crate::node) fn reencrypt_share(
     let (operator, digest) = (keys.get_operator(), credential.header.compute_digest());
     let context = build_share_context(cluster_id, account, operator, &digest);
     let sealed_share = &credential.sealed_shares[operator.to_offset()];
-    let epoch_keys = keys.get_epoch(credential.header.key_epochs[operator.to_offset()])?;
-    let share = epoch_keys.sealing_key.open_share(&context, sealed_share).ok()?;
+    let sealing_key = keys.get_sealing_key(credential.header.key_epochs[operator.to_offset()])?;
+    let share = sealing_key.open_share(&context, sealed_share).ok()?;
     // The context and the sealed share determine the plaintext, so equal nonces have equal inputs.
     let nonce = compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, &context]);
     let nonce = nonce.0.first_chunk()?;
