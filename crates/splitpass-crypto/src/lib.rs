@@ -27,6 +27,8 @@ mod symmetric;
 mod wire;
 
 pub use backend::Backend;
+#[cfg(feature = "fuzzing")]
+pub use backend::differential::compare_backends;
 pub use client::{Answer, ClientLogin, ClientSession, OpenedEnvelope, is_on_polynomial};
 pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
 pub use error::CryptoError;

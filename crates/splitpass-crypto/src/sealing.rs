@@ -3,10 +3,11 @@
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use hpke::{Deserializable, Kem, OpModeR, Serializable};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
+use crate::backend::{SealJob, seal_all};
 use crate::secret::{draw_bytes, redact_debug};
 use crate::wire::get_array;
 use crate::{CryptoError, OPERATOR_COUNT, PublicSealingKey, SealedShare, Share};
@@ -33,7 +34,9 @@ pub fn seal(
     plaintext: &[u8],
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<Vec<u8>, CryptoError> {
-    seal_with_info(recipient, MESSAGE_INFO, associated_data, plaintext, rng)
+    let job = SealJob { recipient, info: MESSAGE_INFO, associated_data, plaintext };
+    let [sealed] = seal_all(&[job], rng);
+    sealed.ok_or(CryptoError::InvalidPublicSealingKey)
 }
 
 /// Seals each operator's share to its key, with its own associated data. Arrays are in index order.
@@ -43,11 +46,16 @@ pub fn seal_shares(
     associated_data: &[impl AsRef<[u8]>; OPERATOR_COUNT],
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<[SealedShare; OPERATOR_COUNT], CryptoError> {
+    let plaintexts = shares.each_ref().map(Share::to_bytes);
+    let jobs: [_; OPERATOR_COUNT] = std::array::from_fn(|offset| SealJob {
+        recipient: &recipients[offset],
+        info: SHARE_INFO,
+        associated_data: associated_data[offset].as_ref(),
+        plaintext: &*plaintexts[offset],
+    });
     let mut sealed_shares = [SealedShare([0; _]); OPERATOR_COUNT];
-    for (offset, sealed_share) in sealed_shares.iter_mut().enumerate() {
-        let (data, plaintext) = (associated_data[offset].as_ref(), shares[offset].to_bytes());
-        let sealed = seal_with_info(&recipients[offset], SHARE_INFO, data, &*plaintext, rng)?;
-        sealed_share.0 = *get_array(&sealed, 0);
+    for (sealed_share, sealed) in sealed_shares.iter_mut().zip(seal_all(&jobs, rng)) {
+        sealed_share.0 = *get_array(&sealed.ok_or(CryptoError::InvalidPublicSealingKey)?, 0);
     }
     Ok(sealed_shares)
 }
@@ -116,26 +124,4 @@ impl SealingKey {
             .map(Zeroizing::new)
             .map_err(|_| CryptoError::DecryptionFailed)
     }
-}
-
-fn seal_with_info(
-    recipient: &PublicSealingKey,
-    info: &[u8],
-    associated_data: &[u8],
-    plaintext: &[u8],
-    mut rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<Vec<u8>, CryptoError> {
-    Deserializable::from_bytes(&recipient.0)
-        .and_then(|recipient| {
-            hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
-                &OpModeS::Base,
-                &recipient,
-                info,
-                plaintext,
-                associated_data,
-                &mut rng,
-            )
-        })
-        .map(|(key, ciphertext)| [&key.to_bytes()[..], &ciphertext].concat())
-        .map_err(|_| CryptoError::InvalidPublicSealingKey)
 }

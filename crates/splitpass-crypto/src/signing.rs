@@ -1,8 +1,10 @@
 //! Ed25519 (RFC 8032) signatures.
 
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
 use ed25519_dalek::hazmat::ExpandedSecretKey;
 use rand_core::CryptoRng;
-use std::sync::Arc;
 use zeroize::Zeroizing;
 
 use crate::secret::{draw_bytes, redact_debug};
@@ -12,13 +14,17 @@ use crate::{CryptoError, PublicSigningKey, Signature, backend};
 pub struct SigningKey {
     seed: Zeroizing<[u8; 32]>,
     pub(crate) expanded: ExpandedSecretKey,
-    public_key: ed25519_dalek::VerifyingKey,
+    /// Computed on first use: most unwrapped device keys never sign.
+    public_key: OnceLock<ed25519_dalek::VerifyingKey>,
 }
 
-/// A validated Ed25519 public key. Parse a long-lived key once and keep it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A validated Ed25519 public key. Parse a long-lived key once and keep it: on the SIMD back end its
+/// first [`verify_batch`] builds an 80 KiB table, which later calls and clones reuse.
+#[derive(Clone)]
 pub struct VerifyingKey {
-    pub(crate) dalek_key: ed25519_dalek::VerifyingKey,
+    dalek_key: ed25519_dalek::VerifyingKey,
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) table: Arc<OnceLock<Box<backend::FixedBaseTable>>>,
 }
 
 /// One message for [`sign_batch`].
@@ -63,7 +69,7 @@ impl SigningKey {
     /// Expands an RFC 8032 private key.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let expanded = ExpandedSecretKey::from(seed);
-        Self { seed: Zeroizing::new(*seed), public_key: (&expanded).into(), expanded }
+        Self { seed: Zeroizing::new(*seed), public_key: OnceLock::new(), expanded }
     }
 
     /// Returns the RFC 8032 private key.
@@ -73,7 +79,7 @@ impl SigningKey {
 
     /// Returns the public key.
     pub fn get_public_key(&self) -> PublicSigningKey {
-        PublicSigningKey(self.public_key.to_bytes())
+        PublicSigningKey(self.get_dalek_key().to_bytes())
     }
 
     /// Signs `message` deterministically.
@@ -82,14 +88,14 @@ impl SigningKey {
     }
 
     pub(crate) fn get_dalek_key(&self) -> &ed25519_dalek::VerifyingKey {
-        &self.public_key
+        self.public_key.get_or_init(|| (&self.expanded).into())
     }
 }
 
 impl Clone for SigningKey {
     fn clone(&self) -> Self {
         let expanded = ExpandedSecretKey::from(self.expose_seed());
-        Self { seed: self.seed.clone(), expanded, public_key: self.public_key }
+        Self { seed: self.seed.clone(), expanded, public_key: self.public_key.clone() }
     }
 }
 
@@ -99,7 +105,11 @@ impl VerifyingKey {
         ed25519_dalek::VerifyingKey::from_bytes(&public_key.0)
             .ok()
             .filter(|key| !key.is_weak())
-            .map(|dalek_key| Self { dalek_key })
+            .map(|dalek_key| Self {
+                dalek_key,
+                #[cfg(target_arch = "x86_64")]
+                table: Arc::default(),
+            })
             .ok_or(CryptoError::InvalidPublicSigningKey)
     }
 
@@ -109,8 +119,25 @@ impl VerifyingKey {
     }
 
     /// Verifies strictly: canonical `S`, canonical `R` of large order, cofactorless equation.
+    ///
+    /// This builds no table, so it suits a key that is used once, such as a device key.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), CryptoError> {
-        let is_valid = verify_batch(&[VerifyJob { key: self, message, signature }])[0];
-        is_valid.then_some(()).ok_or(CryptoError::InvalidSignature)
+        self.dalek_key
+            .verify_strict(message, &ed25519_dalek::Signature::from_bytes(&signature.0))
+            .map_err(|_| CryptoError::InvalidSignature)
+    }
+}
+
+impl PartialEq for VerifyingKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.dalek_key == other.dalek_key
+    }
+}
+
+impl Eq for VerifyingKey {}
+
+impl fmt::Debug for VerifyingKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("VerifyingKey").field(&self.get_public_key()).finish()
     }
 }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use curve25519_dalek::Scalar;
 use zeroize::{Zeroize, Zeroizing};
 
+use crate::PublicSealingKey;
+
 /// A SHA-512 or HMAC-SHA-512 output.
 pub(crate) type Hash = [u8; 64];
 
@@ -103,7 +105,19 @@ impl Messages {
         Self { bytes, ranges }
     }
 
-    pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.ranges.iter().map(|range| &self.bytes[range.clone()])
+    pub(super) fn len(&self) -> usize {
+        self.ranges.len()
     }
+
+    pub(super) fn get(&self, index: usize) -> &[u8] {
+        &self.bytes[self.ranges[index].clone()]
+    }
+}
+
+/// One HPKE encryption in base mode.
+pub(crate) struct SealJob<'a> {
+    pub(crate) recipient: &'a PublicSealingKey,
+    pub(crate) info: &'a [u8],
+    pub(crate) associated_data: &'a [u8],
+    pub(crate) plaintext: &'a [u8],
 }

@@ -1,14 +1,32 @@
 //! Batched group, signature and hash operations. The protocol code is written once on top of them.
 
 mod batch;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) mod differential;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod portable;
 
 use std::cell::Cell;
+use std::sync::LazyLock;
 
-pub(crate) use batch::{Base, GroupBatch, Hash, Messages};
+pub(crate) use batch::{Base, GroupBatch, Hash, Messages, SealJob};
+#[cfg(target_arch = "x86_64")]
+pub(crate) use ifma::FixedBaseTable;
+use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::{Signature, SigningKey, VerifyJob};
+
+/// Whether the SIMD back end is the default where the processor supports it. It gains a factor of
+/// six, and is off until the baseline is measured: see `journal/simd-backend.md`.
+const IS_SIMD_DEFAULT: bool = false;
+
+static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
+    let is_forced = std::env::var_os("SPLITPASS_FORCE_PORTABLE")
+        .is_some_and(|value| !value.is_empty() && value != "0");
+    if IS_SIMD_DEFAULT && !is_forced { Backend::get_fastest() } else { Backend::PORTABLE }
+});
 
 thread_local! {
     static OVERRIDE: Cell<Option<Backend>> = const { Cell::new(None) };
@@ -21,6 +39,19 @@ pub struct Backend(Kind);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Portable,
+    #[cfg(target_arch = "x86_64")]
+    Ifma(ifma::Ifma),
+}
+
+/// Calls the function of that name in the given back end.
+macro_rules! dispatch {
+    ($backend:expr, $function:ident($($argument:expr),+)) => {
+        match $backend.0 {
+            Kind::Portable => portable::$function($($argument),+),
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(ifma) => ifma.$function($($argument),+),
+        }
+    };
 }
 
 impl Backend {
@@ -29,18 +60,33 @@ impl Backend {
 
     /// Returns the back ends that this processor supports, the fastest last.
     pub fn list_supported() -> Vec<Self> {
-        vec![Self::PORTABLE]
+        let mut backends = vec![Self::PORTABLE, Self::get_fastest()];
+        backends.dedup();
+        backends
+    }
+
+    /// Returns the fastest back end that this processor supports.
+    pub fn get_fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(ifma) = ifma::Ifma::detect() {
+            return Self(Kind::Ifma(ifma));
+        }
+        Self::PORTABLE
     }
 
     /// Returns the back end that the calling thread uses.
+    ///
+    /// The environment variable `SPLITPASS_FORCE_PORTABLE=1` makes [`Self::PORTABLE`] the default.
     pub fn get_active() -> Self {
-        OVERRIDE.get().unwrap_or(Self::PORTABLE)
+        OVERRIDE.get().unwrap_or_else(|| *DEFAULT)
     }
 
     /// Returns `"portable"` or `"avx512-ifma"`.
     pub fn get_name(self) -> &'static str {
         match self.0 {
             Kind::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(_) => "avx512-ifma",
         }
     }
 
@@ -56,14 +102,14 @@ impl Backend {
 impl GroupBatch {
     /// Returns each sum's encoding, or `None` if one of its bases is invalid or the identity.
     pub(crate) fn compute(&self) -> Zeroizing<Vec<Option<[u8; 32]>>> {
-        Zeroizing::new(portable::compute_sums(self))
+        Zeroizing::new(dispatch!(Backend::get_active(), compute_sums(self)))
     }
 }
 
 impl Messages {
     /// Returns the SHA-512 hash of each message.
     pub(crate) fn compute_hashes(&self) -> Zeroizing<Vec<Hash>> {
-        Zeroizing::new(portable::compute_hashes(self))
+        Zeroizing::new(dispatch!(self.choose_backend(), compute_hashes(self)))
     }
 
     /// Returns the HMAC-SHA-512 of each message under `get_key(message_index)`.
@@ -71,14 +117,27 @@ impl Messages {
         &self,
         get_key: impl Fn(usize) -> &'a Hash,
     ) -> Zeroizing<Vec<Hash>> {
-        Zeroizing::new(portable::compute_macs(self, &get_key))
+        Zeroizing::new(dispatch!(self.choose_backend(), compute_macs(self, &get_key)))
+    }
+
+    /// One message is hashed faster without lanes.
+    fn choose_backend(&self) -> Backend {
+        if self.len() > 1 { Backend::get_active() } else { Backend::PORTABLE }
     }
 }
 
 pub(crate) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
-    portable::sign_all(jobs)
+    dispatch!(Backend::get_active(), sign_all(jobs))
 }
 
 pub(crate) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
-    portable::verify_all(jobs)
+    dispatch!(Backend::get_active(), verify_all(jobs))
+}
+
+/// Returns `encapsulated key || ciphertext || tag`, or `None` for a recipient key of small order.
+pub(crate) fn seal_all<const N: usize>(
+    jobs: &[SealJob<'_>; N],
+    mut rng: &mut (impl CryptoRng + ?Sized),
+) -> [Option<Vec<u8>>; N] {
+    dispatch!(Backend::get_active(), seal_all(jobs, &mut rng))
 }

@@ -4,10 +4,15 @@ use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::MultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256;
+use hpke::{Deserializable, OpModeS, Serializable};
+use rand_core::CryptoRng;
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
-use super::batch::{Base, GroupBatch, Hash, Messages, Term};
+use super::batch::{Base, GroupBatch, Hash, Messages, SealJob, Term};
 use crate::hash::compute_hmac;
 use crate::{Signature, SigningKey, VerifyJob};
 
@@ -44,15 +49,14 @@ fn compute_half(terms: &[Term], bases: &[Option<RistrettoPoint>]) -> Option<Rist
 }
 
 pub(super) fn compute_hashes(messages: &Messages) -> Vec<Hash> {
-    messages.iter().map(|message| Sha512::digest(message).into()).collect()
+    (0..messages.len()).map(|index| Sha512::digest(messages.get(index)).into()).collect()
 }
 
 pub(super) fn compute_macs<'a>(
     messages: &Messages,
     get_key: &dyn Fn(usize) -> &'a Hash,
 ) -> Vec<Hash> {
-    let compute_mac = |(index, message)| *compute_hmac(get_key(index), &[message]);
-    messages.iter().enumerate().map(compute_mac).collect()
+    (0..messages.len()).map(|index| *compute_hmac(get_key(index), &[messages.get(index)])).collect()
 }
 
 pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
@@ -63,9 +67,26 @@ pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
 }
 
 pub(super) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
-    let verify_job = |job: &VerifyJob<'_>| {
-        let signature = ed25519_dalek::Signature::from_bytes(&job.signature.0);
-        job.key.dalek_key.verify_strict(job.message, &signature).is_ok()
-    };
-    jobs.iter().map(verify_job).collect()
+    jobs.iter().map(|job| job.key.verify(job.message, job.signature).is_ok()).collect()
+}
+
+pub(super) fn seal_all<const N: usize>(
+    jobs: &[SealJob<'_>; N],
+    rng: &mut dyn CryptoRng,
+) -> [Option<Vec<u8>>; N] {
+    jobs.each_ref().map(|job| seal(job, rng))
+}
+
+fn seal(job: &SealJob<'_>, mut rng: &mut dyn CryptoRng) -> Option<Vec<u8>> {
+    let (encapsulated_key, ciphertext) =
+        hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+            &OpModeS::Base,
+            &Deserializable::from_bytes(&job.recipient.0).ok()?,
+            job.info,
+            job.plaintext,
+            job.associated_data,
+            &mut rng,
+        )
+        .ok()?;
+    Some([&encapsulated_key.to_bytes()[..], &ciphertext].concat())
 }

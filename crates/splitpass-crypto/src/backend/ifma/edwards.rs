@@ -1,0 +1,281 @@
+//! Constant-time multiplication of eight independent edwards25519 points.
+//!
+//! The formulas are those of Hisil, Wong, Carter and Dawson (2008) for `a = -1`. They are complete,
+//! so no input needs a special case.
+
+use zeroize::DefaultIsZeroes;
+
+use super::constants::{D, TWO_D};
+use super::field::{Field, Ratio, Unreduced, Words};
+use super::vector::{EVEN_LANES, LANE_COUNT, Mask, ODD_LANES, Vector};
+
+/// Eight points in extended coordinates. Every limb is below `PRODUCT_BOUND`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Point {
+    pub(super) x: Unreduced,
+    pub(super) y: Unreduced,
+    pub(super) z: Unreduced,
+    pub(super) t: Unreduced,
+}
+
+/// Eight points prepared as the second operand of an addition.
+#[derive(Clone, Copy, Default)]
+struct Addend {
+    y_plus_x: Field,
+    y_minus_x: Field,
+    two_z: Field,
+    two_d_t: Field,
+}
+
+/// The multiples 1 to 8 of eight points.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Table([Addend; 8]);
+
+/// Multiples of one point `P`: lane `j` of table `i` holds those of `16^(8j + i) * P`.
+pub(crate) struct FixedBaseTable([Table; 8]);
+
+impl DefaultIsZeroes for Point {}
+
+impl Point {
+    pub(super) const IDENTITY: Self = Self {
+        x: Field::ZERO.widen(),
+        y: Field::ONE.widen(),
+        z: Field::ONE.widen(),
+        t: Field::ZERO.widen(),
+    };
+
+    #[inline(always)]
+    pub(super) fn from_affine(x: Field, y: Field) -> Self {
+        Self { x: x.widen(), y: y.widen(), z: Field::ONE.widen(), t: x.multiply_unreduced(y) }
+    }
+
+    /// Builds the point with `x = e / g` and `y = h / f`.
+    #[inline(always)]
+    pub(super) fn from_completed(e: Field, f: Field, g: Field, h: Field) -> Self {
+        Self {
+            x: e.multiply_unreduced(f),
+            y: g.multiply_unreduced(h),
+            z: f.multiply_unreduced(g),
+            t: e.multiply_unreduced(h),
+        }
+    }
+
+    /// Applies [`Vector::permute`] to every limb.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn permute(&self, indices: &Vector, other: &Self) -> Self {
+        Self {
+            x: self.x.permute(*indices, &other.x),
+            y: self.y.permute(*indices, &other.y),
+            z: self.z.permute(*indices, &other.z),
+            t: self.t.permute(*indices, &other.t),
+        }
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn add(&self, other: &Self) -> Self {
+        self.add_signed(&other.to_addend(), None)
+    }
+
+    /// Returns the sums of adjacent lanes: those of `self` in lanes 0 to 3, `other` in 4 to 7.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn add_adjacent_lanes(&self, other: &Self) -> Self {
+        self.permute(&EVEN_LANES, other).add(&self.permute(&ODD_LANES, other))
+    }
+
+    /// Multiplies by `2^count`, where `count` is at least 1.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn double_repeatedly(&mut self, count: u32) {
+        let mut point = *self;
+        for _ in 1..count {
+            // Doubling does not read `t`, so the compiler drops its multiplication here.
+            point = Self { t: Field::ZERO.widen(), ..point.double() };
+        }
+        *self = point.double();
+    }
+
+    /// Returns `u / v = x^2` for the `y` coordinate in an RFC 8032 encoding.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn start_decoding(encoding: &Words) -> Ratio {
+        let y_squared = Field::from_words(encoding).square();
+        Ratio { u: y_squared - Field::ONE, v: D * y_squared + Field::ONE }
+    }
+
+    /// Returns the negation of the point with a valid RFC 8032 `encoding`, given `|x|`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn finish_decoding_negated(encoding: &Words, root: &Field) -> Self {
+        Self::from_affine(root.negate_if(!encoding[3].is_negative()), Field::from_words(encoding))
+    }
+
+    /// Returns the RFC 8032 encoding, given `power` from `raise_to_p58(z)`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn finish_encoding(&self, power: &Field) -> Words {
+        let inverse = self.z.reduce().finish_inversion(*power);
+        let mut words = (self.y.reduce() * inverse).to_words();
+        words[3] = words[3] | (self.x.reduce() * inverse).to_words()[0].shift_left::<63>();
+        words
+    }
+
+    #[inline(always)]
+    fn double(&self) -> Self {
+        let x_squared = self.x.reduce().square_unreduced();
+        let y_squared = self.y.reduce().square_unreduced();
+        let sum_squared = (self.x + self.y).reduce().square_unreduced();
+        let z_squared = self.z.reduce().square_unreduced();
+        let (g, h) = (x_squared - y_squared, x_squared + y_squared);
+        let (e, f) = (h - sum_squared, z_squared + z_squared + g);
+        Self::from_completed(e.reduce(), f.reduce(), g.reduce(), h.reduce())
+    }
+
+    #[inline(always)]
+    fn to_addend(self) -> Addend {
+        Addend {
+            y_plus_x: (self.y + self.x).reduce(),
+            y_minus_x: (self.y - self.x).reduce(),
+            two_z: (self.z + self.z).reduce(),
+            two_d_t: self.t.reduce() * TWO_D,
+        }
+    }
+
+    /// Adds `addend`, or subtracts it in the lanes of `is_negative`.
+    #[inline(always)]
+    fn add_signed(&self, addend: &Addend, is_negative: Option<Mask>) -> Self {
+        // Negating a point swaps `y + x` with `y - x` and negates `t`, which swaps `f` with `g`.
+        let (y_plus_x, y_minus_x) = swap_if(is_negative, addend.y_plus_x, addend.y_minus_x);
+        let a = (self.y - self.x).reduce().multiply_unreduced(y_minus_x);
+        let b = (self.y + self.x).reduce().multiply_unreduced(y_plus_x);
+        let (e, h) = ((b - a).reduce(), (b + a).reduce());
+        let c = self.t.reduce().multiply_unreduced(addend.two_d_t);
+        let d = self.z.reduce().multiply_unreduced(addend.two_z);
+        let (f, g) = swap_if(is_negative, (d - c).reduce(), (d + c).reduce());
+        Self::from_completed(e, f, g, h)
+    }
+
+    /// Adds `digit * P` from the table of `P`, where `digit + 8` is in bits 0 to 3 of `nibbles`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn add_multiple(&mut self, table: &Table, nibbles: &Vector) {
+        let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
+        let mut addend = Addend::IDENTITY;
+        let mut distance = digit.get_magnitude();
+        for entry in &table.0 {
+            distance = distance - Vector::splat(1);
+            let mask = distance.get_magnitude().is_zero();
+            addend.y_plus_x = Field::select(mask, entry.y_plus_x, addend.y_plus_x);
+            addend.y_minus_x = Field::select(mask, entry.y_minus_x, addend.y_minus_x);
+            addend.two_z = Field::select(mask, entry.two_z, addend.two_z);
+            addend.two_d_t = Field::select(mask, entry.two_d_t, addend.two_d_t);
+        }
+        *self = self.add_signed(&addend, Some(digit.is_negative()));
+    }
+}
+
+#[inline(always)]
+pub(super) fn swap_if(mask: Option<Mask>, first: Field, second: Field) -> (Field, Field) {
+    match mask {
+        Some(mask) => (Field::select(mask, second, first), Field::select(mask, first, second)),
+        None => (first, second),
+    }
+}
+
+impl Addend {
+    const IDENTITY: Self = Self {
+        y_plus_x: Field::ONE,
+        y_minus_x: Field::ONE,
+        two_z: Field::splat([2, 0, 0, 0, 0]),
+        two_d_t: Field::ZERO,
+    };
+}
+
+impl Table {
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn new(point: &Point) -> Self {
+        let (first, mut multiple) = (point.to_addend(), *point);
+        let mut table = Self([first; 8]);
+        for entry in &mut table.0[1..] {
+            multiple = multiple.add_signed(&first, None);
+            *entry = multiple.to_addend();
+        }
+        table
+    }
+}
+
+/// Returns the sum over `terms` of the table's points times the signed radix-16 digits in the words.
+///
+/// Each nibble of a word is a digit plus 8. The terms share their doublings (Straus's method).
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn sum_products<const WORD_COUNT: usize>(
+    terms: &[(&Table, &[Vector; WORD_COUNT])],
+) -> Point {
+    let mut sum = Point::IDENTITY;
+    for window in (0..16 * WORD_COUNT).rev() {
+        let shift = Vector::splat(4 * (window % 16) as u64);
+        for (table, words) in terms {
+            sum.add_multiple(table, &words[window / 16].shift_right_by(shift));
+        }
+        if window > 0 {
+            sum.double_repeatedly(4);
+        }
+    }
+    sum
+}
+
+/// Multiplies `point` by two scalars, sharing the tables and three quarters of the doublings.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn multiply_twice(point: &Point, first: &Words, second: &Words) -> [Point; 2] {
+    let mut point = *point;
+    let mut build_table = |is_last: bool| {
+        let table = Table::new(&point);
+        if !is_last {
+            point.double_repeatedly(64);
+        }
+        table
+    };
+    let tables =
+        [&build_table(false), &build_table(false), &build_table(false), &build_table(true)];
+    let multiply = |words: &Words| {
+        let get_term = |index: usize| (tables[index], std::array::from_ref(&words[index]));
+        sum_products(&[get_term(0), get_term(1), get_term(2), get_term(3)])
+    };
+    [multiply(first), multiply(second)]
+}
+
+impl FixedBaseTable {
+    /// Builds the table of the point that is in every lane of `point`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn new(point: &Point) -> Self {
+        let (mut lanes, mut power) = (*point, *point);
+        for _ in 1..LANE_COUNT {
+            power.double_repeatedly(32);
+            lanes = lanes.permute(&Vector::from_lanes([1, 2, 3, 4, 5, 6, 7, 8]), &power);
+        }
+        let mut tables = [Table::default(); 8];
+        for table in &mut tables {
+            *table = Table::new(&lanes);
+            lanes.double_repeatedly(4);
+        }
+        Self(tables)
+    }
+
+    /// Adds one product, spread over all lanes of `sum`. Lane `j` of `digits` holds 32 bits: the
+    /// digits `8j` to `8j + 7`, each plus 8.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn add_product(&self, digits: &Vector, sum: &mut Point) {
+        let mut nibbles = *digits;
+        for table in &self.0 {
+            sum.add_multiple(table, &nibbles);
+            nibbles = nibbles.shift_right::<4>();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! X25519 (RFC 7748 section 5) on eight independent inputs.
+
+use super::edwards::{Point, swap_if};
+use super::field::{Field, Words};
+use super::vector::Vector;
+
+/// Eight `u` coordinates, each `numerator / denominator`.
+#[derive(Clone, Copy)]
+pub(super) struct Projective {
+    numerator: Field,
+    pub(super) denominator: Field,
+}
+
+impl Projective {
+    /// Applies the birational map `u = (1 + y) / (1 - y)`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn from_edwards(point: &Point) -> Self {
+        Self { numerator: (point.z + point.y).reduce(), denominator: (point.z - point.y).reduce() }
+    }
+
+    /// Runs the Montgomery ladder. The scalars are clamped, so that no final swap is needed.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn multiply(scalars: &Words, coordinates: &Words) -> Self {
+        const A24: Field = Field::splat([121_665, 0, 0, 0, 0]);
+        let x1 = Field::from_words(coordinates);
+        let (mut x2, mut z2) = (Field::ONE.widen(), Field::ZERO.widen());
+        let (mut x3, mut z3) = (x1.widen(), Field::ONE.widen());
+        let mut previous_bit = Vector::ZERO;
+        for index in (0..255).rev() {
+            let bit = scalars[index / 64].shift_right_by(Vector::splat(index as u64 % 64));
+            let swap = Some((bit ^ previous_bit).shift_left::<63>().is_negative());
+            previous_bit = bit;
+            let (a, c) = swap_if(swap, (x2 + z2).reduce(), (x3 + z3).reduce());
+            let (b, d) = swap_if(swap, (x2 - z2).reduce(), (x3 - z3).reduce());
+            let (aa, bb) = (a.square_unreduced(), b.square_unreduced());
+            let (da, cb) = (d.multiply_unreduced(a), c.multiply_unreduced(b));
+            let e = (aa - bb).reduce();
+            x3 = (da + cb).reduce().square_unreduced();
+            z3 = x1.multiply_unreduced((da - cb).reduce().square());
+            x2 = aa.reduce().multiply_unreduced(bb.reduce());
+            z2 = e.multiply_unreduced((aa + A24.multiply_unreduced(e)).reduce());
+        }
+        Self { numerator: x2.reduce(), denominator: z2.reduce() }
+    }
+
+    /// Returns the encoding, given `power` from `raise_to_p58(denominator)`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn finish_encoding(&self, power: &Field) -> Words {
+        (self.numerator * self.denominator.finish_inversion(*power)).to_words()
+    }
+}

@@ -1,0 +1,90 @@
+//! Up to eight HPKE base-mode encryptions (RFC 9180) whose X25519 operations run in lanes.
+//!
+//! The `hpke` crate cannot take an external Diffie-Hellman result, so the sender's key schedule is
+//! repeated here. The output equals that crate's byte for byte, and only that crate decrypts.
+
+use chacha20poly1305::ChaCha20Poly1305;
+use chacha20poly1305::aead::{Aead, KeyInit, Payload};
+use curve25519_dalek::Scalar;
+use curve25519_dalek::scalar::clamp_integer;
+use hmac::{Hmac, Mac};
+use rand_core::CryptoRng;
+use sha2::Sha256;
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::field::raise_to_p58;
+use super::lanes::{get_generator_table, load_strings, store_strings, sum_fixed_products};
+use super::montgomery::Projective;
+use super::vector::LANE_COUNT;
+use crate::backend::SealJob;
+use crate::secret::draw_bytes;
+use crate::wire::get_array;
+
+/// `"HPKE-v1" || suite_id` of the KEM and of the key schedule.
+const KEM_PREFIX: &[u8] = b"HPKE-v1KEM\x00\x20";
+const SCHEDULE_PREFIX: &[u8] = b"HPKE-v1HPKE\x00\x20\x00\x01\x00\x03";
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn seal_all<const N: usize>(
+    jobs: &[SealJob<'_>; N],
+    rng: &mut dyn CryptoRng,
+) -> [Option<Vec<u8>>; N] {
+    const { assert!(N > 0 && N <= LANE_COUNT) };
+    let private_keys: Zeroizing<[_; N]> = Zeroizing::new(std::array::from_fn(|_| {
+        let key = extract(KEM_PREFIX, &[], "dkp_prk", &*draw_bytes::<32>(rng));
+        clamp_integer(*expand(KEM_PREFIX, &key, "sk", &[], 32))
+    }));
+    let scalars = Zeroizing::new(private_keys.map(Scalar::from_bytes_mod_order));
+    let items = scalars.each_ref().map(|scalar| [(get_generator_table(), scalar)]);
+    let public = Projective::from_edwards(&sum_fixed_products(&items)[0]);
+    let recipients = load_strings(jobs.iter().map(|job| job.recipient.0));
+    let shared = Projective::multiply(&load_strings(*private_keys), &recipients);
+    let mut powers = [public.denominator, shared.denominator];
+    raise_to_p58(&mut powers);
+    let public_keys = store_strings(&public.finish_encoding(&powers[0]));
+    let shared_values = Zeroizing::new(store_strings(&shared.finish_encoding(&powers[1])));
+    std::array::from_fn(|lane| encrypt(&jobs[lane], &public_keys[lane], &shared_values[lane]))
+}
+
+fn encrypt(job: &SealJob<'_>, public_key: &[u8; 32], shared_value: &[u8; 32]) -> Option<Vec<u8>> {
+    if shared_value.ct_eq(&[0; 32]).into() {
+        return None;
+    }
+    let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
+    let kem_context = [*public_key, job.recipient.0];
+    let shared_secret = expand(KEM_PREFIX, &key, "shared_secret", kem_context.as_flattened(), 32);
+
+    let psk_id_hash = extract(SCHEDULE_PREFIX, &[], "psk_id_hash", &[]);
+    let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", job.info);
+    let context = [&[0], &psk_id_hash[..], &info_hash[..]].concat();
+    let secret = extract(SCHEDULE_PREFIX, &*shared_secret, "secret", &[]);
+    let key = expand(SCHEDULE_PREFIX, &secret, "key", &context, 32);
+    let nonce = expand(SCHEDULE_PREFIX, &secret, "base_nonce", &context, 12);
+
+    let payload = Payload { msg: job.plaintext, aad: job.associated_data };
+    let cipher = ChaCha20Poly1305::new((&*key).into());
+    let ciphertext = cipher.encrypt(get_array::<12>(&*nonce, 0).into(), payload).ok()?;
+    Some([public_key, &ciphertext[..]].concat())
+}
+
+/// The RFC's `LabeledExtract`.
+fn extract(prefix: &[u8], salt: &[u8], label: &str, input: &[u8]) -> Zeroizing<[u8; 32]> {
+    compute_hmac(salt, &[prefix, label.as_bytes(), input])
+}
+
+/// The RFC's `LabeledExpand` for a `length` of at most 32. The result is the first `length` bytes.
+fn expand(
+    prefix: &[u8],
+    key: &[u8; 32],
+    label: &str,
+    info: &[u8],
+    length: u16,
+) -> Zeroizing<[u8; 32]> {
+    compute_hmac(key, &[&length.to_be_bytes(), prefix, label.as_bytes(), info, &[1]])
+}
+
+fn compute_hmac(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; 32]> {
+    let mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts keys of every length");
+    Zeroizing::new(parts.iter().fold(mac, Mac::chain_update).finalize().into_bytes().into())
+}

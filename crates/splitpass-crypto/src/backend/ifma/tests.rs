@@ -1,0 +1,131 @@
+//! Checks the limb bounds that `field` states, at their extremes, against big integers.
+
+use std::array;
+
+use num_bigint::BigUint;
+use proptest::prelude::*;
+
+use super::Ifma;
+use super::edwards::Point;
+use super::field::{Field, PRODUCT_BOUND, REDUCED_BOUND, SUBTRAHEND_BOUND, Unreduced};
+use super::lanes::store_strings;
+use super::vector::{LANE_COUNT, Vector};
+
+type Limbs = [[u64; LANE_COUNT]; 5];
+
+/// Generates limbs of at most `maximum`, mostly at the extremes and around the limbs of p.
+fn generate_limbs(maximum: u64) -> impl Strategy<Value = Limbs> {
+    let limb = prop_oneof![
+        4 => Just(maximum),
+        3 => Just((1 << 51) - 1),
+        1 => (1u64 << 51) - 20..(1 << 51) + 2,
+        1 => 0..2u64,
+        2 => 0..=maximum,
+    ];
+    prop::collection::vec(limb, 5 * LANE_COUNT)
+        .prop_map(|limbs| array::from_fn(|index| limbs.as_chunks().0[index]))
+}
+
+fn get_modulus() -> BigUint {
+    (BigUint::from(1u8) << 255) - 19u8
+}
+
+fn get_values(vectors: [Vector; 5]) -> [BigUint; LANE_COUNT] {
+    array::from_fn(|lane| {
+        let limbs = vectors.iter().rev().map(|vector| vector.to_lanes()[lane]);
+        limbs.fold(BigUint::ZERO, |value, limb| (value << 51) + limb) % get_modulus()
+    })
+}
+
+/// Asserts that every limb of `result` is below `bound` and every lane is congruent to `expected`.
+#[track_caller]
+fn assert_result(result: [Vector; 5], bound: u64, expected: impl Fn(usize) -> BigUint) {
+    assert!(result.iter().flat_map(|vector| vector.to_lanes()).all(|limb| limb < bound));
+    assert_eq!(get_values(result), array::from_fn(|lane| expected(lane) % get_modulus()));
+}
+
+fn is_skipped() -> bool {
+    let is_unsupported = Ifma::detect().is_none();
+    if is_unsupported {
+        eprintln!("skipped: the processor does not support AVX-512 IFMA");
+    }
+    is_unsupported
+}
+
+proptest! {
+    #[test]
+    fn products_stay_below_their_bound(
+        left in generate_limbs(REDUCED_BOUND - 1),
+        right in generate_limbs(REDUCED_BOUND - 1),
+    ) {
+        if is_skipped() {
+            return Ok(());
+        }
+        let [left, right] = [left, right].map(|limbs| Field(limbs.map(Vector::from_lanes)));
+        let (x, y) = (get_values(left.0), get_values(right.0));
+        assert_result(left.multiply_unreduced(right).0, PRODUCT_BOUND, |lane| &x[lane] * &y[lane]);
+        assert_result(left.square_unreduced().0, PRODUCT_BOUND, |lane| &x[lane] * &x[lane]);
+    }
+
+    #[test]
+    fn reduction_accepts_every_limb(limbs in generate_limbs(u64::MAX)) {
+        if is_skipped() {
+            return Ok(());
+        }
+        let input = Unreduced(limbs.map(Vector::from_lanes));
+        let values = get_values(input.0);
+        assert_result(input.reduce().0, REDUCED_BOUND, |lane| values[lane].clone());
+    }
+
+    #[test]
+    fn subtraction_does_not_underflow(
+        left in generate_limbs(SUBTRAHEND_BOUND - 1),
+        right in generate_limbs(SUBTRAHEND_BOUND - 1),
+    ) {
+        if is_skipped() {
+            return Ok(());
+        }
+        let [left, right] = [left, right].map(|limbs| Unreduced(limbs.map(Vector::from_lanes)));
+        let (x, y) = (get_values(left.0), get_values(right.0));
+        let bound = SUBTRAHEND_BOUND + (1 << 61);
+        assert_result((left - right).0, bound, |lane| &x[lane] + get_modulus() - &y[lane]);
+    }
+
+    #[test]
+    fn encoding_is_canonical(limbs in generate_limbs(REDUCED_BOUND - 1)) {
+        if is_skipped() {
+            return Ok(());
+        }
+        let field = Field(limbs.map(Vector::from_lanes));
+        let values = get_values(field.0);
+        let strings = store_strings(&field.to_words());
+        assert_eq!(strings.map(|string| BigUint::from_bytes_le(&string)), values);
+        assert_eq!(field.is_negative().declassify(), values.each_ref().map(|value| value.bit(0)));
+        assert_eq!(field.is_zero().declassify(), values.map(|value| value == BigUint::ZERO));
+    }
+
+    /// The formulas are polynomials, so coordinates that are off the curve test them as well.
+    #[test]
+    #[allow(unsafe_code)]
+    fn point_formulas_accept_the_largest_limbs(
+        limbs in prop::array::uniform8(generate_limbs(PRODUCT_BOUND - 1)),
+    ) {
+        if is_skipped() {
+            return Ok(());
+        }
+        let apply_formulas = |[x, y, z, t, x2, y2, z2, t2]: [Unreduced; 8]| {
+            let mut point = Point { x, y, z, t };
+            // SAFETY: `is_skipped` detected the callee's target features.
+            let sum = unsafe { point.add(&Point { x: x2, y: y2, z: z2, t: t2 }) };
+            // SAFETY: as above.
+            unsafe { point.double_repeatedly(2) };
+            [sum.x, sum.y, sum.z, sum.t, point.x, point.y, point.z, point.t]
+        };
+        let inputs = limbs.map(|limbs| Unreduced(limbs.map(Vector::from_lanes)));
+        let expected = apply_formulas(inputs.map(|input| input.reduce().widen()));
+        for (result, expected) in apply_formulas(inputs).into_iter().zip(expected) {
+            let expected = get_values(expected.0);
+            assert_result(result.0, PRODUCT_BOUND, |lane| expected[lane].clone());
+        }
+    }
+}
