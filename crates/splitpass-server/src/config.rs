@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,9 @@ pub struct NodeConfig {
     /// Bounds on each source address.
     #[serde(default)]
     pub rate_limit: RateLimitConfig,
+    /// Memory and group commit of the store.
+    #[serde(default)]
+    pub storage: StorageConfig,
     /// The diagnostic log on standard error.
     #[serde(default)]
     pub log: LogConfig,
@@ -116,6 +120,16 @@ pub struct RateLimitConfig {
     pub trusted_proxies: Vec<IpNet>,
 }
 
+/// Memory and group commit of the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StorageConfig {
+    /// The bound on writes that are held in memory until a checkpoint.
+    pub memory_budget_mib: NonZeroU32,
+    /// The least time between the starts of two group commits.
+    pub commit_interval_us: u32,
+}
+
 /// The diagnostic log on standard error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -154,6 +168,7 @@ impl NodeConfig {
             public_certificate: None,
             limits: LimitConfig::default(),
             rate_limit: RateLimitConfig::default(),
+            storage: StorageConfig::default(),
             log: LogConfig::default(),
         }
     }
@@ -211,6 +226,32 @@ impl NodeConfig {
             )),
             None => Ok(()),
         }
+    }
+}
+
+impl LimitConfig {
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        Duration::from_millis(self.request_timeout_ms.get().into())
+    }
+
+    pub(crate) fn get_idle_timeout(&self) -> Duration {
+        Duration::from_millis(self.idle_timeout_ms.get().into())
+    }
+
+    pub(crate) fn get_target_queueing_delay(&self) -> Duration {
+        Duration::from_millis(self.target_queueing_delay_ms.get().into())
+    }
+}
+
+impl StorageConfig {
+    pub(crate) fn get_commit_interval(&self) -> Duration {
+        Duration::from_micros(self.commit_interval_us.into())
+    }
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { memory_budget_mib: require_nonzero::<512>(), commit_interval_us: 1000 }
     }
 }
 

@@ -27,6 +27,9 @@ pub enum ServerError {
         /// The operating system's error.
         reason: std::io::Error,
     },
+    /// The data directory is locked, damaged or in another format.
+    #[error(transparent)]
+    Store(#[from] splitpass_store::DiskError),
     /// The operating system refused a thread, a signal handler or a descriptor.
     #[error("cannot start the runtime: {0}")]
     Runtime(std::io::Error),

@@ -1,28 +1,33 @@
 //! Runs one Splitpass node.
-#![allow(unused_variables)]
+//!
+//! This crate drives [`splitpass_protocol::node::Node`] with real sockets, clocks and storage. It
+//! holds no protocol logic. [`run`] serves the node that a [`NodeConfig`] describes, and
+//! [`PeerClient`] talks to nodes as one of the operators.
 
+mod admin;
+mod batch;
 mod config;
+mod environment;
 mod error;
+mod files;
+mod https;
+mod logging;
+mod monitoring;
+mod overload;
+mod peer;
+mod rate_limit;
+mod runtimes;
+mod server;
+mod shutdown;
+mod sockets;
+mod tls;
 
-use std::path::Path;
-
-pub use config::{
+pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
+pub use self::config::{
     FileConfig, LimitConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
-    PublicCertificateConfig, RateLimitConfig,
+    PublicCertificateConfig, RateLimitConfig, StorageConfig,
 };
-pub use error::ServerError;
-
-/// Creates the data directory of a node of a new cluster.
-pub fn initialize_data_directory(config: &NodeConfig) -> Result<(), ServerError> {
-    todo!()
-}
-
-/// Serves until SIGTERM or SIGINT. Blocks; must not be called inside a tokio runtime.
-pub fn run(config: NodeConfig) -> Result<(), ServerError> {
-    todo!()
-}
-
-/// Checks everything that [`run`] reads, apart from the data directory.
-pub fn check_config(config: &NodeConfig) -> Result<(), ServerError> {
-    todo!()
-}
+pub use self::error::ServerError;
+pub use self::files::{check_config, force_rebuild, initialize_data_directory, read_private_file};
+pub use self::peer::PeerClient;
+pub use self::server::run;

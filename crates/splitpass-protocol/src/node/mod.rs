@@ -121,7 +121,8 @@ impl Node {
         *self.keys.write() = keys;
     }
 
-    fn get_keys(&self) -> Arc<OperatorKeys> {
+    /// Returns the operator's private keys.
+    pub fn get_keys(&self) -> Arc<OperatorKeys> {
         Arc::clone(&self.keys.read())
     }
 

@@ -1,0 +1,180 @@
+//! Requests from an operator's administrators to its own nodes, over the peer port.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_protocol::cluster::ClusterDocument;
+use splitpass_protocol::encoding::{DecodeError, decode, encode};
+use splitpass_protocol::node::{NetworkError, Store};
+use splitpass_protocol::{AccountId, OperatorIndex};
+
+use crate::server::Server;
+
+/// An administrator's request to one node.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AdminRequest {
+    /// Answered by [`AdminResponse::Status`].
+    GetStatus,
+    /// Answered by [`AdminResponse::Cluster`].
+    GetCluster,
+    /// Merges a `cluster.json`, which the node then passes on to its peers. Answered by
+    /// [`AdminResponse::Cluster`].
+    UpdateCluster(Box<ClusterDocument>),
+    /// Reads `cluster.json`, keys and certificates again. Answered by [`AdminResponse::Done`].
+    Reload,
+    /// Gives this operator's approval of a reset. The node must own the account. Answered by
+    /// [`AdminResponse::Done`].
+    ApproveReset {
+        /// The account.
+        account: AccountId,
+        /// The temporary recovery key.
+        reset_key: PublicSigningKey,
+        /// How long the approval is valid.
+        lifetime_s: u64,
+    },
+    /// Copies the data directory while the node serves. Answered by [`AdminResponse::Done`].
+    Backup {
+        /// The absolute path of an empty or missing directory on the node's machine.
+        destination: String,
+    },
+}
+
+/// The response to an [`AdminRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AdminResponse {
+    /// The request has taken effect.
+    Done,
+    /// See [`AdminRequest::GetStatus`].
+    Status(NodeStatus),
+    /// The newest `cluster.json` that the node has accepted.
+    Cluster(Box<ClusterDocument>),
+}
+
+/// A node's readiness, and the progress of takeovers and key rotation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct NodeStatus {
+    /// Whether the node answers for all partitions that the shard map assigns to it.
+    pub is_ready: bool,
+    /// The revision of the node's `cluster.json`.
+    pub cluster_revision: u64,
+    /// The hash of the node's `cluster.json`.
+    pub cluster_digest: Digest,
+    /// The highest key epoch whose private keys the node has loaded.
+    pub newest_key_epoch: u32,
+    /// Partitions that the shard map assigns to the node.
+    pub assigned_partition_count: u64,
+    /// Assigned partitions that the node serves. The rest await a takeover.
+    pub served_partition_count: u64,
+    /// Partitions that are assigned to another node and not yet deleted here.
+    pub outgoing_partition_count: u64,
+    /// Records in served partitions, tombstones included.
+    pub record_count: u64,
+    /// Registered accounts by the key epoch to which this operator's share is sealed.
+    pub account_counts_by_key_epoch: BTreeMap<u32, u64>,
+}
+
+/// Why an [`AdminRequest`] failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// No response arrived. The request may still have taken effect.
+    #[error("the node is unreachable: {0}")]
+    Unreachable(#[from] NetworkError),
+    /// The node did not carry out the request.
+    #[error("the node refused: {0}")]
+    Refused(String),
+    /// The response does not decode.
+    #[error("the node's response is invalid: {0}")]
+    Invalid(#[from] DecodeError),
+}
+
+/// Returns an encoded `Result<AdminResponse, String>`.
+pub(crate) async fn handle_admin_request(
+    server: &Arc<Server>,
+    caller: OperatorIndex,
+    address: SocketAddr,
+    payload: &[u8],
+) -> Vec<u8> {
+    let operator = server.config.operator;
+    let request = if caller == operator {
+        decode::<AdminRequest>(payload).map_err(|error| error.to_string())
+    } else {
+        Err(format!("operator {caller} cannot administer a node of operator {operator}"))
+    };
+    let action = request.as_ref().map_or(Some("invalid"), AdminRequest::get_audited_action);
+    let result = match request {
+        Ok(request) => serve_request(server, request).await.map_err(|error| error.to_string()),
+        Err(reason) => Err(reason),
+    };
+    if let Some(action) = action {
+        let error = result.as_ref().err();
+        tracing::info!(target: "audit", action, %caller, %address, error, "administrative request");
+    }
+    encode(&result)
+}
+
+async fn serve_request(
+    server: &Arc<Server>,
+    request: AdminRequest,
+) -> Result<AdminResponse, Box<dyn std::error::Error + Send + Sync>> {
+    let get_cluster =
+        || AdminResponse::Cluster(Box::new(server.node.get_cluster().get_document().clone()));
+    match request {
+        AdminRequest::GetStatus => return Ok(AdminResponse::Status(get_status(server))),
+        AdminRequest::GetCluster => return Ok(get_cluster()),
+        AdminRequest::UpdateCluster(document) => {
+            server.node.update_cluster(&document)?;
+            server.refresh_tls_roots();
+            server.store.wait_until_durable(server.store.get_written_position()).await?;
+            return Ok(get_cluster());
+        }
+        AdminRequest::Reload => server.reload()?,
+        AdminRequest::ApproveReset { account, reset_key, lifetime_s } => {
+            server.node.approve_reset(account, reset_key, Duration::from_secs(lifetime_s)).await?
+        }
+        AdminRequest::Backup { destination } => {
+            if !Path::new(&destination).is_absolute() {
+                return Err(format!("destination {destination:?} is not an absolute path").into());
+            }
+            let store = Arc::clone(&server.store);
+            tokio::task::spawn_blocking(move || store.write_backup(Path::new(&destination)))
+                .await??;
+        }
+    }
+    Ok(AdminResponse::Done)
+}
+
+fn get_status(server: &Server) -> NodeStatus {
+    let cluster = server.node.get_cluster();
+    let recovery = server.node.get_recovery_statistics();
+    let repair = server.node.get_repair_statistics();
+    NodeStatus {
+        is_ready: server.is_ready(),
+        cluster_revision: cluster.get_revision(),
+        cluster_digest: *cluster.get_digest(),
+        newest_key_epoch: server.node.get_keys().get_newest_key_epoch(),
+        assigned_partition_count: recovery.assigned_partition_count as u64,
+        served_partition_count: recovery.served_partition_count as u64,
+        outgoing_partition_count: recovery.outgoing_partition_count as u64,
+        record_count: repair.record_count,
+        account_counts_by_key_epoch: repair.account_counts_by_key_epoch,
+    }
+}
+
+impl AdminRequest {
+    /// Returns the request's name in the audit log, or `None` if it changes and reveals nothing.
+    fn get_audited_action(&self) -> Option<&'static str> {
+        match self {
+            Self::GetStatus | Self::GetCluster => None,
+            Self::UpdateCluster(_) => Some("update_cluster"),
+            Self::Reload => Some("reload"),
+            Self::ApproveReset { .. } => Some("approve_reset"),
+            Self::Backup { .. } => Some("backup"),
+        }
+    }
+}

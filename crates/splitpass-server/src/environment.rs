@@ -1,0 +1,72 @@
+//! The real clock, randomness, tasks and network behind a node.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::future::BoxFuture;
+use rand::Rng;
+use splitpass_crypto::{
+    CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
+};
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::node::{Environment, NetworkError};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+
+use crate::PeerClient;
+use crate::batch::Batcher;
+
+thread_local! {
+    static EVALUATIONS: Batcher<StartJob, Result<StartOutput, CryptoError>> =
+        Batcher::new(evaluate_batch);
+    static SIGNATURES: Batcher<SignJob, Signature> = Batcher::new(sign_batch);
+}
+
+/// Timers and tasks belong to the runtime of the calling thread, so a request stays on its worker.
+pub(crate) struct SystemEnvironment {
+    start_time: Instant,
+    peers: PeerClient,
+}
+
+impl SystemEnvironment {
+    pub(crate) fn new(peers: PeerClient) -> Self {
+        Self { start_time: Instant::now(), peers }
+    }
+}
+
+impl Environment for SystemEnvironment {
+    fn get_monotonic_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        rand::rng().fill_bytes(bytes);
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn call_peer(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        request: Vec<u8>,
+    ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
+        self.peers.call(operator, node, request)
+    }
+
+    fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {
+        EVALUATIONS.with(|batcher| batcher.submit(job))
+    }
+
+    fn sign(&self, job: SignJob) -> BoxFuture<'static, Signature> {
+        SIGNATURES.with(|batcher| batcher.submit(job))
+    }
+}

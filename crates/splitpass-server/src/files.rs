@@ -1,0 +1,107 @@
+//! The files that `node.toml` names.
+
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use splitpass_crypto::Zeroizing;
+use splitpass_protocol::cluster::{Cluster, OperatorKeys};
+use splitpass_protocol::node::recovery::initialize_store;
+use splitpass_store::{DiskStore, StoreOptions};
+
+use crate::tls::{TlsContext, TlsIdentity};
+use crate::{NodeConfig, ServerError};
+
+/// The private keys and certificates of a node, which a reload replaces.
+pub(crate) struct Credentials {
+    pub(crate) keys: Arc<OperatorKeys>,
+    pub(crate) identity: TlsIdentity,
+}
+
+/// Creates the data directory of a node of a new cluster.
+pub fn initialize_data_directory(config: &NodeConfig) -> Result<(), ServerError> {
+    let cluster = load_cluster(config)?;
+    Ok(DiskStore::initialize(&build_store_options(config), |store| {
+        initialize_store(store, &cluster, config.operator, config.node)
+    })?)
+}
+
+/// Makes a stopped node rebuild from its peers at its next start.
+pub fn force_rebuild(config: &NodeConfig) -> Result<(), ServerError> {
+    Ok(DiskStore::mark_suspect(&build_store_options(config))?)
+}
+
+/// Checks everything that [`crate::run`] reads, apart from the data directory.
+pub fn check_config(config: &NodeConfig) -> Result<(), ServerError> {
+    crate::logging::parse_filter(&config.log)?;
+    Credentials::load(config)?.verify(config, &load_cluster(config)?).map(drop)
+}
+
+/// Reads a text file that holds secrets. Fails if anyone but its owner has access to it.
+pub fn read_private_file(path: &Path) -> Result<Zeroizing<String>, ServerError> {
+    let read = || {
+        let mut file = std::fs::File::open(path)?;
+        let mode = file.metadata()?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(std::io::Error::other(format!(
+                "the permissions are {mode:o}, which gives other users access; run chmod 600"
+            )));
+        }
+        let mut text = Zeroizing::new(String::new());
+        file.read_to_string(&mut text)?;
+        Ok(text)
+    };
+    read().map_err(ServerError::for_file(path))
+}
+
+pub(crate) fn load_cluster(config: &NodeConfig) -> Result<Cluster, ServerError> {
+    let path = &config.files.cluster;
+    let text = std::fs::read_to_string(path).map_err(ServerError::for_file(path))?;
+    Cluster::from_json(&text).map_err(ServerError::for_file(path))
+}
+
+pub(crate) fn build_store_options(config: &NodeConfig) -> StoreOptions {
+    StoreOptions {
+        guard_path: config.files.high_water_mark.clone(),
+        memory_budget_bytes: config.storage.memory_budget_mib.get() as usize * (1 << 20),
+        commit_interval: config.storage.get_commit_interval(),
+        ..StoreOptions::new(&config.files.data_directory)
+    }
+}
+
+impl Credentials {
+    pub(crate) fn load(config: &NodeConfig) -> Result<Self, ServerError> {
+        let path = &config.files.operator_keys;
+        let keys = OperatorKeys::from_file_text(&read_private_file(path)?)
+            .map_err(ServerError::for_file(path))?;
+        if keys.get_operator() != config.operator {
+            return Err(ServerError::for_file(path)(format!(
+                "these are the keys of operator {}, but node.toml names operator {}",
+                keys.get_operator(),
+                config.operator
+            )));
+        }
+        Ok(Self { keys: Arc::new(keys), identity: TlsIdentity::load(config)? })
+    }
+
+    /// Checks that `cluster` lists the keys and trusts the certificate.
+    pub(crate) fn verify(
+        &self,
+        config: &NodeConfig,
+        cluster: &Cluster,
+    ) -> Result<TlsContext, ServerError> {
+        self.verify_keys(config, cluster)?;
+        let tls = TlsContext::new(self.identity.clone(), cluster);
+        tls.verify_own_chain().map_err(ServerError::for_file(&config.files.certificate))?;
+        Ok(tls)
+    }
+
+    pub(crate) fn verify_keys(
+        &self,
+        config: &NodeConfig,
+        cluster: &Cluster,
+    ) -> Result<(), ServerError> {
+        self.keys.validate(cluster).map_err(ServerError::for_file(&config.files.operator_keys))
+    }
+}

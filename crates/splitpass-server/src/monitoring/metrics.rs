@@ -1,0 +1,140 @@
+//! The metrics that the transport records. No label depends on a client's input.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use splitpass_protocol::message::{Refusal, Reply, Request};
+use strum::IntoStaticStr;
+
+const DURATION_BUCKETS_S: [f64; 13] =
+    [0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0];
+
+pub(crate) struct Metrics {
+    requests: Family<RequestLabels, Counter>,
+    request_durations: Family<Label<&'static str>, Histogram, fn() -> Histogram>,
+    connections: Family<Label<&'static str>, Counter>,
+    pub(crate) peer_handshake_failures: Counter,
+    pub(crate) has_reload_failed: Gauge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum RequestKind {
+    Start,
+    Finish,
+    Release,
+    Confirm,
+    Authorize,
+    Write,
+    CheckSession,
+    GetCluster,
+    GetStatus,
+    Invalid,
+}
+
+/// What became of a client's TCP connection.
+#[derive(Clone, Copy, Debug, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum ConnectionResult {
+    Established,
+    /// The client left before the node read its `ClientHello`.
+    Abandoned,
+    HandshakeFailed,
+    HandshakeTimeout,
+    RateLimited,
+    Shed,
+    TooMany,
+}
+
+pub(super) type Label<Value> = [(&'static str, Value); 1];
+type RequestLabels = [(&'static str, &'static str); 2];
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            requests: Family::default(),
+            request_durations: Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_S)),
+            connections: Family::default(),
+            peer_handshake_failures: Counter::default(),
+            has_reload_failed: Gauge::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub(crate) fn record_request(&self, kind: RequestKind, reply: &Reply, duration: Duration) {
+        self.count_request(kind, reply.result.as_ref().map_or_else(get_refusal_name, |_| "ok"));
+        let labels = [("kind", kind.into())];
+        self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
+    pub(crate) fn record_abandoned_request(&self, kind: RequestKind) {
+        self.count_request(kind, "abandoned");
+    }
+
+    pub(crate) fn record_connection(&self, result: ConnectionResult) {
+        self.connections.get_or_create(&[("result", result.into())]).inc();
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register("requests", "Client requests", self.requests.clone());
+        registry.register(
+            "request_duration_seconds",
+            "Time from the first byte of a request to its response",
+            self.request_durations.clone(),
+        );
+        registry.register("connections", "Client connections", self.connections.clone());
+        registry.register(
+            "peer_handshake_failures",
+            "Connections to the peer port that failed to authenticate",
+            self.peer_handshake_failures.clone(),
+        );
+        registry.register(
+            "reload_failed",
+            "Whether the last reload of keys and certificates failed",
+            self.has_reload_failed.clone(),
+        );
+    }
+
+    fn count_request(&self, kind: RequestKind, result: &'static str) {
+        self.requests.get_or_create(&[("kind", kind.into()), ("result", result)]).inc();
+    }
+}
+
+impl From<&Request> for RequestKind {
+    fn from(request: &Request) -> Self {
+        match request {
+            Request::Start(_) => Self::Start,
+            Request::Finish(_) => Self::Finish,
+            Request::Release { .. } => Self::Release,
+            Request::Confirm(_) => Self::Confirm,
+            Request::Authorize(_) => Self::Authorize,
+            Request::Write(_) => Self::Write,
+            Request::CheckSession(_) => Self::CheckSession,
+            Request::GetCluster => Self::GetCluster,
+            Request::GetStatus => Self::GetStatus,
+        }
+    }
+}
+
+fn get_refusal_name(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::UnknownFormatVersion(_) => "unknown_format_version",
+        Refusal::InvalidRequest(_) => "invalid_request",
+        Refusal::ClockSkew => "clock_skew",
+        Refusal::StaleEpochs(_) => "stale_epochs",
+        Refusal::Busy => "busy",
+        Refusal::Throttled { .. } => "throttled",
+        Refusal::UnknownHandshake => "unknown_handshake",
+        Refusal::InvalidProof => "invalid_proof",
+        Refusal::UsernameTaken => "username_taken",
+        Refusal::Undecided => "undecided",
+        Refusal::Overloaded => "overloaded",
+        Refusal::RateLimited => "rate_limited",
+        Refusal::NotReady(_) => "not_ready",
+    }
+}

@@ -1,0 +1,104 @@
+//! The metrics that are read from the node and its store at each scrape.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use splitpass_protocol::OperatorIndex;
+
+use super::metrics::Label;
+use crate::server::Server;
+
+#[rustfmt::skip]
+pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
+    let login = server.node.get_login_statistics();
+    let write = server.node.get_write_statistics();
+    let repair = server.node.get_repair_statistics();
+    let recovery = server.node.get_recovery_statistics();
+    let store = server.store.get_statistics();
+    let connections = &server.client_connections;
+
+    for (name, help, value) in [
+        ("evaluations", "Starts answered with an evaluation", login.evaluation_count),
+        ("reservations", "Starts answered with a reservation", login.reservation_count),
+        ("logins", "Statements signed after a proof of the password", login.finish_count),
+        ("shed_starts", "Starts refused because of overload", login.shed_count),
+        ("peer_confirmations", "Attempts removed on signatures from peers", login.peer_confirmation_count),
+        ("ballots", "Paxos ballots started", write.ballot_count),
+        ("retried_ballots", "Paxos ballots that followed a failed one", write.retried_ballot_count),
+        ("adopted_records", "Records adopted from any source", repair.adopted_count),
+        ("fetched_records", "Records fetched from peers", repair.fetched_count),
+        ("record_conflicts", "Certified records that differ at an equal version", repair.conflict_count),
+        ("account_syncs", "Pulls of one account from the peers", repair.sync_count),
+        ("limited_account_syncs", "Pulls refused by their rate limit", repair.limited_sync_count),
+        ("takeovers", "Partitions taken over", recovery.takeover_count),
+        ("failed_takeovers", "Takeovers that failed and will be repeated", recovery.failed_takeover_count),
+        ("fenced_partitions", "Partitions given up to another node", recovery.fenced_partition_count),
+        ("rollbacks", "Proofs by a peer that the store was rolled back", recovery.rollback_count),
+        ("fsyncs", "Group commits of the log", store.sync_count),
+        ("log_written_bytes", "Bytes appended to the log", store.log_written_bytes),
+        ("checkpoints", "Completed checkpoints", store.checkpoint_count),
+        ("storage_errors", "Failed group commits and checkpoints", store.io_error_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let sync_seconds = ConstCounter::new(store.sync_duration.as_secs_f64());
+    registry.register("fsync_seconds", "Time spent in group commits", sync_seconds);
+
+    for (name, help, value) in [
+        ("ready", "Whether the node answers for all its partitions", server.is_ready().into()),
+        ("cluster_revision", "The revision of cluster.json", server.node.get_cluster().get_revision()),
+        ("clock_trusted", "Whether the node trusts its wall clock", recovery.is_time_trusted.into()),
+        ("open_connections", "Open client connections", connections.get_open_count() as u64),
+        ("max_connections", "The bound on open client connections", connections.get_max_count() as u64),
+        ("requests_in_flight", "Client requests in progress", server.shutdown.get_in_flight_count() as u64),
+        ("open_handshakes", "Logins between start and finish", login.handshake_count),
+        ("unconfirmed_attempts", "Attempts that count toward a guess limit", login.attempt_count),
+        ("throttled_accounts", "Real and unknown accounts at their guess limit", login.throttled_account_count),
+        ("undecided_writes", "Paxos instances in progress", write.driven_instance_count),
+        ("records", "Records, tombstones included", repair.record_count),
+        ("unreadable_shares", "Accounts whose share this operator cannot open", repair.unreadable_share_count),
+        ("assigned_partitions", "Partitions in the shard map", recovery.assigned_partition_count as u64),
+        ("served_partitions", "Assigned partitions that are served", recovery.served_partition_count as u64),
+        ("outgoing_partitions", "Moved partitions that are not yet deleted", recovery.outgoing_partition_count as u64),
+        ("storage_healthy", "Whether the last log write and checkpoint succeeded", store.is_healthy.into()),
+        ("log_queue_depth", "Write batches that await a group commit", store.written_position.saturating_sub(store.durable_position)),
+        ("storage_memory_bytes", "Memory of writes that await a checkpoint", store.memory_bytes),
+        ("database_bytes", "The size of the LMDB file", store.database_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::<u64>::new(value));
+    }
+    for (name, help, value) in [
+        ("queueing_delay_seconds", "Time for which a runnable task waits", server.overload.get_queueing_delay().as_secs_f64()),
+        ("shed_fraction", "The fraction of new logins that is refused", server.overload.get_shed_fraction()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+
+    let account_counts = repair.account_counts_by_key_epoch.into_iter();
+    registry.register("accounts", "Registered accounts", build_gauges("key_epoch", account_counts));
+    let peers = server.config.operator.iter_peers().map(|operator: OperatorIndex| {
+        (u32::from(operator.get()), recovery.liveness[operator.to_offset()])
+    });
+    let unreachable_counts = peers.map(|(operator, liveness)| {
+        (operator, liveness.node_count.saturating_sub(liveness.reachable_node_count) as u64)
+    });
+    registry.register(
+        "unreachable_peer_nodes",
+        "Nodes that share a partition with this one and missed the last heartbeat",
+        build_gauges("peer", unreachable_counts),
+    );
+}
+
+fn build_gauges(
+    label: &'static str,
+    values: impl Iterator<Item = (u32, u64)>,
+) -> Family<Label<u32>, Gauge<u64, AtomicU64>> {
+    let family = Family::<_, Gauge<u64, AtomicU64>>::default();
+    for (label_value, value) in values {
+        family.get_or_create(&[(label, label_value)]).set(value);
+    }
+    family
+}

@@ -1,0 +1,169 @@
+//! Calls to other nodes.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::node::{NetworkError, PeerRequestClass, classify_peer_request};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use super::Lane;
+use super::frame::{Frame, FrameKind, check_length};
+use super::link::{Call, Command, Destination, run_link};
+use crate::runtimes::Executors;
+use crate::tls::{TlsContext, TlsIdentity};
+use crate::{AdminError, AdminRequest, AdminResponse, ServerError};
+
+/// Bounds the requests that await a connection or room in its socket.
+const MAX_QUEUED_COMMANDS: usize = 8192;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// Sends requests to nodes as one operator. Connections open on first use and close when idle.
+#[derive(Clone)]
+pub struct PeerClient(Arc<Links>);
+
+pub(super) struct Links {
+    pub(super) tls: watch::Receiver<Arc<TlsContext>>,
+    /// A link removes its entry under this lock, and only while its queue is empty.
+    pub(super) queues: Mutex<HashMap<Destination, Queue>>,
+    executors: Executors,
+    next_call_id: AtomicU64,
+}
+
+pub(super) struct Queue {
+    commands: mpsc::Sender<Command>,
+    free_bytes: Arc<Semaphore>,
+}
+
+/// Cancels a call unless it has completed.
+struct CancelGuard {
+    commands: Option<mpsc::Sender<Command>>,
+    call_id: u64,
+}
+
+impl PeerClient {
+    /// Authenticates with a certificate of `operator`, in PEM, and trusts the TLS roots in `cluster`.
+    ///
+    /// Must be called inside the tokio runtime that is to run the connections.
+    pub fn new(
+        operator: OperatorIndex,
+        certificate_path: &Path,
+        key_path: &Path,
+        cluster: &Cluster,
+    ) -> Result<Self, ServerError> {
+        let identity = TlsIdentity::load_pair(operator, certificate_path, key_path)?;
+        let tls = Arc::new(TlsContext::new(identity, cluster));
+        tls.verify_own_chain().map_err(ServerError::for_file(certificate_path))?;
+        Ok(Self::with_executors(watch::channel(tls).1, Executors::from_current_runtime()))
+    }
+
+    /// Sends an encoded `PeerRequest` to `node` of `operator` and returns the encoded response.
+    ///
+    /// The request is queued at once and delivered even if the future is dropped, except for a
+    /// forwarded start request. The caller applies its own timeout.
+    pub fn call(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        request: Vec<u8>,
+    ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
+        let class = classify_peer_request(&request);
+        self.send_frame(operator, node, FrameKind::Request, class, request)
+    }
+
+    /// Sends `request` to `node` of this client's own operator. Fails if the node is silent for 4 s.
+    pub async fn administer(
+        &self,
+        node: &NodeAddress,
+        request: &AdminRequest,
+    ) -> Result<AdminResponse, AdminError> {
+        let operator = self.0.tls.borrow().identity.operator;
+        let (kind, class) = (FrameKind::AdminRequest, PeerRequestClass::Bulk);
+        let response = self.send_frame(operator, node, kind, class, encode(request)).await?;
+        decode::<Result<_, String>>(&response)?.map_err(AdminError::Refused)
+    }
+
+    pub(crate) fn with_executors(
+        tls: watch::Receiver<Arc<TlsContext>>,
+        executors: Executors,
+    ) -> Self {
+        let next_call_id = AtomicU64::new(1);
+        Self(Arc::new(Links { tls, queues: Mutex::default(), executors, next_call_id }))
+    }
+
+    fn send_frame(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        kind: FrameKind,
+        class: PeerRequestClass,
+        payload: Vec<u8>,
+    ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
+        let lane = if class == PeerRequestClass::Bulk { Lane::Bulk } else { Lane::Interactive };
+        let destination = Destination { operator, address: node.peer_address.clone(), lane };
+        let call_id = self.0.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let (response_sender, response) = oneshot::channel();
+        let frame = Frame { kind, call_id, payload };
+        match self.enqueue_call(destination, frame, response_sender) {
+            Err(error) => Box::pin(ready(Err(error))),
+            Ok(commands) => {
+                let is_cancellable = class == PeerRequestClass::ForwardedStart;
+                let mut guard =
+                    CancelGuard { commands: is_cancellable.then_some(commands), call_id };
+                Box::pin(async move {
+                    let result = response.await;
+                    guard.disarm();
+                    result.unwrap_or_else(|_| Err(NetworkError("the link stopped".to_owned())))
+                })
+            }
+        }
+    }
+
+    fn enqueue_call(
+        &self,
+        destination: Destination,
+        frame: Frame,
+        response: oneshot::Sender<Result<Vec<u8>, NetworkError>>,
+    ) -> Result<mpsc::Sender<Command>, NetworkError> {
+        check_length(frame.payload.len()).map_err(|error| NetworkError(error.to_string()))?;
+        let mut queues = self.0.queues.lock();
+        let queue = queues.entry(destination).or_insert_with_key(|destination| {
+            let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMANDS);
+            let link = run_link(
+                Arc::downgrade(&self.0),
+                self.0.tls.clone(),
+                destination.clone(),
+                receiver,
+            );
+            destination.lane.select_executor(&self.0.executors).spawn(link);
+            Queue { commands, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }
+        });
+        let build_full_error = || NetworkError("the queue to the peer is full".to_owned());
+        let _queued_bytes = Arc::clone(&queue.free_bytes)
+            .try_acquire_many_owned(frame.payload.len() as u32)
+            .map_err(|_| build_full_error())?;
+        let call = Call { frame, response, _queued_bytes };
+        queue.commands.try_send(Command::Call(call)).map_err(|_| build_full_error())?;
+        Ok(queue.commands.clone())
+    }
+}
+
+impl CancelGuard {
+    fn disarm(&mut self) {
+        self.commands = None;
+    }
+}
+
+impl Drop for CancelGuard {
+    fn drop(&mut self) {
+        if let Some(commands) = &self.commands {
+            let _ = commands.try_send(Command::Cancel(self.call_id));
+        }
+    }
+}

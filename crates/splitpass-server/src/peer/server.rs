@@ -1,0 +1,161 @@
+//! Serves other nodes, and this operator's administrators.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_protocol::node::{PeerRequestClass, classify_peer_request};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsAcceptor;
+
+use super::frame::{Frame, FrameKind, FrameReader, write_frames};
+use super::{Lane, Preamble, wait_for_revocation};
+use crate::admin::handle_admin_request;
+use crate::runtimes::Executors;
+use crate::server::Server;
+use crate::sockets::{ConnectionLimit, ConnectionPermit, accept_connection};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_HANDSHAKES: usize = 512;
+const MAX_CONNECTIONS_PER_OPERATOR: usize = 640;
+/// Bounds the requests in progress on one connection. Beyond it, the connection is not read.
+const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
+/// The least that a request counts toward [`MAX_IN_FLIGHT_BYTES`], for its task and its response.
+const MIN_INTERACTIVE_BYTES: usize = 8 << 10;
+const MIN_BULK_BYTES: usize = 1 << 20;
+
+/// A connection whose caller is not yet authenticated.
+struct Handshake {
+    address: SocketAddr,
+    deadline: Instant,
+    operator_limits: Arc<[Arc<ConnectionLimit>; OPERATOR_COUNT]>,
+    permit: ConnectionPermit,
+}
+
+/// The authenticated end of a connection.
+#[derive(Clone, Copy)]
+struct Caller {
+    operator: OperatorIndex,
+    address: SocketAddr,
+    lane: Lane,
+}
+
+pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, listener: TcpListener) {
+    let handshake_limit = ConnectionLimit::new(MAX_HANDSHAKES);
+    let operator_limits =
+        Arc::new(std::array::from_fn(|_| ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR)));
+    loop {
+        let (stream, address) = accept_connection(&listener).await;
+        let Some(permit) = handshake_limit.try_acquire() else { continue };
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        let operator_limits = Arc::clone(&operator_limits);
+        let handshake = Handshake { address, deadline, operator_limits, permit };
+        let (server, executors) = (Arc::clone(&server), executors.clone());
+        tokio::spawn(async move {
+            if let Err(error) = dispatch_connection(server, &executors, stream, handshake).await {
+                tracing::debug!(%address, %error, "inbound peer connection ended");
+            }
+        });
+    }
+}
+
+/// Reads the preamble and moves the connection to the threads of its lane.
+async fn dispatch_connection(
+    server: Arc<Server>,
+    executors: &Executors,
+    mut stream: TcpStream,
+    handshake: Handshake,
+) -> io::Result<()> {
+    let mut preamble = [0; 3];
+    timeout_at(handshake.deadline, stream.read_exact(&mut preamble)).await??;
+    let preamble = Preamble::parse(preamble)?;
+    let executor = preamble.lane.select_executor(executors);
+    executor.spawn(serve_connection(server, stream.into_std()?, preamble, handshake)).await?
+}
+
+async fn serve_connection(
+    server: Arc<Server>,
+    stream: std::net::TcpStream,
+    Preamble { lane, operator }: Preamble,
+    handshake: Handshake,
+) -> io::Result<()> {
+    let mut tls = server.tls.subscribe();
+    let context = Arc::clone(&tls.borrow_and_update());
+    let config = &context.get_operator(operator).map_err(io::Error::other)?.inbound_config;
+    let accept = TlsAcceptor::from(Arc::clone(config)).accept(TcpStream::from_std(stream)?);
+    let stream = (timeout_at(handshake.deadline, accept).await?)
+        .inspect_err(|_| _ = server.metrics.peer_handshake_failures.inc())?;
+    drop(handshake.permit);
+    let _permit = handshake.operator_limits[operator.to_offset()]
+        .try_acquire()
+        .ok_or_else(|| io::Error::other(format!("operator {operator} has too many connections")))?;
+
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    let caller = Caller { operator, address: handshake.address, lane };
+    let (reader, writer) = tokio::io::split(stream);
+    let (response_sender, mut responses) =
+        mpsc::channel(MAX_IN_FLIGHT_BYTES / MIN_INTERACTIVE_BYTES);
+    tokio::select! {
+        biased;
+        error = wait_for_revocation(tls, operator, chain) => Err(error),
+        result = write_frames(writer, &mut responses, |(frame, _permit)| Some(frame)) => result,
+        result = read_requests(&server, caller, reader, response_sender) => result,
+    }
+}
+
+async fn read_requests(
+    server: &Arc<Server>,
+    caller: Caller,
+    reader: impl AsyncRead + Unpin,
+    responses: mpsc::Sender<(Frame, OwnedSemaphorePermit)>,
+) -> io::Result<()> {
+    let mut reader = FrameReader::new(reader);
+    let free_bytes = Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES));
+    let min_bytes = if caller.lane == Lane::Bulk { MIN_BULK_BYTES } else { MIN_INTERACTIVE_BYTES };
+    // Dropping the set cancels the requests of a closed connection.
+    let mut handlers = JoinSet::new();
+    let mut cancellable_handlers = HashMap::<u64, AbortHandle>::new();
+    loop {
+        let Frame { kind, call_id, payload } = reader.read_frame().await?;
+        while let Some(result) = handlers.try_join_next() {
+            if let Ok(finished_call_id) = result {
+                cancellable_handlers.remove(&finished_call_id);
+            }
+        }
+        match kind {
+            FrameKind::Keepalive => continue,
+            FrameKind::Cancel => {
+                cancellable_handlers.remove(&call_id).inspect(|handler| handler.abort());
+                continue;
+            }
+            FrameKind::Request | FrameKind::AdminRequest => {}
+            FrameKind::Response => return Err(io::Error::other("unexpected Response frame")),
+        }
+        let is_cancellable = classify_peer_request(&payload) == PeerRequestClass::ForwardedStart;
+        let acquire =
+            Arc::clone(&free_bytes).acquire_many_owned(payload.len().max(min_bytes) as u32);
+        let permit = acquire.await.map_err(io::Error::other)?;
+        let (server, responses) = (Arc::clone(server), responses.clone());
+        let handler = handlers.spawn(async move {
+            let payload = if kind == FrameKind::AdminRequest {
+                handle_admin_request(&server, caller.operator, caller.address, &payload).await
+            } else {
+                server.node.handle_peer_request(caller.operator, &payload).await
+            };
+            let _ = responses
+                .send((Frame { kind: FrameKind::Response, call_id, payload }, permit))
+                .await;
+            call_id
+        });
+        if is_cancellable {
+            cancellable_handlers.insert(call_id, handler);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The threads of a node.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::JoinHandle;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
+
+/// One single-threaded runtime per worker, and one shared runtime for everything else.
+///
+/// Workers serve clients and short peer requests. Rebuilds, repair and administration run on the
+/// background runtime, where a long computation or a cold read delays no login.
+pub(crate) struct Runtimes {
+    workers: Vec<Worker>,
+    pub(crate) background: Runtime,
+}
+
+/// Spawns tasks on [`Runtimes`].
+#[derive(Clone)]
+pub(crate) struct Executors {
+    pub(crate) workers: Arc<[Handle]>,
+    pub(crate) background: Handle,
+    next_worker_index: Arc<AtomicUsize>,
+}
+
+struct Worker {
+    handle: Handle,
+    stop_sender: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Runtimes {
+    pub(crate) fn start(worker_count: usize) -> io::Result<Self> {
+        // With two threads, one computation cannot delay the heartbeats.
+        let background = Builder::new_multi_thread()
+            .worker_threads(worker_count.clamp(2, 16))
+            .thread_name("background")
+            .enable_all()
+            .build()?;
+        let workers = (0..worker_count).map(Worker::start).collect::<io::Result<_>>()?;
+        Ok(Self { workers, background })
+    }
+
+    pub(crate) fn get_executors(&self) -> Executors {
+        Executors {
+            workers: self.workers.iter().map(|worker| worker.handle.clone()).collect(),
+            background: self.background.handle().clone(),
+            next_worker_index: Arc::default(),
+        }
+    }
+
+    /// Drops every task and joins the workers. A backup in progress is abandoned.
+    pub(crate) fn stop(self) {
+        for worker in self.workers {
+            drop(worker.stop_sender);
+            let _ = worker.thread.join();
+        }
+        self.background.shutdown_timeout(std::time::Duration::from_secs(2));
+    }
+}
+
+impl Executors {
+    /// Uses the calling thread's runtime for every task.
+    pub(crate) fn from_current_runtime() -> Self {
+        let handle = Handle::current();
+        Self {
+            workers: Arc::new([handle.clone()]),
+            background: handle,
+            next_worker_index: Arc::default(),
+        }
+    }
+
+    /// Returns the workers in rotation.
+    pub(crate) fn select_worker(&self) -> &Handle {
+        &self.workers[self.next_worker_index.fetch_add(1, Ordering::Relaxed) % self.workers.len()]
+    }
+}
+
+impl Worker {
+    fn start(index: usize) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread =
+            std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+                let _ = runtime.block_on(stop_receiver);
+                runtime.shutdown_background();
+            })?;
+        Ok(Self { handle, stop_sender, thread })
+    }
+}

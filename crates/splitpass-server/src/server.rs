@@ -1,0 +1,192 @@
+//! Start-up, reload and shutdown of a node.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_protocol::node::{Node, NodeParameters, Store};
+use splitpass_store::DiskStore;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::environment::SystemEnvironment;
+use crate::files::{Credentials, build_store_options, load_cluster};
+use crate::https::{CorsPolicy, serve_clients};
+use crate::monitoring::{Metrics, serve_monitoring};
+use crate::overload::OverloadControl;
+use crate::peer::serve_peers;
+use crate::rate_limit::RateLimiter;
+use crate::runtimes::{Executors, Runtimes};
+use crate::shutdown::Shutdown;
+use crate::sockets::{ConnectionLimit, bind_listener, bind_listeners, reserve_client_descriptors};
+use crate::tls::TlsContext;
+use crate::{NodeConfig, PeerClient, ServerError};
+
+/// How often the TLS roots are compared with the node's `cluster.json`, which peers update.
+const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What all connections of a node share.
+pub(crate) struct Server {
+    pub(crate) config: NodeConfig,
+    pub(crate) node: Arc<Node>,
+    pub(crate) store: Arc<DiskStore>,
+    pub(crate) tls: watch::Sender<Arc<TlsContext>>,
+    pub(crate) cors: CorsPolicy,
+    pub(crate) client_connections: Arc<ConnectionLimit>,
+    pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
+    pub(crate) overload: Arc<OverloadControl>,
+    pub(crate) shutdown: Shutdown,
+    pub(crate) metrics: Metrics,
+}
+
+/// Serves until SIGTERM or SIGINT, and reloads keys and certificates on SIGHUP.
+///
+/// Blocks, and installs the process's `tracing` subscriber. Must not be called inside a runtime.
+pub fn run(config: NodeConfig) -> Result<(), ServerError> {
+    let _log_guards = crate::logging::install_subscriber(&config)?;
+    let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
+        .map_or(1, NonZeroUsize::get);
+    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
+    let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
+    runtimes.stop();
+    result
+}
+
+async fn serve_until_signal(config: NodeConfig, executors: Executors) -> Result<(), ServerError> {
+    let listen_for = |kind| signal(kind).map_err(ServerError::Runtime);
+    let mut terminate = listen_for(SignalKind::terminate())?;
+    let mut interrupt = listen_for(SignalKind::interrupt())?;
+    let mut hangup = listen_for(SignalKind::hangup())?;
+    let server = Server::start(config, executors)?;
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+            _ = hangup.recv() => drop(server.reload()),
+            () = tokio::time::sleep(CLUSTER_POLL_INTERVAL) => server.refresh_tls_roots(),
+        }
+    }
+    tracing::info!("shutting down");
+    server.shutdown.drain().await;
+    let flush = server.store.wait_until_durable(server.store.get_written_position());
+    if !matches!(tokio::time::timeout(FINAL_FLUSH_TIMEOUT, flush).await, Ok(Ok(()))) {
+        tracing::warn!("cannot flush the log; no acknowledged write is affected");
+    }
+    tracing::info!(target: "audit", "node stopped");
+    Ok(())
+}
+
+impl Server {
+    /// Must be called inside the background runtime, which then runs the node's own tasks.
+    fn start(config: NodeConfig, executors: Executors) -> Result<Arc<Self>, ServerError> {
+        let pinned_cluster = load_cluster(&config)?;
+        let credentials = Credentials::load(&config)?;
+        credentials.verify_keys(&config, &pinned_cluster)?;
+        let descriptor_count = reserve_client_descriptors().map_err(ServerError::Runtime)?;
+        let max_connections = config.limits.max_connections.get().min(descriptor_count);
+        let store = Arc::new(DiskStore::open(&build_store_options(&config))?);
+
+        // Until here connections are refused, which clients and peers handle faster than silence.
+        let worker_count = executors.workers.len();
+        let client_listeners = bind_listeners(config.listen.client, worker_count)?;
+        let peer_listener = bind_listener(config.listen.peer)?;
+        let metrics_listener = config.listen.metrics.map(bind_listener).transpose()?;
+
+        let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
+        let tls = watch::Sender::new(Arc::new(tls));
+        let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
+        let node = Node::start(NodeParameters {
+            operator: config.operator,
+            id: config.node,
+            cluster: Arc::new(pinned_cluster),
+            keys: Arc::clone(&credentials.keys),
+            store_origin: store.get_origin(),
+            store: Arc::clone(&store) as _,
+            environment: Arc::new(SystemEnvironment::new(peers)),
+        })
+        .map_err(ServerError::for_file(&config.files.data_directory))?;
+        store.acknowledge_origin()?;
+        // The store may hold updates that the pinned file lacks, such as the certificate's root.
+        tls.send_replace(Arc::new(credentials.verify(&config, &node.get_cluster())?));
+
+        let server = Arc::new(Self {
+            cors: CorsPolicy::new(&config.cors_origins),
+            client_connections: ConnectionLimit::new(max_connections),
+            rate_limiter: RateLimiter::new(&config.rate_limit),
+            overload: OverloadControl::new(worker_count, config.limits.get_target_queueing_delay()),
+            shutdown: Shutdown::new(),
+            metrics: Metrics::default(),
+            config,
+            node,
+            store,
+            tls,
+        });
+        for (index, listener) in client_listeners.into_iter().enumerate() {
+            let worker = &executors.workers[index];
+            worker.spawn(serve_clients(Arc::clone(&server), register_listener(worker, listener)?));
+            worker.spawn(Arc::clone(&server.overload).run_probe(index));
+        }
+        let background = &executors.background;
+        background.spawn(Arc::clone(&server.overload).run_controller(Arc::clone(&server.node)));
+        let peer_listener = register_listener(background, peer_listener)?;
+        background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
+        if let Some(listener) = metrics_listener {
+            let listener = register_listener(background, listener)?;
+            background.spawn(serve_monitoring(Arc::clone(&server), listener));
+        }
+
+        let NodeConfig { operator, node, listen, .. } = &server.config;
+        let origin = server.store.get_origin();
+        tracing::info!(target: "audit", version = env!("CARGO_PKG_VERSION"), ?origin, "node started");
+        tracing::info!(
+            %operator, node = node.0, client_address = %listen.client, peer_address = %listen.peer,
+            worker_count, max_connections, "listening"
+        );
+        Ok(server)
+    }
+
+    /// Reads `cluster.json`, the private keys and the certificates again. After an error the node
+    /// keeps its keys and certificates.
+    pub(crate) fn reload(&self) -> Result<(), ServerError> {
+        let result = self.replace_credentials();
+        self.metrics.has_reload_failed.set(result.is_err().into());
+        match &result {
+            Ok(()) => tracing::info!(target: "audit", "reloaded keys and certificates"),
+            Err(error) => tracing::error!(target: "audit", %error, "reload failed"),
+        }
+        result
+    }
+
+    fn replace_credentials(&self) -> Result<(), ServerError> {
+        let credentials = Credentials::load(&self.config)?;
+        (self.node.update_cluster(load_cluster(&self.config)?.get_document()))
+            .map_err(ServerError::for_file(&self.config.files.cluster))?;
+        let tls = credentials.verify(&self.config, &self.node.get_cluster())?;
+        self.node.set_keys(credentials.keys);
+        self.tls.send_replace(Arc::new(tls));
+        Ok(())
+    }
+
+    /// Makes TLS trust the roots in the newest `cluster.json` that the node has accepted.
+    pub(crate) fn refresh_tls_roots(&self) {
+        self.tls.send_if_modified(|tls| {
+            let cluster = self.node.get_cluster();
+            let is_outdated = tls.cluster_digest != *cluster.get_digest();
+            if is_outdated {
+                *tls = Arc::new(TlsContext::new(tls.identity.clone(), &cluster));
+            }
+            is_outdated
+        });
+    }
+}
+
+fn register_listener(
+    runtime: &Handle,
+    listener: std::net::TcpListener,
+) -> Result<TcpListener, ServerError> {
+    let _context = runtime.enter();
+    TcpListener::from_std(listener).map_err(ServerError::Runtime)
+}

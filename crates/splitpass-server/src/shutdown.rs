@@ -1,0 +1,74 @@
+//! Lets the logins and writes in progress finish before the node stops.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// How long after its start request a client may still be running Argon2id.
+const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(crate) struct Shutdown {
+    start_time: Instant,
+    is_draining: AtomicBool,
+    /// Milliseconds after `start_time`.
+    grace_period_end_ms: AtomicU64,
+    in_flight_count: AtomicUsize,
+}
+
+/// One request that the node is serving.
+pub(crate) struct InFlightRequest<'a>(&'a Shutdown);
+
+impl Shutdown {
+    pub(crate) fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            is_draining: AtomicBool::new(false),
+            grace_period_end_ms: AtomicU64::new(0),
+            in_flight_count: AtomicUsize::new(0),
+        }
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// Returns whether a login or a write may begin.
+    pub(crate) fn admit_start(&self) -> bool {
+        let is_admitted = !self.is_draining();
+        if is_admitted {
+            let end_ms = (self.start_time.elapsed() + HANDSHAKE_GRACE_PERIOD).as_millis() as u64;
+            self.grace_period_end_ms.store(end_ms, Relaxed);
+        }
+        is_admitted
+    }
+
+    pub(crate) fn track_request(&self) -> InFlightRequest<'_> {
+        self.in_flight_count.fetch_add(1, Relaxed);
+        InFlightRequest(self)
+    }
+
+    pub(crate) fn get_in_flight_count(&self) -> usize {
+        self.in_flight_count.load(Relaxed)
+    }
+
+    /// Refuses further starts, and completes when those admitted have had time to finish.
+    pub(crate) async fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        let wait_until_idle = async {
+            while self.get_in_flight_count() > 0
+                || self.start_time.elapsed().as_millis()
+                    < self.grace_period_end_ms.load(Relaxed).into()
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, wait_until_idle).await;
+    }
+}
+
+impl Drop for InFlightRequest<'_> {
+    fn drop(&mut self) {
+        self.0.in_flight_count.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,140 @@
+//! Listening sockets and the descriptor limit.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::ServerError;
+
+/// The kernel lowers this to its own maximum.
+const BACKLOG: i32 = 4096;
+/// The delay after an error such as an exhausted descriptor table, which would otherwise spin.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Descriptors for peer connections and files, unless that is over a quarter of the limit.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 4096;
+
+/// Bounds a number of open connections.
+pub(crate) struct ConnectionLimit {
+    open_count: AtomicUsize,
+    max_count: usize,
+}
+
+/// One open connection in a [`ConnectionLimit`].
+pub(crate) struct ConnectionPermit(Arc<ConnectionLimit>);
+
+impl ConnectionLimit {
+    pub(crate) fn new(max_count: usize) -> Arc<Self> {
+        Arc::new(Self { open_count: AtomicUsize::new(0), max_count })
+    }
+
+    pub(crate) fn try_acquire(self: &Arc<Self>) -> Option<ConnectionPermit> {
+        let previous_count = self.open_count.fetch_add(1, Ordering::Relaxed);
+        let permit = ConnectionPermit(Arc::clone(self));
+        (previous_count < self.max_count).then_some(permit)
+    }
+
+    pub(crate) fn get_open_count(&self) -> usize {
+        self.open_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_max_count(&self) -> usize {
+        self.max_count
+    }
+
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.get_open_count() >= self.max_count - self.max_count / 8
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.0.open_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Raises the soft descriptor limit and returns how many descriptors client connections may use.
+pub(crate) fn reserve_client_descriptors() -> io::Result<usize> {
+    let limit = rlimit::increase_nofile_limit(1 << 20)?;
+    Ok((limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 4)).try_into().unwrap_or(usize::MAX))
+}
+
+/// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, ServerError> {
+    create_socket(address)
+        .and_then(|socket| listen(socket, address))
+        .map_err(|reason| ServerError::Listen { address, reason })
+}
+
+/// Binds `count` listeners, among which the kernel distributes the connections to `address`.
+#[cfg(target_os = "linux")]
+pub(crate) fn bind_listeners(
+    address: SocketAddr,
+    count: usize,
+) -> Result<Vec<std::net::TcpListener>, ServerError> {
+    let bind_all = || {
+        // `SO_REUSEPORT` alone would silently share the port with another node of the same user.
+        create_socket(address)?.bind(&address.into())?;
+        let bind_one = |_| {
+            let socket = create_socket(address)?;
+            socket.set_reuse_port(true)?;
+            listen(socket, address)
+        };
+        (0..count).map(bind_one).collect::<io::Result<_>>()
+    };
+    bind_all().map_err(|reason| ServerError::Listen { address, reason })
+}
+
+/// Returns `count` descriptors of one listener: only Linux balances `SO_REUSEPORT` sockets.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn bind_listeners(
+    address: SocketAddr,
+    count: usize,
+) -> Result<Vec<std::net::TcpListener>, ServerError> {
+    let listener = bind_listener(address)?;
+    (0..count).map(|_| listener.try_clone().map_err(ServerError::Runtime)).collect()
+}
+
+/// Returns the next connection, retrying after errors.
+pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    Ok(socket)
+}
+
+fn listen(socket: Socket, address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_node_cannot_share_the_client_port() {
+        let listeners = bind_listeners("127.0.0.1:0".parse().unwrap(), 1).unwrap();
+        let error = bind_listeners(listeners[0].local_addr().unwrap(), 2).unwrap_err();
+        assert!(matches!(error, ServerError::Listen { .. }), "{error}");
+    }
+}
