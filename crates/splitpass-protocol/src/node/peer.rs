@@ -48,7 +48,7 @@ pub fn classify_peer_request(encoded: &[u8]) -> PeerRequestClass {
     const START: u8 = 0;
     match *encoded {
         [_, FORWARD | FORWARD_TO_HOLDER, START, ..] => PeerRequestClass::ForwardedStart,
-        [_, REPAIR, ..] => PeerRequestClass::Bulk,
+        [_, REPAIR, tag, ..] if repair::PeerRequest::is_bulk_tag(tag) => PeerRequestClass::Bulk,
         [_, RECOVERY, tag, ..] if recovery::PeerRequest::is_bulk_tag(tag) => PeerRequestClass::Bulk,
         _ => PeerRequestClass::Interactive,
     }

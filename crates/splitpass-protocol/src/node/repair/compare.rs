@@ -16,7 +16,7 @@ use crate::encoding::DecodeError;
 use crate::message::Refusal;
 use crate::node::write::{Record, RecordVersion};
 use crate::node::{self, Node, PeerError};
-use crate::{AccountId, OperatorIndex, Partition};
+use crate::{AccountId, OPERATOR_COUNT, OperatorIndex, Partition};
 
 /// The timeout of a request whose response is small and read from memory or a few rows.
 pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,7 +25,9 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The number of parts into which one request divides a differing range.
 const FANOUT: usize = 64;
 /// A differing range with at most this many records is listed and not divided.
-const MAX_LEAF_RECORD_COUNT: u64 = 64;
+const MAX_LISTED_RECORD_COUNT: u64 = 64;
+/// A locally empty range with at most this many records is copied and not divided.
+const MAX_COPIED_RECORD_COUNT: u64 = 4096;
 
 /// A node of another operator, from which this node pulls.
 #[derive(Clone)]
@@ -76,25 +78,37 @@ impl Peer {
     ) -> Result<(), PeerError> {
         while let Some(range) = ranges.pop() {
             let parts = range.split(FANOUT);
+            let summarize = |part: &BucketRange| self.node.repair.index.summarize_ranges(&[*part]);
+            let earlier_summaries: Vec<_> = parts.iter().map(summarize).collect();
             let request = PeerRequest::GetSummaries(parts.clone());
             let summaries = match self.call(request, SHORT_TIMEOUT).await? {
                 PeerResponse::Summaries(summaries) if summaries.len() == parts.len() => summaries,
                 _ => return Err(build_invalid_response("one summary per range")),
             };
-            let (mut empty_parts, mut differing_parts) = (Vec::new(), Vec::new());
-            for (part, remote) in parts.into_iter().zip(summaries) {
-                let local = self.node.repair.index.summarize_ranges(&[part]);
-                if remote == local || remote.record_count == 0 {
+            let (mut large_parts, mut empty_parts, mut differing_parts) = (vec![], vec![], vec![]);
+            for ((part, earlier), remote) in parts.into_iter().zip(earlier_summaries).zip(summaries)
+            {
+                // Writes continue during the request, so the peer's summary may match either.
+                let local = summarize(&part);
+                let is_skipped =
+                    coverage == Coverage::SkipLagging && remote.progress < earlier.progress;
+                if is_skipped || remote == earlier || remote == local || remote.record_count == 0 {
                     continue;
                 }
-                if local.record_count == 0 {
-                    part.append_to(&mut empty_parts);
-                } else if part.first < part.last && remote.record_count > MAX_LEAF_RECORD_COUNT {
-                    ranges.push(part);
-                } else if coverage == Coverage::Complete || remote.progress >= local.progress {
-                    part.append_to(&mut differing_parts);
+                let (leaves, max_record_count) = match local.record_count {
+                    0 => (&mut empty_parts, MAX_COPIED_RECORD_COUNT),
+                    _ => (&mut differing_parts, MAX_LISTED_RECORD_COUNT),
+                };
+                if part.first < part.last && remote.record_count > max_record_count {
+                    large_parts.push(part);
+                } else {
+                    part.append_to(leaves);
                 }
             }
+            // The comparisons with the four peers start at different parts, and so share the work.
+            let first_index = large_parts.len() * self.operator.to_offset() / OPERATOR_COUNT;
+            large_parts.rotate_left(first_index);
+            ranges.append(&mut large_parts);
             self.copy_all_records(&empty_parts).await?;
             self.copy_superseding_records(&differing_parts).await?;
         }

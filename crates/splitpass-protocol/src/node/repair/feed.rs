@@ -10,9 +10,9 @@ use crate::message::Refusal;
 use crate::node::write::RecordVersion;
 use crate::node::{Node, NodeParameters, StoreError, StoreOrigin, Table, WriteBatch};
 
-/// The entries that a feed keeps: an hour at 70 writes a second. A follower that is further behind
+/// The entries that a feed keeps: 35 minutes at 500 writes a second. A follower that is further behind
 /// finds the rest by comparing digests.
-const FEED_CAPACITY: u64 = 1 << 18;
+const FEED_CAPACITY: u64 = 1 << 20;
 /// The key in [`Table::Metadata`] of the cursor after the last entry.
 const FEED_END_KEY: &[u8] = b"repair/feed";
 
@@ -64,7 +64,10 @@ impl FeedCursor {
     }
 }
 
-/// Returns the page at `cursor`, or the oldest one if `cursor` is not in this node's feed.
+/// Returns the page at `cursor`, or the last page if `cursor` is not in this node's feed.
+///
+/// A follower without a valid cursor is new or rebuilt and holds most of the records already, so a
+/// comparison of digests costs less than reading the whole feed.
 pub(super) async fn read_feed(
     node: &Node,
     ranges: &[BucketRange],
@@ -72,7 +75,10 @@ pub(super) async fn read_feed(
 ) -> Result<FeedPage, Refusal> {
     let end = node.repair.index.get_feed_end();
     let cursor = cursor.filter(|it| it.feed_id == end.feed_id && it.sequence <= end.sequence);
-    let first = cursor.map_or(0, |it| it.sequence).max(end.sequence.saturating_sub(FEED_CAPACITY));
+    let first = match cursor {
+        Some(cursor) => cursor.sequence.max(end.sequence.saturating_sub(FEED_CAPACITY)),
+        None => end.sequence.saturating_sub(MAX_VERSIONS_PER_MESSAGE as u64),
+    };
     let sequence = end.sequence.min(first + MAX_VERSIONS_PER_MESSAGE as u64);
     let summary = (sequence == end.sequence).then(|| node.repair.index.summarize_ranges(ranges));
     let mut entries = Vec::new();

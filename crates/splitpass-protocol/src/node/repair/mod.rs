@@ -39,9 +39,6 @@ pub const MAX_VERSIONS_PER_MESSAGE: usize = 4096;
 pub enum PeerRequest {
     /// A proposer's new decision. Answered by [`PeerResponse::Adopted`].
     Announce(Box<Record>),
-    /// Up to [`MAX_RECORDS_PER_MESSAGE`] records, ascending by account, for the adoption rule.
-    /// Answered by [`PeerResponse::Adopted`] once they are durable.
-    Offer(Vec<Record>),
     /// Answered by [`PeerResponse::Records`] with the account's record if it supersedes `held`.
     GetNewerRecord {
         /// The account.
@@ -49,6 +46,9 @@ pub enum PeerRequest {
         /// The sender's version.
         held: Option<RecordVersion>,
     },
+    /// Up to [`MAX_RECORDS_PER_MESSAGE`] records, ascending by account, for the adoption rule.
+    /// Answered by [`PeerResponse::Adopted`] once they are durable.
+    Offer(Vec<Record>),
     /// Answered by [`PeerResponse::Records`] with one record per account.
     GetRecords(Vec<AccountId>),
     /// Answered by [`PeerResponse::Summaries`] if the node serves the ranges.
@@ -142,6 +142,14 @@ struct Counters {
     comparison_count: AtomicU64,
     sync_count: AtomicU64,
     limited_sync_count: AtomicU64,
+}
+
+impl PeerRequest {
+    /// Returns whether the variant with the Borsh `tag` is a background transfer. A client waits for
+    /// the first two variants.
+    pub(super) fn is_bulk_tag(tag: u8) -> bool {
+        tag >= 2
+    }
 }
 
 impl State {

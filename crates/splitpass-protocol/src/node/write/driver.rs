@@ -15,7 +15,7 @@ use super::proposer::{Candidate, Proposer};
 use crate::account::Instance;
 use crate::message::Refusal;
 use crate::node::{Node, repair};
-use crate::{AccountId, OPERATOR_COUNT};
+use crate::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 /// The delay between the first ballots of successive ranks: the cost of one paused operator. It
 /// exceeds the time in which the first proposer's prepare reaches the others.
@@ -152,11 +152,17 @@ async fn propose_until_decided(node: &Arc<Node>, instance: Instance) -> Result<(
     }
 }
 
-/// Waits for the operators of lower rank, and for a ballot that is already in progress.
+/// Waits for the reachable operators of lower rank, and for a ballot that is already in progress.
 async fn wait_for_first_turn(node: &Node, instance: &Instance) -> Result<(), Refusal> {
-    let rank = get_rank(&instance.account, node.operator) as u32;
-    if rank > 0 {
-        node.environment.sleep(RANK_STAGGER * rank).await;
+    let (cluster, account) = (node.get_cluster(), &instance.account);
+    let has_priority = |peer: &OperatorIndex| {
+        let holder = node.get_holder(&cluster, *peer, cluster.get_partition(account));
+        get_rank(account, *peer) < get_rank(account, node.operator)
+            && node.is_reachable(*peer, holder.id)
+    };
+    let priority_count = node.operator.iter_peers().filter(has_priority).count() as u32;
+    if priority_count > 0 {
+        node.environment.sleep(RANK_STAGGER * priority_count).await;
     }
     let Some(first_state) = read_state(node, instance)? else {
         return Ok(());
