@@ -1,0 +1,146 @@
+//! Runs every check on every account.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Operation, Outcome, availability, guesses, linearizability};
+
+/// The most violations that a [`Report`] describes.
+const MAX_EXAMPLE_COUNT: usize = 20;
+
+/// A property that a history must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// Each account behaves as one register: no acknowledged write is lost or undone, no failed one
+    /// takes effect, and of competing writes at most one wins.
+    Linearizability,
+    /// No password succeeds after the acknowledgement of the write that replaced it.
+    Revocation,
+    /// No request is refused while three of its operators work and the account is under its limit.
+    Availability,
+    /// Every session that a client accepts is one that an application accepts.
+    Validity,
+    /// No window holds more wrong guesses than the bound.
+    GuessLimit,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The account.
+    pub account: u64,
+    /// The operations that show it.
+    pub detail: String,
+}
+
+/// The result of [`check`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The number of operations checked.
+    pub operation_count: u64,
+    /// The number of distinct accounts.
+    pub account_count: u64,
+    /// The most wrong guesses on one account in one window.
+    pub max_window_guess_count: u64,
+    /// The number of violations of each promise that has any.
+    pub violation_counts: BTreeMap<Promise, u64>,
+    /// The first violations.
+    pub examples: Vec<Violation>,
+}
+
+/// Checks `history` against every [`Promise`]. It sorts the operations.
+pub fn check(history: &mut History) -> Report {
+    history.operations.sort_unstable_by_key(|operation| (operation.account, operation.start_us));
+    let outages = availability::Outages::new(&history.outages);
+    let parameters = &history.parameters;
+    let mut report =
+        Report { operation_count: history.operations.len() as u64, ..Report::default() };
+    for operations in history.operations.chunk_by(|left, right| left.account == right.account) {
+        let guess_count = guesses::count_busiest_window(parameters, operations);
+        report.account_count += 1;
+        report.max_window_guess_count = report.max_window_guess_count.max(guess_count);
+        let mut add_violation = |promise, detail| {
+            report.add_violation(Violation { promise, account: operations[0].account, detail });
+        };
+        let guess_bound = guesses::compute_bound(parameters);
+        if guess_count > guess_bound {
+            add_violation(
+                Promise::GuessLimit,
+                format!("{guess_count} guesses in one window; the bound is {guess_bound}"),
+            );
+        }
+        for operation in operations.iter().filter(|operation| operation.outcome == Outcome::Invalid)
+        {
+            add_violation(Promise::Validity, format!("{operation:?}"));
+        }
+        for operation in availability::list_wrong_refusals(parameters, &outages, operations) {
+            add_violation(Promise::Availability, format!("{operation:?}"));
+        }
+        for (write, operation) in list_revoked_successes(operations) {
+            add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
+        }
+        if let Err(detail) = linearizability::check_account(parameters, operations) {
+            add_violation(Promise::Linearizability, detail);
+        }
+    }
+    report
+}
+
+impl Report {
+    /// Returns the number of violations of all promises.
+    pub fn count_violations(&self) -> u64 {
+        self.violation_counts.values().sum()
+    }
+
+    /// Adds the report of a history of other accounts.
+    pub fn merge(&mut self, other: Self) {
+        self.operation_count += other.operation_count;
+        self.account_count += other.account_count;
+        self.max_window_guess_count = self.max_window_guess_count.max(other.max_window_guess_count);
+        for (promise, count) in other.violation_counts {
+            *self.violation_counts.entry(promise).or_default() += count;
+        }
+        self.examples.extend(other.examples);
+        self.examples.truncate(MAX_EXAMPLE_COUNT);
+    }
+
+    /// Records a violation.
+    pub fn add_violation(&mut self, violation: Violation) {
+        *self.violation_counts.entry(violation.promise).or_default() += 1;
+        if self.examples.len() < MAX_EXAMPLE_COUNT {
+            self.examples.push(violation);
+        }
+    }
+}
+
+/// Returns each success with a password generation older than a write acknowledged before it began.
+fn list_revoked_successes(operations: &[Operation]) -> Vec<(&Operation, &Operation)> {
+    let iter_successes = || {
+        operations.iter().filter_map(|operation| match operation.outcome {
+            Outcome::Ok { version } => Some((operation, version)),
+            _ => None,
+        })
+    };
+    let mut writes: Vec<_> =
+        iter_successes().filter(|(operation, _)| operation.action.is_write()).collect();
+    writes.sort_by_key(|(write, _)| write.end_us);
+    let mut writes = writes.into_iter().peekable();
+    let mut newest_write = None;
+    let mut revoked = Vec::new();
+    for (operation, version) in iter_successes() {
+        while let Some(write) = writes.next_if(|(write, _)| write.end_us < operation.start_us) {
+            newest_write =
+                newest_write.into_iter().chain([write]).max_by_key(|(_, version)| *version);
+        }
+        if let Some((write, _)) =
+            newest_write.filter(|(_, newest_version)| version < *newest_version)
+        {
+            revoked.push((write, operation));
+        }
+    }
+    revoked
+}

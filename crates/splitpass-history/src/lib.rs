@@ -1,0 +1,17 @@
+//! A record of what clients sent and got back, and a checker of the promises against it.
+//!
+//! The simulator, the load generator and the fault harness all fill a [`History`] and call
+//! [`check`]. The checker uses nothing that an operator says about its own state.
+
+mod availability;
+mod check;
+mod file;
+mod guesses;
+mod linearizability;
+mod operation;
+
+pub use check::{Promise, Report, Violation, check};
+pub use file::FileError;
+pub use operation::{
+    Action, History, Operation, OperatorSet, Outage, Outcome, Parameters, PasswordId,
+};

@@ -1,0 +1,202 @@
+//! Linearizability of one account, with porcupine.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use porcupine_rs::{CheckResult, Model, check_operations_timeout};
+
+use crate::{Action, Operation, Outcome, Parameters, PasswordId};
+
+/// A search that takes longer counts as a violation.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// The most operations that a violation lists.
+const MAX_LISTED_COUNT: usize = 200;
+
+#[derive(Clone)]
+struct AccountModel;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    password: Option<PasswordId>,
+    recovery_code: Option<PasswordId>,
+    has_ended: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Begin(Option<PasswordId>),
+    Apply(Action, Outcome),
+    /// Writes with no result that are ordered after this step never took effect. Without it the
+    /// search would try each of them, as a failure, at every position.
+    End,
+}
+
+/// Checks the operations of one account.
+pub(crate) fn check_account(
+    parameters: &Parameters,
+    operations: &[Operation],
+) -> Result<(), String> {
+    let initial_password = parameters.initial_password;
+    if !operations.iter().any(|operation| operation.action.is_write()) {
+        let state = State::new(initial_password);
+        let is_illegal =
+            |operation: &&Operation| state.apply(operation.action, operation.outcome).is_none();
+        return operations
+            .iter()
+            .find(is_illegal)
+            .map_or(Ok(()), |operation| Err(format!("{operation:?}")));
+    }
+    check_versions(operations)?;
+    let operations = select_constraining_operations(initial_password, operations);
+    let build_entry = |op, call_time, return_time| porcupine_rs::Operation::<AccountModel> {
+        client_id: None,
+        call_time,
+        return_time,
+        op,
+        metadata: None,
+    };
+    let mut entries = vec![
+        build_entry(Step::Begin(initial_password), -2, -1),
+        build_entry(Step::End, i64::MAX - 2, i64::MAX - 1),
+    ];
+    entries.extend(operations.iter().map(|operation| {
+        let end_time = if is_pending(operation) { i64::MAX } else { operation.end_us as i64 };
+        build_entry(
+            Step::Apply(operation.action, operation.outcome),
+            operation.start_us as i64,
+            end_time,
+        )
+    }));
+    match check_operations_timeout(&entries, SEARCH_TIMEOUT) {
+        CheckResult::Ok => Ok(()),
+        result => {
+            let listed = operations.iter().take(MAX_LISTED_COUNT);
+            Err(format!("{result:?}:")
+                + &listed.map(|operation| format!("\n{operation:?}")).collect::<String>())
+        }
+    }
+}
+
+fn is_pending(operation: &Operation) -> bool {
+    operation.action.is_write()
+        && matches!(operation.outcome, Outcome::Unknown | Outcome::Abandoned)
+}
+
+/// Checks that no version has two acknowledged writes or two passwords.
+fn check_versions(operations: &[Operation]) -> Result<(), String> {
+    let get_resulting_password = |action: Action| match action {
+        Action::Login { password } => Some(password),
+        _ => action.get_new_password(),
+    };
+    let mut witnesses = BTreeMap::<u64, &Operation>::new();
+    for operation in operations {
+        let Outcome::Ok { version } = operation.outcome else { continue };
+        let Some(witness) = witnesses.insert(version, operation) else { continue };
+        if get_resulting_password(witness.action) != get_resulting_password(operation.action)
+            || witness.action.is_write() && operation.action.is_write()
+        {
+            return Err(format!("version {version} is both {witness:?} and {operation:?}"));
+        }
+        if witness.action.is_write() {
+            witnesses.insert(version, witness);
+        }
+    }
+    Ok(())
+}
+
+/// Drops operations that are legal in every order in which the rest are, so that a busy account
+/// costs no more than its writes.
+///
+/// A password that only one write sets is current for one interval. If the successful login that
+/// ends first and the one that starts last both overlap that interval, all others do.
+fn select_constraining_operations(
+    initial_password: Option<PasswordId>,
+    operations: &[Operation],
+) -> Vec<&Operation> {
+    let mut write_counts = BTreeMap::<PasswordId, usize>::new();
+    let new_passwords =
+        operations.iter().filter_map(|operation| operation.action.get_new_password());
+    for password in new_passwords.chain(initial_password) {
+        *write_counts.entry(password).or_default() += 1;
+    }
+    let mut extreme_logins = BTreeMap::<PasswordId, [&Operation; 2]>::new();
+    let mut selected = Vec::new();
+    for operation in operations {
+        match (operation.action, operation.outcome) {
+            (Action::Login { password }, Outcome::Ok { .. })
+                if write_counts.get(&password) == Some(&1) =>
+            {
+                let [first, last] = extreme_logins.entry(password).or_insert([operation; 2]);
+                *first = std::cmp::min_by_key(*first, operation, |login| login.end_us);
+                *last = std::cmp::max_by_key(*last, operation, |login| login.start_us);
+            }
+            (Action::Login { password }, Outcome::Rejected)
+                if !write_counts.contains_key(&password) => {}
+            (Action::Guess, Outcome::Rejected) => {}
+            (_, Outcome::Ok { .. } | Outcome::Rejected | Outcome::Taken) => {
+                selected.push(operation)
+            }
+            _ if is_pending(operation) => selected.push(operation),
+            _ => {}
+        }
+    }
+    selected.extend(extreme_logins.into_values().flatten());
+    selected.sort_by_key(|operation| operation.start_us);
+    selected
+}
+
+impl State {
+    fn new(password: Option<PasswordId>) -> Self {
+        Self { password, recovery_code: password, has_ended: false }
+    }
+
+    /// Returns the state after `action` succeeds, or `None` if it must fail.
+    fn compute_successor(self, action: Action) -> Option<Self> {
+        let (is_permitted, successor) = match action {
+            Action::Login { password } => (self.password == Some(password), self),
+            Action::Register { new_password } => {
+                (self.password.is_none(), Self::new(Some(new_password)))
+            }
+            Action::Change { password, new_password } => {
+                (self.password == Some(password), Self { password: Some(new_password), ..self })
+            }
+            Action::Reset { recovery_code, new_password } => {
+                (self.recovery_code == Some(recovery_code), Self::new(Some(new_password)))
+            }
+            Action::Delete { password } => (self.password == Some(password), Self::new(None)),
+            Action::Guess => (false, self),
+        };
+        is_permitted.then_some(successor)
+    }
+
+    /// Returns the state after `action` gives `outcome`, or `None` if it cannot.
+    fn apply(self, action: Action, outcome: Outcome) -> Option<Self> {
+        let successor = self.compute_successor(action);
+        match outcome {
+            _ if self.has_ended => Some(self),
+            Outcome::Ok { .. } => successor,
+            Outcome::Unknown | Outcome::Abandoned if action.is_write() => successor,
+            Outcome::Rejected | Outcome::Taken => successor.is_none().then_some(self),
+            _ => Some(self),
+        }
+    }
+}
+
+impl Model for AccountModel {
+    type State = State;
+    type Op = Step;
+    type Metadata = ();
+
+    fn init() -> State {
+        State::default()
+    }
+
+    fn step(state: &State, step: &Step) -> (bool, State) {
+        let next_state = match *step {
+            Step::Begin(password) => Some(State::new(password)),
+            Step::Apply(action, outcome) => state.apply(action, outcome),
+            Step::End => Some(State { has_ended: true, ..*state }),
+        };
+        (next_state.is_some(), next_state.unwrap_or(*state))
+    }
+}

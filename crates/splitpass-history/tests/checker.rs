@@ -1,0 +1,160 @@
+//! Each check accepts a correct history and rejects the nearest wrong one.
+
+use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
+use splitpass_history::Outcome::{
+    Abandoned, Conflict, Invalid, Rejected, Taken, Throttled, Unavailable, Unknown,
+};
+use splitpass_history::Promise::{Availability, GuessLimit, Linearizability, Revocation, Validity};
+use splitpass_history::{Action, History, Operation, OperatorSet, Outage, Outcome, Promise, check};
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::Settings;
+
+/// An action, its outcome, and its start and end in seconds.
+type Row = (Action, Outcome, u64, u64);
+
+const OLD_LOGIN: Action = Login { password: 0 };
+const NEW_LOGIN: Action = Login { password: 1 };
+const CHANGE: Action = Change { password: 0, new_password: 1 };
+
+fn succeed(version: u64) -> Outcome {
+    Outcome::Ok { version }
+}
+
+fn build_history(rows: &[Row]) -> History {
+    let mut history = History::new(&Settings::default(), Some(0));
+    history.operations.extend(rows.iter().map(|&(action, outcome, start_s, end_s)| Operation {
+        account: 7,
+        action,
+        outcome,
+        start_us: start_s * 1_000_000,
+        end_us: end_s * 1_000_000,
+        operators: OperatorSet::ALL,
+        has_device_key: false,
+    }));
+    history
+}
+
+fn list_broken_promises(mut history: History) -> Vec<Promise> {
+    check(&mut history).violation_counts.into_keys().collect()
+}
+
+#[track_caller]
+fn assert_broken(rows: &[Row], expected: &[Promise]) {
+    assert_eq!(list_broken_promises(build_history(rows)), expected);
+}
+
+#[test]
+fn old_password_ends_with_the_acknowledgement() {
+    assert_broken(&[(CHANGE, succeed(2), 1, 3), (OLD_LOGIN, succeed(1), 2, 5)], &[]);
+    assert_broken(
+        &[(CHANGE, succeed(2), 1, 3), (OLD_LOGIN, succeed(1), 4, 5)],
+        &[Linearizability, Revocation],
+    );
+    assert_broken(&[(CHANGE, succeed(2), 1, 3), (NEW_LOGIN, Rejected, 4, 5)], &[Linearizability]);
+}
+
+#[test]
+fn account_without_writes_keeps_its_password() {
+    assert_broken(&[(OLD_LOGIN, succeed(1), 1, 2), (NEW_LOGIN, Rejected, 1, 2)], &[]);
+    assert_broken(&[(OLD_LOGIN, Rejected, 1, 2)], &[Linearizability]);
+    assert_broken(&[(NEW_LOGIN, succeed(1), 1, 2)], &[Linearizability]);
+    assert_broken(&[(OLD_LOGIN, Invalid, 1, 2)], &[Validity]);
+}
+
+#[test]
+fn abandoned_write_takes_effect_at_most_once_and_is_never_undone() {
+    let (old, new) = (succeed(1), succeed(2));
+    assert_broken(&[(CHANGE, Abandoned, 1, 2), (OLD_LOGIN, old, 3, 4)], &[]);
+    assert_broken(
+        &[(CHANGE, Abandoned, 1, 2), (OLD_LOGIN, old, 3, 4), (NEW_LOGIN, new, 5, 6)],
+        &[],
+    );
+    assert_broken(
+        &[(CHANGE, Abandoned, 1, 2), (NEW_LOGIN, new, 3, 4), (OLD_LOGIN, old, 5, 6)],
+        &[Linearizability],
+    );
+    assert_broken(&[(CHANGE, Conflict, 1, 2), (NEW_LOGIN, new, 3, 4)], &[Linearizability]);
+}
+
+#[test]
+fn one_of_competing_writes_wins() {
+    let rival = Change { password: 0, new_password: 2 };
+    assert_broken(&[(CHANGE, succeed(2), 1, 3), (rival, Conflict, 1, 3)], &[]);
+    assert_broken(&[(CHANGE, succeed(2), 1, 3), (rival, succeed(3), 1, 3)], &[Linearizability]);
+    let next = Change { password: 1, new_password: 2 };
+    assert_broken(&[(CHANGE, succeed(2), 1, 3), (next, succeed(2), 4, 5)], &[Linearizability]);
+}
+
+#[test]
+fn recovery_code_works_once_and_registration_needs_a_free_name() {
+    let reset = |new_password| Reset { recovery_code: 0, new_password };
+    assert_broken(&[(reset(1), succeed(2), 1, 2), (reset(2), Rejected, 3, 4)], &[]);
+    assert_broken(
+        &[(reset(1), succeed(2), 1, 2), (reset(2), succeed(3), 3, 4)],
+        &[Linearizability],
+    );
+    let (delete, register) = (Delete { password: 0 }, Register { new_password: 1 });
+    assert_broken(
+        &[(register, Taken, 1, 2), (delete, succeed(2), 3, 4), (register, succeed(3), 5, 6)],
+        &[],
+    );
+    assert_broken(&[(register, succeed(2), 1, 2)], &[Linearizability]);
+    assert_broken(&[(delete, succeed(2), 1, 2), (register, Taken, 3, 4)], &[Linearizability]);
+}
+
+#[test]
+fn busy_account_is_checked_whole() {
+    let mut rows: Vec<_> =
+        (0..200_000).map(|time| (OLD_LOGIN, succeed(1), time, time + 300)).collect();
+    rows.push((CHANGE, Abandoned, 0, 1));
+    assert_broken(&rows, &[]);
+    rows.push((NEW_LOGIN, succeed(2), 100_000, 100_001));
+    assert_broken(&rows, &[Linearizability]);
+}
+
+#[test]
+fn guess_bound_holds_in_sliding_windows() {
+    let mut rows = vec![(Guess, Rejected, 3000, 3000); 20];
+    rows.push((NEW_LOGIN, Rejected, 6601, 6601));
+    assert_broken(&rows, &[]);
+    rows.push((NEW_LOGIN, Rejected, 6599, 6599));
+    assert_broken(&rows, &[GuessLimit]);
+    let mut history = build_history(&rows);
+    history.parameters.malicious_count = 1;
+    assert_eq!(list_broken_promises(history), []);
+}
+
+#[test]
+fn refusal_needs_three_outages() {
+    for row in [(OLD_LOGIN, Unavailable, 10, 20), (CHANGE, Unknown, 10, 20)] {
+        for (outage_count, expected) in [(2, vec![Availability]), (3, vec![])] {
+            let mut history = build_history(&[row]);
+            let build_outage = |&operator| Outage { operator, start_us: 0, end_us: 11_000_000 };
+            history.outages.extend(OperatorIndex::ALL[..outage_count].iter().map(build_outage));
+            assert_eq!(list_broken_promises(history), expected);
+        }
+    }
+}
+
+#[test]
+fn throttling_needs_failed_attempts_and_spares_a_device_key() {
+    assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
+    let mut rows = vec![(Guess, Rejected, 1, 2); 8];
+    rows.push((OLD_LOGIN, Throttled, 3, 4));
+    assert_broken(&rows, &[]);
+    let mut history = build_history(&rows);
+    history.operations[8].has_device_key = true;
+    assert_eq!(list_broken_promises(history), [Availability]);
+}
+
+#[test]
+fn files_of_several_machines_concatenate() {
+    let history = build_history(&[(CHANGE, succeed(2), 1, 3), (Guess, Rejected, 2, 5)]);
+    let mut bytes = Vec::new();
+    for _ in 0..2 {
+        history.write_to(&mut bytes).expect("a Vec accepts writes");
+    }
+    let joined = History::read_from(bytes.as_slice()).expect("the lines are valid");
+    assert_eq!(joined.operations, history.operations.repeat(2));
+    assert!(History::read_from(&b""[..]).is_err());
+}
