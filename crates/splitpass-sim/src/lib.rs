@@ -6,6 +6,8 @@
 mod clock;
 mod disk;
 mod driver;
+pub mod guesser;
+pub mod malicious;
 mod network;
 mod scheduler;
 mod simulation;

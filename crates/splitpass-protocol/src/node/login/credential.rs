@@ -1,13 +1,13 @@
 //! The committed credential of an account, or the fake one that takes its place.
 
-use splitpass_crypto::{Digest, FakeCredential, OpaqueRecord, Share, VerifyingKey};
+use splitpass_crypto::{Digest, FakeCredential, Ke1, OpaqueRecord, Share, VerifyingKey};
 
 use crate::cluster::{Cluster, OperatorKeys};
-use crate::context::build_reserve_proof_input;
+use crate::context::{build_oprf_context, build_reserve_proof_input};
 use crate::message::{Refusal, ReserveProof};
 use crate::node::write::LoginRecord;
 use crate::node::{Node, StoreError, Table};
-use crate::{AccountId, AttemptId, Timestamp};
+use crate::{AccountId, AttemptId, Epochs, Timestamp};
 
 /// What an evaluation needs of a real or fake credential.
 pub(super) struct EvaluationInput {
@@ -18,14 +18,26 @@ pub(super) struct EvaluationInput {
 
 /// Reads the committed record of `account`. A name that was never used has version 0.
 pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecord, StoreError> {
-    let record = node.store.read(Table::Logins, &account.0)?;
-    Ok(record.unwrap_or(LoginRecord { version: 0, abort_count: 0, account: None }))
+    Ok(node.store.read(Table::Logins, &account.0)?.unwrap_or_default())
 }
 
-/// Returns the digest in the OPRF context. Clients see the context only through keyed functions, so
-/// all fake credentials can share one digest.
-pub(super) fn get_credential_digest(record: &LoginRecord) -> Digest {
-    record.account.as_ref().map_or(Digest([0; 32]), |credential| credential.credential_digest)
+/// Returns the OPRF context for evaluating `record`.
+pub fn build_evaluation_context(
+    cluster: &Cluster,
+    account: &AccountId,
+    record: &LoginRecord,
+    timestamp: Timestamp,
+    epochs: &Epochs,
+) -> Vec<u8> {
+    // Clients see the context only through keyed functions, so fake credentials share one digest.
+    let digest = record.account.as_ref().map_or(Digest([0; 32]), |real| real.credential_digest);
+    build_oprf_context(cluster.get_id(), account, record.version, &digest, timestamp, epochs)
+}
+
+/// Returns the tag that tells a client which evaluations of `ke1` combine, and nothing else.
+pub fn compute_version_tag(keys: &OperatorKeys, oprf_context: &[u8], ke1: &Ke1) -> Digest {
+    let parts = [oprf_context, &ke1.get_blinded_element().0];
+    keys.get_enumeration_key().compute_mac("splitpass/1/version-tag", &parts)
 }
 
 /// Returns this operator's share. Real and unknown accounts cost one derivation and one decryption.

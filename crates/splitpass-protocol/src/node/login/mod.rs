@@ -25,6 +25,7 @@ use splitpass_crypto::SignJob;
 
 pub(super) use self::admission::release;
 pub(super) use self::confirmation::confirm;
+pub use self::credential::{build_evaluation_context, compute_version_tag};
 use self::expiring_map::ExpiringMap;
 pub(super) use self::finish::{check_session, finish};
 pub(super) use self::start::start;

@@ -12,7 +12,7 @@ use super::{PeerRequest, PeerResponse, confirmation};
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::node::{self, Node};
 use crate::statement::{Confirmation, OperatorSignature};
-use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+use crate::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The most attempts in one round, and therefore in one request.
 pub(super) const MAX_CHECKS_PER_REQUEST: usize = 8192;
@@ -30,9 +30,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of quorums verified before the task lets logins run.
 const VERIFICATION_CHUNK_LENGTH: usize = 8;
 
-/// The scheduled checks: by due time and a sequence number, the attempt and its last delay.
+/// The scheduled checks, by due time and attempt.
 #[derive(Default)]
-pub(super) struct Schedule(Mutex<(BTreeMap<(Duration, u64), Check>, u64)>);
+pub(super) struct Schedule(Mutex<BTreeMap<(Duration, AttemptId, u64), Check>>);
 
 #[derive(Clone, Copy)]
 struct Check {
@@ -51,20 +51,19 @@ struct Inquiry {
 
 impl Schedule {
     pub(super) fn count_checks(&self) -> usize {
-        self.0.lock().0.len()
+        self.0.lock().len()
     }
 
     fn insert(&self, due_time: Duration, check: Check) {
-        let (checks, sequence) = &mut *self.0.lock();
-        *sequence += 1;
-        checks.insert((due_time, *sequence), check);
+        let mut checks = self.0.lock();
+        checks.insert((due_time, check.confirmation.attempt, check.confirmation.version), check);
         if checks.len() > MAX_SCHEDULED_COUNT {
             checks.pop_last();
         }
     }
 
     fn take_due(&self, now: Duration) -> Vec<Check> {
-        let (checks, _) = &mut *self.0.lock();
+        let mut checks = self.0.lock();
         let take_first = || {
             checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
         };

@@ -13,7 +13,7 @@ use super::finish::Handshake;
 use super::{confirmation, credential};
 use crate::account::WriteKind;
 use crate::cluster::{Cluster, OperatorKeys};
-use crate::context::{build_opaque_context, build_oprf_context};
+use crate::context::build_opaque_context;
 use crate::message::{
     Evaluation, MAX_AUDIENCE_BYTES, Purpose, Refusal, Response, StartRequest, StartResponse,
 };
@@ -94,16 +94,14 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
     }
 
     let (snapshot, admission) = start.admit(&request).await?;
-    let oprf_context = build_oprf_context(
-        start.cluster.get_id(),
+    let oprf_context = credential::build_evaluation_context(
+        &start.cluster,
         &account,
-        snapshot.record.version,
-        &credential::get_credential_digest(&snapshot.record),
+        &snapshot.record,
         request.timestamp,
         &snapshot.epochs,
     );
-    let version_tag = (start.keys.get_enumeration_key())
-        .compute_mac("splitpass/1/version-tag", &[&oprf_context, &blinded_element.0]);
+    let version_tag = credential::compute_version_tag(&start.keys, &oprf_context, &request.ke1);
     let evaluation = match admission {
         Admission::Evaluate(class) => {
             Some(start.evaluate(request, &snapshot, class, oprf_context).await?)
