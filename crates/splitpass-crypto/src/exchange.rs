@@ -15,7 +15,7 @@ use crate::{CryptoError, Element, SymmetricKey, compute_digest};
 pub struct ExchangeKey {
     seed: Zeroizing<[u8; 32]>,
     pub(crate) scalar: Zeroizing<Scalar>,
-    public_key: Element,
+    pub(crate) public_key: Element,
 }
 
 redact_debug!(ExchangeKey);

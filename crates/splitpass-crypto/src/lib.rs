@@ -24,6 +24,8 @@ mod share;
 mod signing;
 mod stretch;
 mod symmetric;
+#[cfg(test)]
+mod vectors;
 mod wire;
 
 pub use backend::Backend;

@@ -1,13 +1,11 @@
 //! HPKE (RFC 9180) in base mode: DHKEM(X25519, HKDF-SHA256), HKDF-SHA256, ChaCha20-Poly1305.
 
-use hpke::aead::ChaCha20Poly1305;
-use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
-use hpke::{Deserializable, Kem, OpModeR, Serializable};
+use hpke::{Kem, Serializable};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::backend::{SealJob, seal_all};
+use crate::backend::{OpenJob, SealJob, open_all, seal_all};
 use crate::secret::{draw_bytes, redact_debug};
 use crate::wire::get_array;
 use crate::{CryptoError, OPERATOR_COUNT, PublicSealingKey, SealedShare, Share};
@@ -21,7 +19,7 @@ const MESSAGE_INFO: &[u8] = b"splitpass-v1 message";
 #[derive(Clone)]
 pub struct SealingKey {
     seed: Zeroizing<[u8; 32]>,
-    private_key: <X25519HkdfSha256 as Kem>::PrivateKey,
+    pub(crate) private_key: <X25519HkdfSha256 as Kem>::PrivateKey,
     public_key: PublicSealingKey,
 }
 
@@ -89,7 +87,10 @@ impl SealingKey {
         associated_data: &[u8],
         sealed: &[u8],
     ) -> Result<Zeroizing<Vec<u8>>, CryptoError> {
-        self.open_with_info(MESSAGE_INFO, associated_data, sealed)
+        let (encapsulated_key, ciphertext) =
+            sealed.split_first_chunk().ok_or(CryptoError::DecryptionFailed)?;
+        let job = OpenJob { info: MESSAGE_INFO, associated_data, encapsulated_key, ciphertext };
+        open_all(self, &[job]).remove(0).ok_or(CryptoError::DecryptionFailed)
     }
 
     /// Opens this operator's element of the output of [`seal_shares`].
@@ -98,30 +99,23 @@ impl SealingKey {
         associated_data: &[u8],
         sealed_share: &SealedShare,
     ) -> Result<Share, CryptoError> {
-        let plaintext = self.open_with_info(SHARE_INFO, associated_data, &sealed_share.0)?;
-        Share::from_bytes(get_array(&plaintext, 0))
+        self.open_shares(&[(associated_data, sealed_share)]).remove(0)
     }
 
-    fn open_with_info(
+    /// Equals [`Self::open_share`] for each pair of associated data and share, but is faster.
+    pub fn open_shares(
         &self,
-        info: &[u8],
-        associated_data: &[u8],
-        sealed: &[u8],
-    ) -> Result<Zeroizing<Vec<u8>>, CryptoError> {
-        let (encapsulated_key, ciphertext) =
-            sealed.split_at_checked(32).ok_or(CryptoError::DecryptionFailed)?;
-        Deserializable::from_bytes(encapsulated_key)
-            .and_then(|encapsulated_key| {
-                hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
-                    &OpModeR::Base,
-                    &self.private_key,
-                    &encapsulated_key,
-                    info,
-                    ciphertext,
-                    associated_data,
-                )
-            })
-            .map(Zeroizing::new)
-            .map_err(|_| CryptoError::DecryptionFailed)
+        sealed_shares: &[(impl AsRef<[u8]>, &SealedShare)],
+    ) -> Vec<Result<Share, CryptoError>> {
+        let jobs = sealed_shares.iter().map(|(associated_data, sealed_share)| OpenJob {
+            info: SHARE_INFO,
+            associated_data: associated_data.as_ref(),
+            encapsulated_key: get_array(&sealed_share.0, 0),
+            ciphertext: &sealed_share.0[32..],
+        });
+        let shares = open_all(self, &jobs.collect::<Vec<_>>()).into_iter().map(|plaintext| {
+            Share::from_bytes(get_array(&plaintext.ok_or(CryptoError::DecryptionFailed)?, 0))
+        });
+        shares.collect()
     }
 }

@@ -121,3 +121,11 @@ pub(crate) struct SealJob<'a> {
     pub(crate) associated_data: &'a [u8],
     pub(crate) plaintext: &'a [u8],
 }
+
+/// One HPKE decryption in base mode.
+pub(crate) struct OpenJob<'a> {
+    pub(crate) info: &'a [u8],
+    pub(crate) associated_data: &'a [u8],
+    pub(crate) encapsulated_key: &'a [u8; 32],
+    pub(crate) ciphertext: &'a [u8],
+}

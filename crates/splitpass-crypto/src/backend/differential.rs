@@ -10,9 +10,11 @@ use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 use sha2::{Digest as _, Sha512};
 
-use super::{Backend, Base, GroupBatch, Hash, Messages, SealJob};
-use crate::wire::concatenate;
-use crate::{PublicSealingKey, PublicSigningKey, Signature, SigningKey, VerifyJob, VerifyingKey};
+use super::{Backend, Base, GroupBatch, Hash, Messages, OpenJob, SealJob};
+use crate::wire::{concatenate, get_array};
+use crate::{
+    PublicSealingKey, PublicSigningKey, SealingKey, Signature, SigningKey, VerifyJob, VerifyingKey,
+};
 
 /// Exceeds three vectors of eight lanes, the longest interleaving.
 const MAX_ITEM_COUNT: usize = 28;
@@ -23,8 +25,14 @@ const MAX_ITEM_COUNT: usize = 28;
 ///
 /// If their results differ.
 pub fn compare_backends(data: &[u8]) {
-    let comparisons =
-        [compare_sums, compare_hashes, compare_signing, compare_verification, compare_sealing];
+    let comparisons = [
+        compare_sums,
+        compare_hashes,
+        compare_signing,
+        compare_verification,
+        compare_sealing,
+        compare_opening,
+    ];
     let input = &mut Unstructured::new(data);
     let result = input.choose(&comparisons).and_then(|compare| compare(input));
     result.expect("exhausted input yields default values");
@@ -82,10 +90,7 @@ fn compare_verification(input: &mut Unstructured<'_>) -> Result<()> {
 fn compare_sealing(input: &mut Unstructured<'_>) -> Result<()> {
     let mut recipients = [PublicSealingKey([0; 32]); 5];
     for recipient in &mut recipients {
-        recipient.0 = match input.ratio(1, 8)? {
-            true => input.choose(&EIGHT_TORSION)?.to_montgomery().0,
-            false => read_field_string(input)?,
-        };
+        recipient.0 = read_coordinate(input)?;
     }
     let (seed, info) = (input.arbitrary()?, &read_message(input)?);
     let (associated_data, plaintext) = (&read_message(input)?, &read_message(input)?);
@@ -96,6 +101,37 @@ fn compare_sealing(input: &mut Unstructured<'_>) -> Result<()> {
         plaintext,
     });
     assert_backends_agree(|| super::seal_all(&jobs, &mut ChaCha8Rng::from_seed(seed)));
+    Ok(())
+}
+
+fn compare_opening(input: &mut Unstructured<'_>) -> Result<()> {
+    let key = SealingKey::from_seed(&input.arbitrary()?);
+    let items = read_list(input, |input| {
+        let (info, associated_data) = (read_message(input)?, read_message(input)?);
+        let job = SealJob {
+            recipient: &key.get_public_key(),
+            info: &info,
+            associated_data: &associated_data,
+            plaintext: &read_message(input)?,
+        };
+        let [sealed] = super::seal_all(&[job], &mut ChaCha8Rng::from_seed(input.arbitrary()?));
+        let mut sealed = sealed.expect("a derived key has large order");
+        match input.int_in_range(0..=7)? {
+            0 => sealed[..32].copy_from_slice(&read_coordinate(input)?),
+            1 => sealed[31] ^= 0x80,
+            2 => sealed.truncate(32 + input.choose_index(sealed.len() - 32)?),
+            _ => {}
+        }
+        Ok((info, associated_data, sealed))
+    })?;
+    let jobs = items.iter().map(|(info, associated_data, sealed)| OpenJob {
+        info,
+        associated_data,
+        encapsulated_key: get_array(sealed, 0),
+        ciphertext: &sealed[32..],
+    });
+    let jobs: Vec<_> = jobs.collect();
+    assert_backends_agree(|| super::open_all(&key, &jobs));
     Ok(())
 }
 
@@ -137,6 +173,14 @@ fn read_field_string(input: &mut Unstructured<'_>) -> Result<[u8; 32]> {
     bytes[0] ^= input.int_in_range(0..=20)?;
     bytes[31] ^= *input.choose(&[0, 0x80])?;
     Ok(bytes)
+}
+
+/// Returns an X25519 input, which may have small order or lie on the twist.
+fn read_coordinate(input: &mut Unstructured<'_>) -> Result<[u8; 32]> {
+    match input.ratio(1, 8)? {
+        true => Ok(input.choose(&EIGHT_TORSION)?.to_montgomery().0),
+        false => read_field_string(input),
+    }
 }
 
 fn read_base(input: &mut Unstructured<'_>) -> Result<Base> {

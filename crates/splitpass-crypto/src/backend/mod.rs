@@ -10,13 +10,13 @@ mod portable;
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-pub(crate) use batch::{Base, GroupBatch, Hash, Messages, SealJob};
+pub(crate) use batch::{Base, GroupBatch, Hash, Messages, OpenJob, SealJob};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use ifma::FixedBaseTable;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::{Signature, SigningKey, VerifyJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob};
 
 /// Whether the SIMD back end is the default where the processor supports it. It gains a factor of
 /// six, and is off until the baseline is measured: see `journal/simd-backend.md`.
@@ -140,4 +140,9 @@ pub(crate) fn seal_all<const N: usize>(
     mut rng: &mut (impl CryptoRng + ?Sized),
 ) -> [Option<Vec<u8>>; N] {
     dispatch!(Backend::get_active(), seal_all(jobs, &mut rng))
+}
+
+/// Returns each plaintext, or `None` if its job does not authenticate.
+pub(crate) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
+    dispatch!(Backend::get_active(), open_all(key, jobs))
 }

@@ -7,14 +7,14 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
-use hpke::{Deserializable, OpModeS, Serializable};
+use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use rand_core::CryptoRng;
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
-use super::batch::{Base, GroupBatch, Hash, Messages, SealJob, Term};
+use super::batch::{Base, GroupBatch, Hash, Messages, OpenJob, SealJob, Term};
 use crate::hash::compute_hmac;
-use crate::{Signature, SigningKey, VerifyJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob};
 
 pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
     let bases = Zeroizing::new(batch.bases.iter().map(decode_base).collect::<Vec<_>>());
@@ -89,4 +89,19 @@ fn seal(job: &SealJob<'_>, mut rng: &mut dyn CryptoRng) -> Option<Vec<u8>> {
         )
         .ok()?;
     Some([&encapsulated_key.to_bytes()[..], &ciphertext].concat())
+}
+
+pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
+    let open_job = |job: &OpenJob<'_>| {
+        let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+            &OpModeR::Base,
+            &key.private_key,
+            &Deserializable::from_bytes(job.encapsulated_key).ok()?,
+            job.info,
+            job.ciphertext,
+            job.associated_data,
+        );
+        plaintext.ok().map(Zeroizing::new)
+    };
+    jobs.iter().map(open_job).collect()
 }

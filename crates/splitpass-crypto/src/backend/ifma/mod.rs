@@ -25,9 +25,10 @@ mod vector;
 pub(crate) use edwards::FixedBaseTable;
 
 use rand_core::CryptoRng;
+use zeroize::Zeroizing;
 
-use super::{GroupBatch, Hash, Messages, SealJob};
-use crate::{Signature, SigningKey, VerifyJob};
+use super::{GroupBatch, Hash, Messages, OpenJob, SealJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob};
 
 /// Proof that the processor supports AVX-512 F, BW, DQ and IFMA.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,5 +80,14 @@ impl Ifma {
     ) -> [Option<Vec<u8>>; N] {
         // SAFETY: the callee's only requirement is its target features, which `self` proves.
         unsafe { sealing::seal_all(jobs, rng) }
+    }
+
+    pub(super) fn open_all(
+        self,
+        key: &SealingKey,
+        jobs: &[OpenJob<'_>],
+    ) -> Vec<Option<Zeroizing<Vec<u8>>>> {
+        // SAFETY: the callee's only requirement is its target features, which `self` proves.
+        unsafe { sealing::open_all(key, jobs) }
     }
 }

@@ -1,15 +1,19 @@
 //! X25519 (RFC 7748 section 5) on eight independent inputs.
 
+use zeroize::DefaultIsZeroes;
+
 use super::edwards::{Point, swap_if};
 use super::field::{Field, Words};
 use super::vector::Vector;
 
 /// Eight `u` coordinates, each `numerator / denominator`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Projective {
     numerator: Field,
     pub(super) denominator: Field,
 }
+
+impl DefaultIsZeroes for Projective {}
 
 impl Projective {
     /// Applies the birational map `u = (1 + y) / (1 - y)`.

@@ -1,13 +1,14 @@
-//! Up to eight HPKE base-mode encryptions (RFC 9180) whose X25519 operations run in lanes.
+//! HPKE base-mode encryption and decryption (RFC 9180) whose X25519 operations run in lanes.
 //!
-//! The `hpke` crate cannot take an external Diffie-Hellman result, so the sender's key schedule is
-//! repeated here. The output equals that crate's byte for byte, and only that crate decrypts.
+//! The `hpke` crate cannot take an external Diffie-Hellman result, so its key schedule is repeated
+//! here. The results equal that crate's byte for byte.
 
 use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::scalar::clamp_integer;
 use hmac::{Hmac, Mac};
+use hpke::Serializable;
 use rand_core::CryptoRng;
 use sha2::Sha256;
 use subtle::ConstantTimeEq;
@@ -17,9 +18,10 @@ use super::field::raise_to_p58;
 use super::lanes::{get_generator_table, load_strings, store_strings, sum_fixed_products};
 use super::montgomery::Projective;
 use super::vector::LANE_COUNT;
-use crate::backend::SealJob;
+use crate::SealingKey;
+use crate::backend::{OpenJob, SealJob};
 use crate::secret::draw_bytes;
-use crate::wire::get_array;
+use crate::wire::{concatenate, get_array};
 
 /// `"HPKE-v1" || suite_id` of the KEM and of the key schedule.
 const KEM_PREFIX: &[u8] = b"HPKE-v1KEM\x00\x20";
@@ -44,28 +46,58 @@ pub(super) fn seal_all<const N: usize>(
     raise_to_p58(&mut powers);
     let public_keys = store_strings(&public.finish_encoding(&powers[0]));
     let shared_values = Zeroizing::new(store_strings(&shared.finish_encoding(&powers[1])));
-    std::array::from_fn(|lane| encrypt(&jobs[lane], &public_keys[lane], &shared_values[lane]))
+    std::array::from_fn(|lane| {
+        let (job, public_key) = (&jobs[lane], public_keys[lane]);
+        let (cipher, nonce) =
+            derive_cipher(&shared_values[lane], &[public_key, job.recipient.0], job.info)?;
+        let payload = Payload { msg: job.plaintext, aad: job.associated_data };
+        Some([&public_key[..], &cipher.encrypt(&nonce.into(), payload).ok()?].concat())
+    })
 }
 
-fn encrypt(job: &SealJob<'_>, public_key: &[u8; 32], shared_value: &[u8; 32]) -> Option<Vec<u8>> {
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
+    let private_key = Zeroizing::new(clamp_integer(key.private_key.to_bytes().into()));
+    let scalars = Zeroizing::new(load_strings([*private_key; LANE_COUNT]));
+    let multiply_chunk = |chunk: &[OpenJob<'_>]| {
+        Projective::multiply(&scalars, &load_strings(chunk.iter().map(|job| *job.encapsulated_key)))
+    };
+    let products = Zeroizing::new(jobs.chunks(LANE_COUNT).map(multiply_chunk).collect::<Vec<_>>());
+    let mut powers =
+        Zeroizing::new(products.iter().map(|product| product.denominator).collect::<Vec<_>>());
+    raise_to_p58(&mut powers);
+    let shared_values = (products.iter().zip(&*powers))
+        .flat_map(|(product, power)| store_strings(&product.finish_encoding(power)));
+    let plaintexts = jobs.iter().zip(shared_values).map(|(job, shared_value)| {
+        let public_keys = [*job.encapsulated_key, key.get_public_key().0];
+        let (cipher, nonce) = derive_cipher(&shared_value, &public_keys, job.info)?;
+        let payload = Payload { msg: job.ciphertext, aad: job.associated_data };
+        cipher.decrypt(&nonce.into(), payload).ok().map(Zeroizing::new)
+    });
+    plaintexts.collect()
+}
+
+/// Returns the cipher and its nonce, or `None` if a public key has small order.
+///
+/// `public_keys` are the encapsulated key and the recipient's key.
+fn derive_cipher(
+    shared_value: &[u8; 32],
+    public_keys: &[[u8; 32]; 2],
+    info: &[u8],
+) -> Option<(ChaCha20Poly1305, [u8; 12])> {
     if shared_value.ct_eq(&[0; 32]).into() {
         return None;
     }
     let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
-    let kem_context = [*public_key, job.recipient.0];
-    let shared_secret = expand(KEM_PREFIX, &key, "shared_secret", kem_context.as_flattened(), 32);
+    let shared_secret = expand(KEM_PREFIX, &key, "shared_secret", public_keys.as_flattened(), 32);
 
     let psk_id_hash = extract(SCHEDULE_PREFIX, &[], "psk_id_hash", &[]);
-    let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", job.info);
-    let context = [&[0], &psk_id_hash[..], &info_hash[..]].concat();
+    let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", info);
+    let context: [u8; 65] = concatenate(&[&[0], &*psk_id_hash, &*info_hash]);
     let secret = extract(SCHEDULE_PREFIX, &*shared_secret, "secret", &[]);
     let key = expand(SCHEDULE_PREFIX, &secret, "key", &context, 32);
     let nonce = expand(SCHEDULE_PREFIX, &secret, "base_nonce", &context, 12);
-
-    let payload = Payload { msg: job.plaintext, aad: job.associated_data };
-    let cipher = ChaCha20Poly1305::new((&*key).into());
-    let ciphertext = cipher.encrypt(get_array::<12>(&*nonce, 0).into(), payload).ok()?;
-    Some([public_key, &ciphertext[..]].concat())
+    Some((ChaCha20Poly1305::new((&*key).into()), *get_array(&*nonce, 0)))
 }
 
 /// The RFC's `LabeledExtract`.
