@@ -94,6 +94,20 @@ impl ClientLogin {
         &self.ke1
     }
 
+    /// Replaces the 3DH key of `operator`, which answered under another key epoch.
+    pub fn replace_server_key(
+        &mut self,
+        operator: OperatorIndex,
+        server_key: &Element,
+    ) -> Result<(), CryptoError> {
+        let mut batch = GroupBatch::with_capacity(1);
+        let base = batch.add_base(Base::Encoded(server_key.0));
+        batch.add_sum(&[(&self.ephemeral_key, base)]);
+        self.static_elements[operator.to_offset()] =
+            batch.compute()[0].ok_or(CryptoError::InvalidElement("operator 3DH public key"))?;
+        Ok(())
+    }
+
     /// Interpolates three evaluations, unblinds the result and finalizes the OPRF.
     ///
     /// A wrong evaluation is not detected here: it gives an output that opens no envelope.

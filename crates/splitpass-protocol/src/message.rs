@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{
-    Digest, Element, Ke1, Ke2, Ke3, PublicSigningKey, Signature, WrappedDeviceKey,
+    Digest, Element, Ke1, Ke2, Ke3, PublicSigningKey, Signature, SymmetricKey, WrappedDeviceKey,
 };
 
 use crate::account::{WriteIntent, WriteValue};
 use crate::cluster::ClusterDocument;
-use crate::encoding::DecodeError;
+use crate::encoding::{DecodeError, decode, encode};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
@@ -258,8 +258,13 @@ pub struct FinishPayload {
 
 impl FinishPayload {
     /// Encrypts the payload under the OPAQUE `session_key`, which encrypts nothing else.
-    pub fn encrypt(&self, session_key: &splitpass_crypto::SymmetricKey) -> Vec<u8> {
-        session_key.encrypt_with_nonce(&[0; 24], &[], &crate::encoding::encode(self))
+    pub fn encrypt(&self, session_key: &SymmetricKey) -> Vec<u8> {
+        session_key.encrypt_with_nonce(&[0; 24], &[], &encode(self))
+    }
+
+    /// Reverses [`Self::encrypt`].
+    pub fn decrypt(session_key: &SymmetricKey, ciphertext: &[u8]) -> Option<Self> {
+        decode(&session_key.decrypt_with_nonce(&[0; 24], &[], ciphertext).ok()?).ok()
     }
 }
 

@@ -95,6 +95,7 @@ impl Platform for Driver {
         _: &Arc<Cluster>,
         operator: OperatorIndex,
         node: &NodeAddress,
+        _: u32,
     ) -> Box<dyn Channel> {
         let destination = NodeName { operator, id: node.id };
         Box::new(SimulatedChannel { driver: self.clone(), destination })

@@ -78,6 +78,9 @@ pub enum InputError {
     /// The text is not a recovery code.
     #[error("the recovery code must consist of 32 letters and digits, apart from hyphens")]
     MalformedRecoveryCode,
+    /// The text is not a registration grant.
+    #[error("the registration grant is truncated or malformed")]
+    MalformedGrant,
     /// The audience is too long.
     #[error("the audience has {0} bytes; the maximum is {MAX_AUDIENCE_BYTES}")]
     AudienceTooLong(usize),
@@ -100,6 +103,10 @@ impl ClientError {
             Self::OutcomeUnknown { .. } => "outcome_unknown",
             Self::UsernameTaken | Self::Conflict => "conflict",
         }
+    }
+
+    pub(super) fn build_wrong_statement_error() -> Self {
+        Self::Unavailable("three operators signed a statement of another kind".to_owned())
     }
 }
 

@@ -1,34 +1,51 @@
 //! The client's flows: registration, login, change, reset, deletion and revocation check.
-#![allow(unused)]
 
+mod credential;
 mod device;
 mod error;
+mod exchange;
+mod grant;
 mod input;
+mod login;
+mod operation;
 mod platform;
+mod quorum;
 mod recovery_code;
+mod shared;
+mod subsets;
+mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand_core::CryptoRng;
-use splitpass_crypto::{Digest, Element, SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, Element, ExchangeKey, PublicSigningKey, SigningKey, SymmetricKey};
 
+pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};
+pub use grant::Grant;
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordPolicy, Username};
 pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use recovery_code::RecoveryCode;
 
-use crate::account::{Credential, WriteValue};
-use crate::cluster::Cluster;
-use crate::message::RegistrationGrant;
-use crate::session::Token;
-use crate::statement::{Certified, SessionClaims};
-use crate::{AccountId, Nonce, OperatorIndex, THRESHOLD};
+use self::exchange::Exchange;
+use self::login::{Proof, prove_password};
+use self::operation::{Failure, Operation};
+use self::shared::Shared;
+use self::write::{Authority, NewPassword, Write};
+use crate::account::WriteValue;
+use crate::cluster::{Cluster, Settings};
+use crate::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
+use crate::session::{Token, derive_session_key};
+use crate::statement::{Certified, SessionClaims, Statement};
+use crate::{Nonce, OperatorIndex, THRESHOLD};
 
 /// A client of one cluster. Clones share their state, and operations may run concurrently.
 #[derive(Clone)]
-pub struct Client {}
+pub struct Client {
+    shared: Arc<Shared>,
+    config: Arc<ClientConfig>,
+}
 
 /// The options of a [`Client`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +58,20 @@ pub struct ClientConfig {
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
     pub refresh_at_login: bool,
+    /// Starts each login at fewer than five operators, which saves them the unneeded handshakes.
+    ///
+    /// Off by default, because a slow or paused operator then delays the logins that selected it.
+    /// Turn it on where operators' CPU matters more than tail latency: `journal/hedging.md`.
+    pub hedging: Option<Hedging>,
+}
+
+/// See [`ClientConfig::hedging`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hedging {
+    /// How many randomly selected operators get the first request: 3 or 4.
+    pub operator_count: usize,
+    /// How long each round waits for three replies before the other operators are contacted.
+    pub delay: Duration,
 }
 
 impl Default for ClientConfig {
@@ -50,6 +81,7 @@ impl Default for ClientConfig {
             timeout: Duration::from_secs(10),
             password_policy: PasswordPolicy::default(),
             refresh_at_login: true,
+            hedging: None,
         }
     }
 }
@@ -67,7 +99,7 @@ pub struct SessionRequest {
 
 impl Default for SessionRequest {
     fn default() -> Self {
-        Self { audience: "default".to_owned(), nonce: None, application_key: None }
+        Self { audience: Settings::DEFAULT_AUDIENCE.to_owned(), nonce: None, application_key: None }
     }
 }
 
@@ -107,61 +139,52 @@ pub struct WriteReceipt {
     pub recovery_code: Option<RecoveryCode>,
 }
 
-/// A registration that has not been sent.
-#[derive(Clone, Debug)]
-pub struct Registration {
-    /// The account.
-    pub account: AccountId,
-    /// A [`WriteValue::Register`].
-    pub value: WriteValue,
-    /// The code that derives the value's recovery key.
-    pub recovery_code: RecoveryCode,
-    /// The private half of the credential's device key.
-    pub device_key: SigningKey,
-}
-
-/// Deals a credential, running Argon2id on this thread. It applies no password policy.
-pub fn build_credential(
-    cluster: &Cluster,
-    username: &Username,
-    password: &Password,
-    device_key: &SigningKey,
-    rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<Credential, ClientError> {
-    todo!()
-}
-
-/// Builds a registration with [`build_credential`], a new device key and a new recovery code.
-pub fn build_registration(
-    cluster: &Cluster,
-    username: &str,
-    password: &str,
-    rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<Registration, ClientError> {
-    todo!()
-}
-
-#[allow(missing_docs)]
 impl Client {
+    /// Creates a client that trusts `cluster` and every update that chains from it.
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>, config: ClientConfig) -> Self {
-        todo!()
+        Self { shared: Arc::new(Shared::new(cluster, platform)), config: Arc::new(config) }
     }
+
     /// Returns a client with other options that shares this one's state.
     pub fn with_config(&self, config: ClientConfig) -> Self {
-        todo!()
+        Self { shared: Arc::clone(&self.shared), config: Arc::new(config) }
     }
+
+    /// Returns the latest `cluster.json`. Save it when its revision has increased.
     pub fn get_cluster(&self) -> Arc<Cluster> {
-        todo!()
+        self.shared.get_cluster()
     }
+
+    /// Registers a free username. Unless sign-up is open, it needs a `grant`.
     pub async fn register(
         &self,
         username: &str,
         password: &str,
-        grant: Option<RegistrationGrant>,
+        grant: Option<&Grant>,
         device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
-        todo!()
+        let (username, password) = (Username::parse(username)?, self.parse_new_password(password)?);
+        let (recovery_code, recovery_key) = self.generate_recovery_code(&username);
+        let build_value = |credential| WriteValue::Register { credential, recovery_key };
+        let new_password = self.prepare_password(&username, &password);
+        let authority = Authority::Registration(grant);
+        self.set_password(new_password, build_value, authority, Some(recovery_code), device).await
     }
+
+    /// As [`Self::register`], for a registration that [`build_registration`] has built.
+    pub async fn submit_registration(
+        &self,
+        Registration { account, value, recovery_code, device_key }: Registration,
+        grant: Option<&Grant>,
+        device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let (device_key, recovery_code) = (Some(device_key), Some(recovery_code));
+        let authority = Authority::Registration(grant);
+        let write = Write { value, authority, device_key, recovery_code };
+        write.run(&mut Operation::new(self, account), device).await
+    }
+
+    /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.
     pub async fn login(
         &self,
         username: &str,
@@ -169,8 +192,33 @@ impl Client {
         request: &SessionRequest,
         device: Option<&mut DeviceState>,
     ) -> Result<Session, ClientError> {
-        todo!()
+        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
+        let application_key = request.select_application_key(&cluster)?;
+        let client_key = ExchangeKey::generate(&mut PlatformRng(&**platform));
+        let shared_secret = client_key.diffie_hellman(&application_key)?;
+        let purpose = Purpose::Session {
+            audience: request.audience.clone(),
+            nonce: request.nonce.unwrap_or_else(|| Nonce(platform.generate_bytes())),
+            client_key: client_key.get_public_key(),
+        };
+
+        let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
+        let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
+        let proof = prove_password(&mut operation, &oprf_input, purpose, device).await?;
+        let Statement::Session(claims) = proof.certified.statement.clone() else {
+            return Err(ClientError::build_wrong_statement_error());
+        };
+        let session_key = derive_session_key(&shared_secret, &application_key, &claims);
+        let version = claims.version;
+        let certified = Certified { statement: claims, signatures: proof.certified.signatures };
+        if self.config.refresh_at_login {
+            self.spawn_refresh(&operation, username, password, &proof, version);
+        }
+        Ok(Session { certified, session_key })
     }
+
+    /// Replaces the password and the device key. The recovery code stays valid.
     pub async fn change_password(
         &self,
         username: &str,
@@ -178,8 +226,16 @@ impl Client {
         new_password: &str,
         device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
-        todo!()
+        let (username, old_password) = (Username::parse(username)?, Password::parse(old_password)?);
+        let password = self.parse_new_password(new_password)?;
+        let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
+        let new_password = self.prepare_password(&username, &password);
+        let authority = Authority::Password(&oprf_input);
+        self.set_password(new_password, WriteValue::Change, authority, None, device).await
     }
+
+    /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
+    /// whose key three operators' administrators have approved.
     pub async fn reset(
         &self,
         username: &str,
@@ -187,25 +243,140 @@ impl Client {
         new_password: &str,
         device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
-        todo!()
+        let username = Username::parse(username)?;
+        let password = self.parse_new_password(new_password)?;
+        let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
+        let (new_code, recovery_key) = self.generate_recovery_code(&username);
+        let build_value = |credential| WriteValue::Reset { credential, recovery_key };
+        let new_password = self.prepare_password(&username, &password);
+        let authority = Authority::RecoveryKey(&key);
+        self.set_password(new_password, build_value, authority, Some(new_code), device).await
     }
+
+    /// Deletes the account. The username can then be registered under a new subject.
     pub async fn delete(
         &self,
         username: &str,
         password: &str,
         device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
-        todo!()
+        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        let cluster_id = *self.get_cluster().get_id();
+        let oprf_input = password.build_oprf_input(&cluster_id, &username);
+        let write = Write {
+            value: WriteValue::Delete(self.shared.platform.generate_bytes()),
+            authority: Authority::Password(&oprf_input),
+            device_key: None,
+            recovery_code: None,
+        };
+        write.run(&mut Operation::new(self, username.derive_account(&cluster_id)), device).await
     }
-    /// Returns whether the token's password is still current.
+
+    /// Asks three operators whether the token's password is still current.
+    ///
+    /// After an acknowledged change, reset or deletion the answer is never `true`.
     pub async fn check_session(
         &self,
         token: &Certified<SessionClaims>,
     ) -> Result<bool, ClientError> {
-        todo!()
+        let mut exchange = Exchange::new(Operation::new(self, token.statement.account));
+        let request = Request::CheckSession(token.clone());
+        let result = quorum::collect_votes(&mut exchange, &request, |response| match response {
+            Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
+            _ => None,
+        });
+        let result = result.await.map_err(|_| {
+            let invalid_proof = Failure::Refused(Refusal::InvalidProof);
+            let refusing = exchange.list_failed(|failure| *failure == invalid_proof);
+            match refusing.count() >= THRESHOLD {
+                true => ClientError::InvalidCredentials,
+                false => exchange.build_unavailable_error(),
+            }
+        });
+        exchange.linger();
+        result
     }
+
     /// Waits until the background work of earlier operations has ended. That work is bounded.
     pub async fn wait_until_idle(&self) {
-        todo!()
+        self.shared.wait_until_idle().await;
+    }
+
+    fn spawn(&self, task: impl platform::Task) {
+        let guard = self.shared.begin_task();
+        self.shared.platform.spawn(Box::pin(async move {
+            task.await;
+            drop(guard);
+        }));
+    }
+
+    /// Deals the password again if its credential has an old Argon2 profile or key epoch.
+    fn spawn_refresh(
+        &self,
+        operation: &Operation,
+        username: Username,
+        password: Password,
+        proof: &Proof,
+        version: u64,
+    ) {
+        let cluster = self.get_cluster();
+        // A client with an old cluster.json would otherwise restore the old profile.
+        if credential::is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
+            && operation.list_updated_operators().count() < THRESHOLD
+            && let Some(device_key) = proof.unwrap_device_key()
+            && let Some(guard) = self.shared.begin_refresh(operation.account)
+        {
+            let client = self.clone();
+            self.spawn(async move {
+                let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
+                let mut device = DeviceState::default();
+                device.set_device_key(Some(device_key.clone()));
+                let new_password =
+                    NewPassword { username: &username, password: &password, device_key };
+                let authority = Authority::Refresh(&oprf_input, version);
+                let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
+                let result =
+                    client.set_password(new_password, build_value, authority, None, device);
+                if let Err(error) = result.await {
+                    tracing::debug!(%error, "the credential was not refreshed");
+                }
+                drop(guard);
+            });
+        }
+    }
+
+    fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
+        let mut policy = self.config.password_policy;
+        if policy != PasswordPolicy::UNRESTRICTED {
+            let cluster_minimum = self.get_cluster().get_settings().min_password_length;
+            policy.minimum_length = policy.minimum_length.max(cluster_minimum as usize);
+        }
+        policy.parse_new_password(text)
+    }
+
+    fn prepare_password<'a>(
+        &self,
+        username: &'a Username,
+        password: &'a Password,
+    ) -> NewPassword<'a> {
+        let device_key = SigningKey::generate(&mut PlatformRng(&*self.shared.platform));
+        NewPassword { username, password, device_key }
+    }
+
+    fn generate_recovery_code(&self, username: &Username) -> (RecoveryCode, PublicSigningKey) {
+        let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
+        let key = code.derive_key(&username.derive_account(self.get_cluster().get_id()));
+        (code, key.get_public_key())
+    }
+}
+
+impl SessionRequest {
+    fn select_application_key(&self, cluster: &Cluster) -> Result<Element, InputError> {
+        if self.audience.len() > MAX_AUDIENCE_BYTES {
+            return Err(InputError::AudienceTooLong(self.audience.len()));
+        }
+        (self.application_key)
+            .or_else(|| cluster.get_settings().applications.get(&self.audience).copied())
+            .ok_or_else(|| InputError::UnknownAudience(self.audience.clone()))
     }
 }

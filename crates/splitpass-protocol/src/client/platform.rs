@@ -10,6 +10,7 @@ use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use crate::cluster::{Cluster, NodeAddress};
 use crate::{OperatorIndex, Timestamp};
 
+pub(super) use target::Task;
 pub use target::{PlatformFuture, ThreadSafe};
 
 #[cfg(not(target_arch = "wasm32"))]
@@ -19,6 +20,9 @@ mod target {
     /// `Send + Sync`, except on wasm32.
     pub trait ThreadSafe: Send + Sync {}
     impl<T: Send + Sync> ThreadSafe for T {}
+    /// A future that can be boxed as a [`PlatformFuture`].
+    pub trait Task: Future<Output = ()> + Send + 'static {}
+    impl<T: Future<Output = ()> + Send + 'static> Task for T {}
 }
 
 #[cfg(target_arch = "wasm32")]
@@ -28,6 +32,9 @@ mod target {
     /// `Send + Sync`, except on wasm32.
     pub trait ThreadSafe {}
     impl<T> ThreadSafe for T {}
+    /// A future that can be boxed as a [`PlatformFuture`].
+    pub trait Task: Future<Output = ()> + 'static {}
+    impl<T: Future<Output = ()> + 'static> Task for T {}
 }
 
 /// Everything nondeterministic or slow that a [`super::Client`] uses.
@@ -57,11 +64,14 @@ pub trait Platform: ThreadSafe + 'static {
     /// Returns the channel that one operation uses for its requests to `node` of `operator`.
     ///
     /// The channel must authenticate the node under that operator's TLS roots in `cluster`.
+    /// `operation_id` is random and equal for all channels of one operation: overloaded nodes hash
+    /// it to shed the same connections.
     fn open_channel(
         &self,
         cluster: &Arc<Cluster>,
         operator: OperatorIndex,
         node: &NodeAddress,
+        operation_id: u32,
     ) -> Box<dyn Channel>;
 }
 

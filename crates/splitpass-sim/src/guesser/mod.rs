@@ -83,7 +83,7 @@ impl Guesser {
     ) -> Result<Response, Refusal> {
         let partition = request.get_account().map(|account| self.cluster.get_partition(&account));
         let node = self.cluster.get_owner(operator, partition.unwrap_or(Partition(0)));
-        let channel = self.platform.open_channel(&self.cluster, operator, node);
+        let channel = self.platform.open_channel(&self.cluster, operator, node, 0);
         match select(channel.send(encode(request)), self.platform.sleep(REQUEST_TIMEOUT)).await {
             Either::Left((Ok(bytes), _)) => decode::<Reply>(&bytes)?.result,
             Either::Left((Err(error), _)) => Err(Refusal::NotReady(error.to_string())),

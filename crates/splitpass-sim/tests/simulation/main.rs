@@ -1,3 +1,4 @@
 //! Tests of the production nodes and clients in the deterministic simulator, by topic.
 
 mod harness;
+mod lifecycle;

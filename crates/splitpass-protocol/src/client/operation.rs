@@ -1,0 +1,239 @@
+//! The state of one operation that outlasts its phases: channels, deadline and operators' reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::subsets::{OperatorSet, iter_quorums};
+use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
+use crate::cluster::Cluster;
+use crate::encoding::{DecodeError, decode};
+use crate::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
+use crate::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+
+/// How far ahead a client proposes an authorization's expiry. The remainder of
+/// [`MAX_AUTHORIZATION_LIFETIME`] tolerates operators whose clocks are behind.
+const AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(3);
+/// An expiry that is closer than this is replaced before a retry.
+const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Why a request has no usable [`Response`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Channel(#[from] ChannelError),
+    #[error("the reply is undecodable: {0}")]
+    Undecodable(#[from] DecodeError),
+    #[error("the reply {0}")]
+    Unusable(&'static str),
+}
+
+/// One registration, login, change, reset, deletion or revocation check.
+#[derive(Clone)]
+pub(super) struct Operation {
+    pub client: Client,
+    pub cluster: Arc<Cluster>,
+    pub account: AccountId,
+    /// On the monotonic clock.
+    pub deadline: Duration,
+    /// The ownership epochs to request, or `None` while the operators have recorded equal ones.
+    pub epochs: Option<Epochs>,
+    /// Whether requests ask operators to pull the account from their peers first.
+    pub sync: bool,
+    id: u32,
+    epoch_selection_count: usize,
+    is_clock_refused: bool,
+    channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
+    reports: [Report; OPERATOR_COUNT],
+}
+
+/// What one operator last said about itself.
+#[derive(Clone, Copy, Default)]
+struct Report {
+    /// Its time minus the client's monotonic time, in milliseconds.
+    clock_offset: Option<i64>,
+    cluster_revision: u64,
+    recorded_epochs: Option<Epochs>,
+}
+
+impl Operation {
+    pub fn new(client: &Client, account: AccountId) -> Self {
+        let platform = &client.shared.platform;
+        Self {
+            client: client.clone(),
+            cluster: client.get_cluster(),
+            account,
+            deadline: platform.get_monotonic_time().saturating_add(client.config.timeout),
+            epochs: None,
+            sync: false,
+            id: u32::from_le_bytes(platform.generate_bytes()),
+            epoch_selection_count: 0,
+            is_clock_refused: false,
+            channels: Default::default(),
+            reports: Default::default(),
+        }
+    }
+
+    pub fn get_platform(&self) -> &dyn Platform {
+        &*self.client.shared.platform
+    }
+
+    /// Returns the operators that the client may contact.
+    pub fn get_operators(&self) -> OperatorSet {
+        self.client.config.operators.iter().copied().collect()
+    }
+
+    /// Returns whether three operators remain without `excluded`.
+    pub fn has_quorum_without(&self, excluded: OperatorSet) -> bool {
+        (self.get_operators() - excluded).count() >= THRESHOLD
+    }
+
+    /// Sends `request` to the node that owns the account at `operator`.
+    pub fn send(
+        &mut self,
+        operator: OperatorIndex,
+        request: Vec<u8>,
+    ) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
+        let channel = self.channels[operator.to_offset()].get_or_insert_with(|| {
+            let node = self.cluster.get_owner(operator, self.cluster.get_partition(&self.account));
+            self.client.shared.platform.open_channel(&self.cluster, operator, node, self.id).into()
+        });
+        channel.send(request)
+    }
+
+    /// Decodes a reply and records the time, revision and epochs in it.
+    pub fn read_reply(
+        &mut self,
+        operator: OperatorIndex,
+        bytes: &[u8],
+    ) -> Result<Response, Failure> {
+        let reply: Reply = decode(bytes)?;
+        let clock_offset = to_milliseconds(reply.time).saturating_sub(self.get_monotonic_ms());
+        let report = &mut self.reports[operator.to_offset()];
+        report.clock_offset = Some(clock_offset);
+        report.cluster_revision = reply.cluster_revision;
+        match &reply.result {
+            Err(Refusal::StaleEpochs(recorded)) => report.recorded_epochs = Some(*recorded),
+            Err(Refusal::ClockSkew) => self.is_clock_refused = true,
+            _ => {}
+        }
+        Ok(reply.result?)
+    }
+
+    /// Records the epochs in the answer to a request that named none.
+    pub fn record_epochs(&mut self, operator: OperatorIndex, recorded: Epochs) {
+        self.reports[operator.to_offset()].recorded_epochs = Some(recorded);
+    }
+
+    /// Selects the epochs for a retry, if the reports differ or a requested value was refused.
+    ///
+    /// The client cannot tell a fenced operator from one that a liar calls fenced, so successive
+    /// calls try every compatible set of operators, the largest first.
+    pub fn select_epochs(&mut self, is_refused: bool) {
+        if self.epochs.is_some() && !is_refused {
+            return;
+        }
+        let reports: Vec<_> = std::iter::zip(OperatorIndex::ALL, &self.reports)
+            .filter_map(|(operator, report)| Some((operator, report.recorded_epochs?)))
+            .collect();
+        if reports.iter().all(|(_, recorded)| *recorded == reports[0].1) {
+            self.epochs = None;
+            return;
+        }
+        let reporters = reports.iter().map(|(operator, _)| *operator).collect();
+        let candidates: Vec<_> = iter_quorums(reporters)
+            .filter_map(|members| {
+                let reports = reports.iter().filter(|(operator, _)| members.contains(*operator));
+                Epochs::reconcile(&reports.copied().collect::<Vec<_>>())
+            })
+            .collect();
+        let index = self.epoch_selection_count.checked_rem(candidates.len());
+        self.epochs = index.map(|index| candidates[index]);
+        self.epoch_selection_count += usize::from(index.is_some());
+    }
+
+    /// Returns the third-latest of the operators' times: the median of five, and never later than an
+    /// honest operator's. Before three have replied, returns the corrected wall clock.
+    pub fn estimate_time(&self) -> Timestamp {
+        let mut offsets = self.reports.map(|report| report.clock_offset);
+        offsets.sort_unstable();
+        let time = match offsets[OPERATOR_COUNT - THRESHOLD] {
+            Some(offset) => self.get_monotonic_ms().saturating_add(offset),
+            None => to_milliseconds(self.get_platform().get_wall_time())
+                .saturating_add(self.client.shared.get_clock_correction()),
+        };
+        Timestamp(time.try_into().unwrap_or(0))
+    }
+
+    /// Returns `previous` if operators would still accept it, and otherwise a new expiry.
+    pub fn select_expiry(&self, previous: Option<Timestamp>) -> Timestamp {
+        let now = self.estimate_time();
+        let usable = now + MIN_REMAINING_LIFETIME..now + MAX_AUTHORIZATION_LIFETIME;
+        previous.filter(|expiry| usable.contains(expiry)).unwrap_or(now + AUTHORIZATION_LIFETIME)
+    }
+
+    /// Spares later operations the retry that a wrong wall clock cost this one, which succeeded.
+    pub fn save_clock_correction(&self) {
+        if self.is_clock_refused {
+            let wall_time = to_milliseconds(self.get_platform().get_wall_time());
+            let correction = to_milliseconds(self.estimate_time()).saturating_sub(wall_time);
+            self.client.shared.set_clock_correction(correction);
+        }
+    }
+
+    /// Returns the operators that have reported a newer `cluster.json` than the client's.
+    pub fn list_updated_operators(&self) -> OperatorSet {
+        let revision = self.client.get_cluster().get_revision();
+        OperatorSet::from_fn(|operator| self.get_cluster_revision(operator) > revision)
+    }
+
+    /// Returns the revision that `operator` reported.
+    pub fn get_cluster_revision(&self, operator: OperatorIndex) -> u64 {
+        self.reports[operator.to_offset()].cluster_revision
+    }
+
+    /// Switches to the client's latest `cluster.json`, and routes further requests by it.
+    pub fn adopt_cluster(&mut self) {
+        let cluster = self.client.get_cluster();
+        if !Arc::ptr_eq(&cluster, &self.cluster) {
+            self.cluster = cluster;
+            self.channels = Default::default();
+        }
+    }
+
+    fn get_monotonic_ms(&self) -> i64 {
+        self.get_platform().get_monotonic_time().as_millis().try_into().unwrap_or(i64::MAX)
+    }
+}
+
+impl Failure {
+    /// Returns the format version that one side does not read.
+    pub fn get_unknown_version(&self) -> Option<u8> {
+        match self {
+            Self::Refused(Refusal::UnknownFormatVersion(version))
+            | Self::Undecodable(DecodeError::UnknownVersion(version)) => Some(*version),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the same request would fail again.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::InvalidRequest(_)))
+            || self.get_unknown_version().is_some()
+    }
+
+    /// Returns whether the operator is shedding load.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::Overloaded | Refusal::RateLimited))
+    }
+
+    /// Returns whether the operator certainly did not receive the request.
+    pub fn is_not_sent(&self) -> bool {
+        matches!(self, Self::Channel(ChannelError::NotSent(_)))
+    }
+}
+
+fn to_milliseconds(time: Timestamp) -> i64 {
+    time.0.try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,123 @@
+//! The state that all clones of a client share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::{Mutex, RwLock};
+
+use super::Platform;
+use crate::cluster::{Cluster, ClusterDocument};
+use crate::{AccountId, OPERATOR_COUNT, OperatorIndex};
+
+/// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
+const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The most credentials that one client refreshes at a time.
+const MAX_REFRESH_COUNT: usize = 16;
+
+pub(super) struct Shared {
+    pub platform: Arc<dyn Platform>,
+    cluster: RwLock<Arc<Cluster>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The operators' time minus the wall clock, in milliseconds.
+    clock_correction: i64,
+    next_update_times: [Duration; OPERATOR_COUNT],
+    refreshing_accounts: BTreeSet<AccountId>,
+    task_count: usize,
+    idle_waiters: Vec<oneshot::Sender<()>>,
+}
+
+/// Counts one background task until it is dropped.
+pub(super) struct TaskGuard(Arc<Shared>);
+
+/// Excludes other refreshes of an account until it is dropped.
+pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
+
+impl Shared {
+    pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
+        Self { platform, cluster: RwLock::new(cluster), state: Mutex::default() }
+    }
+
+    pub fn get_cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.cluster.read())
+    }
+
+    /// Returns whether to ask `operator`, which reports `revision`, for its `cluster.json` now.
+    pub fn begin_cluster_update(&self, operator: OperatorIndex, revision: u64) -> bool {
+        let is_newer = revision > self.cluster.read().get_revision();
+        let now = self.platform.get_monotonic_time();
+        let next_time = &mut self.state.lock().next_update_times[operator.to_offset()];
+        let is_due = is_newer && *next_time <= now;
+        if is_due {
+            *next_time = now + CLUSTER_UPDATE_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Adopts the updates in `document` that chain from the pinned `cluster.json`.
+    pub fn merge_cluster(&self, operator: OperatorIndex, document: &ClusterDocument) {
+        let cluster = self.cluster.upgradable_read();
+        match cluster.merge(document) {
+            Ok(Some(merged)) => {
+                *parking_lot::RwLockUpgradableReadGuard::upgrade(cluster) = Arc::new(merged);
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%operator, %error, "ignoring an operator's cluster.json"),
+        }
+    }
+
+    pub fn get_clock_correction(&self) -> i64 {
+        self.state.lock().clock_correction
+    }
+
+    pub fn set_clock_correction(&self, correction: i64) {
+        self.state.lock().clock_correction = correction;
+    }
+
+    pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
+        self.state.lock().task_count += 1;
+        TaskGuard(Arc::clone(self))
+    }
+
+    /// Returns `None` if `account`, or too many others, are being refreshed.
+    pub fn begin_refresh(self: &Arc<Self>, account: AccountId) -> Option<RefreshGuard> {
+        let accounts = &mut self.state.lock().refreshing_accounts;
+        (accounts.len() < MAX_REFRESH_COUNT && accounts.insert(account))
+            .then(|| RefreshGuard(Arc::clone(self), account))
+    }
+
+    pub async fn wait_until_idle(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if state.task_count == 0 {
+                return;
+            }
+            state.idle_waiters.retain(|waiter| !waiter.is_canceled());
+            state.idle_waiters.push(sender);
+        }
+        // The last task drops the sender.
+        let _ = receiver.await;
+    }
+}
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.task_count -= 1;
+        if state.task_count == 0 {
+            state.idle_waiters.clear();
+        }
+    }
+}
+
+impl Drop for RefreshGuard {
+    fn drop(&mut self) {
+        self.0.state.lock().refreshing_accounts.remove(&self.1);
+    }
+}

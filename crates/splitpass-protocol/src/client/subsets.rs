@@ -1,0 +1,58 @@
+//! Sets of operators.
+
+use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+/// A set of operators, as a bit mask.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct OperatorSet(u8);
+
+/// Iterates over the subsets of `operators` with at least three members, the largest first.
+pub(super) fn iter_quorums(operators: OperatorSet) -> impl Iterator<Item = OperatorSet> {
+    (THRESHOLD..=operators.count()).rev().flat_map(move |size| iter_subsets(operators, size))
+}
+
+/// Iterates over the subsets of `operators` with `size` members.
+pub(super) fn iter_subsets(
+    operators: OperatorSet,
+    size: usize,
+) -> impl Iterator<Item = OperatorSet> {
+    (0..1 << OPERATOR_COUNT)
+        .map(OperatorSet)
+        .filter(move |subset| subset.count() == size && (*subset - operators).is_empty())
+}
+
+impl OperatorSet {
+    pub fn from_fn(mut is_member: impl FnMut(OperatorIndex) -> bool) -> Self {
+        OperatorIndex::ALL.into_iter().filter(|operator| is_member(*operator)).collect()
+    }
+
+    pub fn contains(self, operator: OperatorIndex) -> bool {
+        self.0 & (1 << operator.to_offset()) != 0
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = OperatorIndex> + Clone {
+        OperatorIndex::ALL.into_iter().filter(move |operator| self.contains(*operator))
+    }
+}
+
+impl FromIterator<OperatorIndex> for OperatorSet {
+    fn from_iter<I: IntoIterator<Item = OperatorIndex>>(operators: I) -> Self {
+        Self(operators.into_iter().fold(0, |mask, operator| mask | 1 << operator.to_offset()))
+    }
+}
+
+impl std::ops::Sub for OperatorSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}

@@ -1,0 +1,283 @@
+//! Writes: obtain three operators' authorization, then three acknowledgements.
+
+use std::time::Duration;
+
+use splitpass_crypto::SigningKey;
+
+use super::credential::is_outdated;
+use super::exchange::{Event, Exchange, OperatorReply};
+use super::login::prove_password;
+use super::operation::{Failure, Operation};
+use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
+use super::{
+    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Username, WriteReceipt,
+};
+use crate::account::{Credential, WriteIntent, WriteValue};
+use crate::context::{build_grant_proof_input, build_reset_proof_input};
+use crate::encoding::encode;
+use crate::message::{
+    AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
+};
+use crate::statement::{Authorization, Certified, Statement};
+use crate::{Epochs, THRESHOLD, Timestamp};
+
+/// How often a write checks whether the `cluster.json` that it waits for has arrived.
+const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Why operators should authorize a write.
+#[derive(Clone, Copy)]
+pub(super) enum Authority<'a> {
+    /// The OPRF input of the current password.
+    Password(&'a [u8]),
+    /// As [`Self::Password`], for a refresh of the given version only.
+    Refresh(&'a [u8], u64),
+    Registration(Option<&'a Grant>),
+    RecoveryKey(&'a SigningKey),
+}
+
+/// A write, and what the user keeps if it takes effect.
+pub(super) struct Write<'a> {
+    pub value: WriteValue,
+    pub authority: Authority<'a>,
+    /// The new credential's device key, or `None` for a deletion.
+    pub device_key: Option<SigningKey>,
+    pub recovery_code: Option<RecoveryCode>,
+}
+
+/// The password to set, with the device key of its credential.
+pub(super) struct NewPassword<'a> {
+    pub username: &'a Username,
+    pub password: &'a Password,
+    pub device_key: SigningKey,
+}
+
+impl Client {
+    /// Deals a credential and commits `build_value` of it. If the operators have a newer
+    /// `cluster.json`, deals again: a share that is sealed to a destroyed key would be lost.
+    pub(super) async fn set_password(
+        &self,
+        NewPassword { username, password, device_key }: NewPassword<'_>,
+        build_value: impl Fn(Credential) -> WriteValue,
+        authority: Authority<'_>,
+        recovery_code: Option<RecoveryCode>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let mut operation = None;
+        loop {
+            let cluster = self.get_cluster();
+            let credential =
+                self.deal_credential(&cluster, username, password, &device_key).await?;
+            let operation = operation.get_or_insert_with(|| {
+                Operation::new(self, username.derive_account(cluster.get_id()))
+            });
+            let write = Write {
+                value: build_value(credential),
+                authority,
+                device_key: Some(device_key.clone()),
+                recovery_code: recovery_code.clone(),
+            };
+            let authorization = write.authorize(operation, device.as_deref_mut()).await?;
+            wait_for_cluster_update(operation).await?;
+            let profile = cluster.get_settings().current_argon2_profile;
+            if !is_outdated(&operation.cluster, profile, &cluster.get_key_epochs()) {
+                return write.commit(operation, authorization, device).await;
+            }
+        }
+    }
+}
+
+impl Write<'_> {
+    /// Authorizes and commits the value.
+    pub async fn run(
+        self,
+        operation: &mut Operation,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let authorization = self.authorize(operation, device.as_deref_mut()).await?;
+        self.commit(operation, authorization, device).await
+    }
+
+    async fn commit(
+        self,
+        operation: &mut Operation,
+        mut authorization: Certified<Authorization>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        loop {
+            if let Some(device) = device.as_deref_mut() {
+                device.pending_device_key.clone_from(&self.device_key);
+            }
+            let version = authorization.statement.instance.version;
+            let value = self.value.clone();
+            let request = Request::Write(Box::new(WriteRequest { authorization, value }));
+            let mut exchange = Exchange::new(operation.clone());
+            let result = collect_votes(&mut exchange, &request, |response| match response {
+                Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
+                _ => None,
+            })
+            .await
+            .map_err(|NoQuorum { may_be_delivered }| match may_be_delivered {
+                true => ClientError::OutcomeUnknown {
+                    detail: exchange.describe_operators(),
+                    recovery_code: self.recovery_code.clone(),
+                },
+                false => exchange.build_unavailable_error(),
+            });
+            exchange.linger();
+
+            match (result?, &self.value) {
+                (WriteOutcome::Committed, _) => {
+                    if let Some(device) = device {
+                        device.set_device_key(self.device_key);
+                    }
+                    return Ok(WriteReceipt { version, recovery_code: self.recovery_code });
+                }
+                (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
+                    return Err(ClientError::UsernameTaken);
+                }
+                (WriteOutcome::Conflict, _) => return Err(ClientError::Conflict),
+                (WriteOutcome::Aborted, _) => operation.sync = true,
+            }
+            authorization = self.authorize(operation, device.as_deref_mut()).await?;
+        }
+    }
+
+    async fn authorize(
+        &self,
+        operation: &mut Operation,
+        device: Option<&mut DeviceState>,
+    ) -> Result<Certified<Authorization>, ClientError> {
+        let intent = self.value.compute_intent();
+        let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
+        match self.authority {
+            Authority::Password(input) => {
+                authorize_by_login(operation, input, intent, device).await
+            }
+            Authority::Refresh(input, version) => {
+                let certified = authorize_by_login(operation, input, intent, device).await?;
+                let is_same_version = certified.statement.instance.version == version + 1;
+                is_same_version.then_some(certified).ok_or(ClientError::Conflict)
+            }
+            Authority::Registration(grant) => {
+                let build_evidence = |expiry| match grant {
+                    Some(Grant { public, holder_key }) => {
+                        let input = build_grant_proof_input(&cluster_id, &account, &intent, expiry);
+                        Evidence::Grant { grant: *public, proof: holder_key.sign(&input) }
+                    }
+                    None => Evidence::OpenSignUp,
+                };
+                authorize_by_evidence(operation, intent, build_evidence, ClientError::InvalidGrant)
+                    .await
+            }
+            Authority::RecoveryKey(key) => {
+                let build_evidence = |expiry| {
+                    let input = build_reset_proof_input(&cluster_id, &account, &intent, expiry);
+                    Evidence::Reset(key.sign(&input))
+                };
+                let error = ClientError::InvalidCredentials;
+                authorize_by_evidence(operation, intent, build_evidence, error).await
+            }
+        }
+    }
+}
+
+async fn authorize_by_login(
+    operation: &mut Operation,
+    oprf_input: &[u8],
+    intent: WriteIntent,
+    device: Option<&mut DeviceState>,
+) -> Result<Certified<Authorization>, ClientError> {
+    let proof = prove_password(operation, oprf_input, Purpose::Write(intent), device).await?;
+    match proof.certified {
+        Certified { statement: Statement::Write(statement), signatures } => {
+            Ok(Certified { statement, signatures })
+        }
+        _ => Err(ClientError::build_wrong_statement_error()),
+    }
+}
+
+/// Authorizes a registration or a reset. Returns `invalid_error` if operators reject the evidence.
+async fn authorize_by_evidence(
+    operation: &mut Operation,
+    intent: WriteIntent,
+    build_evidence: impl Fn(Timestamp) -> Evidence,
+    invalid_error: ClientError,
+) -> Result<Certified<Authorization>, ClientError> {
+    let mut exchange = Exchange::new(operation.clone());
+    let mut signatures = SignatureCollector::default();
+    let mut expiry = None;
+    let mut event = Event::<Option<Epochs>>::Retry;
+    let result = loop {
+        match event {
+            Event::Retry => {
+                let is_epoch_refused = !exchange.list_stale_epochs().is_empty();
+                let operation = &mut exchange.operation;
+                operation.sync |= signatures.count_entries() > 0;
+                operation.select_epochs(is_epoch_refused);
+                let expiry = *expiry.insert(operation.select_expiry(expiry));
+                let Operation { account, epochs, sync, .. } = *operation;
+                let evidence = build_evidence(expiry);
+                let request = AuthorizeRequest { account, intent, expiry, epochs, sync, evidence };
+                let request = encode(&Request::Authorize(request));
+                for operator in exchange.list_due().iter() {
+                    exchange.send(operator, request.clone(), epochs);
+                }
+            }
+            Event::Reply(OperatorReply {
+                operator,
+                tag: requested_epochs,
+                result: Ok(Response::Authorize { authorization, signature }),
+            }) => {
+                if requested_epochs.is_none() {
+                    exchange.operation.record_epochs(operator, authorization.epochs);
+                }
+                if let Err(reason) = signatures.insert(operator, authorization, (), signature) {
+                    exchange.reject_reply(operator, reason);
+                }
+                if let Some((certified, ())) = signatures.find_quorum(&mut exchange) {
+                    exchange.operation.save_clock_correction();
+                    break Ok(certified);
+                }
+            }
+            Event::Reply(_) => {}
+            Event::Stall | Event::Hedge => {
+                // While some operators sign, those that refuse may be stale.
+                let is_current = exchange.operation.sync || signatures.count_entries() == 0;
+                let is_refused = |refusal: Refusal| {
+                    let failure = Failure::Refused(refusal);
+                    let operators = exchange.list_failed(|other| *other == failure);
+                    is_current && !exchange.operation.has_quorum_without(operators)
+                };
+                if let Err(error) = exchange.check_permanent_failures() {
+                    break Err(error);
+                } else if is_refused(Refusal::UsernameTaken) {
+                    break Err(ClientError::UsernameTaken);
+                } else if is_refused(Refusal::InvalidProof) {
+                    break Err(invalid_error);
+                }
+            }
+            Event::Deadline => break Err(exchange.build_unavailable_error()),
+        }
+        event = exchange.wait_for_event().await;
+    };
+    operation.clone_from(&exchange.operation);
+    exchange.linger();
+    result
+}
+
+/// Waits while three operators, and so an honest one, report a `cluster.json` newer than the client's.
+async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
+    let mut exchange = Exchange::<()>::new(operation.clone());
+    while operation.list_updated_operators().count() >= THRESHOLD {
+        if exchange.get_time() >= operation.deadline {
+            let detail = "their newer cluster.json does not chain from the client's";
+            return Err(ClientError::Unavailable(detail.to_owned()));
+        }
+        for operator in operation.list_updated_operators().iter() {
+            exchange.request_cluster_update(operator);
+        }
+        exchange.run_concurrently(operation.get_platform().sleep(UPDATE_POLL_INTERVAL)).await;
+    }
+    operation.adopt_cluster();
+    Ok(())
+}
