@@ -3,7 +3,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use splitpass_protocol::cluster::Cluster;
 
 /// The `--cluster` option.
@@ -22,9 +21,7 @@ impl ClusterFile {
 
     /// Reads and verifies `cluster.json`. Print the error with `{:#}`, which names the file.
     pub fn load(&self) -> anyhow::Result<Cluster> {
-        let path = self.get_path();
-        let read_cluster = || anyhow::Ok(Cluster::from_json(&std::fs::read_to_string(&path)?)?);
-        read_cluster().with_context(|| path.display().to_string())
+        splitpass_setup::files::read_cluster(&self.get_path())
     }
 }
 

@@ -112,14 +112,31 @@ impl Cluster {
         self.append_operator_update(SignedUpdate { update, signatures })
     }
 
+    /// Returns whether `digest` is the start or a link of the chain of `operator`.
+    pub fn has_link(&self, operator: OperatorIndex, digest: &Digest) -> bool {
+        self.get_operator(operator).head == *digest
+            || self.find_successor(operator, digest).is_some()
+    }
+
     /// Returns this cluster with `signed` at the end of its operator's chain.
+    ///
+    /// A replacement may follow an earlier link, and then supersedes the operator's own later
+    /// updates. Otherwise a stolen key could stay ahead of the three signers indefinitely.
     pub fn append_operator_update(
         &self,
         signed: SignedUpdate<OperatorUpdate>,
     ) -> Result<Self, ClusterError> {
         self.reject_retired_keys(&signed.signatures)?;
         let mut document = self.document.clone();
-        document.operator_updates[signed.update.operator.to_offset()].push(signed);
+        let OperatorUpdate { operator, predecessor, .. } = signed.update;
+        let chain = &mut document.operator_updates[operator.to_offset()];
+        if let Some(index) = self.find_successor(operator, &predecessor)
+            && needs_quorum(&signed.update)
+            && !chain[index..].iter().any(|superseded| needs_quorum(&superseded.update))
+        {
+            chain.truncate(index);
+        }
+        chain.push(signed);
         Self::verify(document)
     }
 
@@ -166,6 +183,11 @@ impl Cluster {
             settings_head: head,
             operators: [first?, second?, third?, fourth?, fifth?],
         })
+    }
+
+    fn find_successor(&self, operator: OperatorIndex, digest: &Digest) -> Option<usize> {
+        let chain = &self.document.operator_updates[operator.to_offset()];
+        chain.iter().position(|signed| signed.update.predecessor == *digest)
     }
 
     fn lists_keys(&self, signatures: &[OperatorSignature]) -> bool {

@@ -1,0 +1,228 @@
+//! The steps by which five operators create a cluster, and by which one rejoins with new keys.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use splitpass_crypto::{Digest, SymmetricKey};
+use splitpass_protocol::cluster::{
+    Cluster, ClusterDocument, EnumerationContribution, EpochKeys, Genesis, NodeAddress,
+    OperatorEntry, OperatorKeys, PublicKeys, Settings, ShardMap, SignedUpdate,
+    combine_contributions,
+};
+use splitpass_protocol::encoding::hash_with_domain;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+
+use crate::authority::Authority;
+use crate::directory::{CLUSTER_FILE, KEY_FILE, TEMPLATE_FILE, write_authority};
+use crate::files::{
+    Access, FORMAT_VERSION, create_empty_directory, create_file, encode_json, parse_file,
+    read_cluster, read_json, write_cluster, write_file,
+};
+use crate::{BackupPassphrase, OperatorDirectory, Proposal};
+
+/// Holds the keys until the enumeration key is known, under a name that no node reads.
+const PENDING_KEY_FILE: &str = "pending.key";
+
+/// What an operator publishes in the first step.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EntryFile {
+    format_version: u32,
+    pub(crate) operator: OperatorIndex,
+    keys: PublicKeys,
+    nodes: Vec<NodeAddress>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ContributionFile {
+    format_version: u32,
+    contribution: SignedUpdate<EnumerationContribution>,
+}
+
+/// The directory of an operator that has generated its keys and not completed setup.
+struct PendingDirectory<'a> {
+    path: &'a Path,
+    keys: OperatorKeys,
+}
+
+/// Step 1: generates the keys of `operator` in the empty `directory`. Returns the file to publish.
+///
+/// `node_template` overrides the defaults in each node's `node.toml`.
+pub fn generate_keys(
+    directory: &Path,
+    operator: OperatorIndex,
+    nodes: Vec<NodeAddress>,
+    node_template: &toml::Table,
+) -> Result<PathBuf> {
+    ensure!(!nodes.is_empty(), "operator {operator} has no node");
+    create_empty_directory(directory)?;
+    let rng = &mut rand::rng();
+    let (epoch_keys, authority) = (EpochKeys::generate(rng), Authority::generate()?);
+    let entry = EntryFile {
+        format_version: FORMAT_VERSION,
+        operator,
+        keys: epoch_keys.build_public_keys(authority.root.clone()),
+        nodes,
+    };
+    let (storage_key, unused_key) = (SymmetricKey::generate(rng), SymmetricKey::generate(rng));
+    let keys = OperatorKeys::new(operator, [(0, epoch_keys)].into(), storage_key, unused_key)?;
+    create_file(&directory.join(PENDING_KEY_FILE), Access::Private, &keys.to_file_text())?;
+    write_authority(directory, &authority)?;
+    write_file(&directory.join(TEMPLATE_FILE), Access::Public, &node_template.to_string())?;
+    let entry_path = get_entry_path(directory, operator);
+    write_file(&entry_path, Access::Public, &encode_json(&entry))?;
+    Ok(entry_path)
+}
+
+/// Step 2: builds the first `cluster.json` from the five entry files. It needs no secret.
+pub fn assemble_cluster(entry_paths: &[PathBuf], settings: Settings) -> Result<Cluster> {
+    settings.validate()?;
+    let mut entries = BTreeMap::new();
+    for path in entry_paths {
+        let file: EntryFile = read_json(path)?;
+        let operator = file.operator;
+        let duplicate = entries.insert(operator, file.into_entry(settings.partition_count));
+        ensure!(duplicate.is_none(), "{}: a second entry of operator {operator}", path.display());
+    }
+    let Ok(operators) = entries.into_values().collect::<Vec<_>>().try_into() else {
+        bail!("{} entry files were given; {OPERATOR_COUNT} are required", entry_paths.len());
+    };
+    Ok(Cluster::verify(ClusterDocument::new(Genesis { settings, operators }))?)
+}
+
+/// Step 3: pins `cluster` and signs a contribution to its enumeration key.
+///
+/// Returns the file to publish. A repetition returns the same file, because operators that used
+/// different contributions would derive different keys.
+pub fn contribute_key(directory: &Path, cluster: &Cluster) -> Result<PathBuf> {
+    let pending = PendingDirectory::open(directory)?;
+    let operator = pending.keys.get_operator();
+    ensure!(cluster.get_revision() == 0, "cluster.json has updates, so its setup is complete");
+    pending.validate_entry(cluster)?;
+    let path = directory.join(format!("contribution-{operator}.json"));
+    if path.exists() {
+        let pinned_id = *read_cluster(&directory.join(CLUSTER_FILE))?.get_id();
+        ensure!(
+            pinned_id == *cluster.get_id(),
+            "this operator has contributed to cluster {pinned_id}; to abandon it, delete {}",
+            path.display()
+        );
+        return Ok(path);
+    }
+    write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
+    let epoch_keys = pending.get_epoch_keys()?;
+    let contribution =
+        EnumerationContribution::generate(cluster, operator, epoch_keys, &mut rand::rng())?;
+    let file = ContributionFile { format_version: FORMAT_VERSION, contribution };
+    create_file(&path, Access::Public, &encode_json(&file))?;
+    Ok(path)
+}
+
+/// Step 4: derives the enumeration key, and writes the backup and the nodes' directories.
+pub fn finish_setup(
+    directory: &Path,
+    contribution_paths: &[PathBuf],
+    passphrase: &BackupPassphrase,
+) -> Result<OperatorDirectory> {
+    let pending = PendingDirectory::open(directory)?;
+    let cluster = read_cluster(&directory.join(CLUSTER_FILE))?;
+    let contributions = (contribution_paths.iter())
+        .map(|path| Ok(read_json::<ContributionFile>(path)?.contribution))
+        .collect::<Result<Vec<_>>>()?;
+    let (operator, epoch_keys) = (pending.keys.get_operator(), pending.get_epoch_keys()?);
+    let enumeration_key = combine_contributions(&cluster, operator, epoch_keys, &contributions)?;
+    pending.complete(&cluster, enumeration_key, passphrase)
+}
+
+/// Replaces steps 2 to 4 for an operator whose entry three others replaced with `proposal`.
+pub fn rejoin_cluster(
+    directory: &Path,
+    cluster: &Cluster,
+    proposal: &Proposal,
+    passphrase: &BackupPassphrase,
+) -> Result<OperatorDirectory> {
+    let pending = PendingDirectory::open(directory)?;
+    pending.validate_entry(cluster)?;
+    let enumeration_key = proposal.open_enumeration_key(cluster, pending.get_epoch_keys()?)?;
+    write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
+    pending.complete(cluster, enumeration_key, passphrase)
+}
+
+/// Returns the fingerprint of the entry file `path`, which its owner confirms to the others.
+pub fn read_fingerprint(path: &Path) -> Result<Digest> {
+    read_json(path).map(|file: EntryFile| compute_fingerprint(&file.keys, &file.nodes))
+}
+
+pub(crate) fn compute_fingerprint(keys: &PublicKeys, nodes: &[NodeAddress]) -> Digest {
+    hash_with_domain("splitpass/1/entry-fingerprint", &(keys, nodes))
+}
+
+impl EntryFile {
+    pub(crate) fn into_entry(self, partition_count: u16) -> OperatorEntry {
+        let ids: Vec<_> = self.nodes.iter().map(|node| node.id).collect();
+        let shard_map = ShardMap::distribute(partition_count, &ids);
+        OperatorEntry { keys: self.keys, nodes: self.nodes, shard_map }
+    }
+}
+
+impl<'a> PendingDirectory<'a> {
+    fn open(path: &'a Path) -> Result<Self> {
+        let key_path = path.join(PENDING_KEY_FILE);
+        ensure!(
+            key_path.exists() || !path.join(KEY_FILE).exists(),
+            "the setup of {} is complete",
+            path.display()
+        );
+        Ok(Self {
+            path,
+            keys: parse_file(&key_path, Access::Private, OperatorKeys::from_file_text)?,
+        })
+    }
+
+    fn get_epoch_keys(&self) -> Result<&EpochKeys> {
+        self.keys.get_epoch(0).context("pending.key has no key epoch 0")
+    }
+
+    /// Checks that whoever assembled `cluster` changed nothing in this operator's entry.
+    fn validate_entry(&self, cluster: &Cluster) -> Result<()> {
+        let operator = self.keys.get_operator();
+        let path = get_entry_path(self.path, operator);
+        let expected =
+            read_json::<EntryFile>(&path)?.into_entry(cluster.get_settings().partition_count);
+        let actual = cluster.get_operator(operator);
+        ensure!(
+            *actual.get_current_keys() == expected.keys
+                && actual.iter_nodes().eq(&expected.nodes)
+                && *actual.get_shard_map() == expected.shard_map,
+            "the entry of operator {operator} in cluster.json differs from {}",
+            path.display()
+        );
+        Ok(())
+    }
+
+    fn complete(
+        &self,
+        cluster: &Cluster,
+        enumeration_key: SymmetricKey,
+        passphrase: &BackupPassphrase,
+    ) -> Result<OperatorDirectory> {
+        let operator = self.keys.get_operator();
+        let key_epoch = cluster.get_operator(operator).get_key_epoch();
+        let epochs = [(key_epoch, self.get_epoch_keys()?.clone())].into();
+        let storage_key = self.keys.get_storage_key().clone();
+        let keys = OperatorKeys::new(operator, epochs, storage_key, enumeration_key)?;
+        passphrase.write_recipient(self.path)?;
+        write_file(&self.path.join(KEY_FILE), Access::Private, &keys.to_file_text())?;
+        let directory = OperatorDirectory::open(self.path)?;
+        directory.write_derived_files()?;
+        std::fs::remove_file(self.path.join(PENDING_KEY_FILE))?;
+        Ok(directory)
+    }
+}
+
+fn get_entry_path(directory: &Path, operator: OperatorIndex) -> PathBuf {
+    directory.join(format!("entry-{operator}.json"))
+}

@@ -1,0 +1,210 @@
+//! A cluster whose five operators' files are all in one directory, for development and load tests.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey};
+use splitpass_protocol::cluster::{
+    Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key,
+};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
+use splitpass_server::{NodeConfig, initialize_data_directory};
+
+use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
+use crate::directory::CLUSTER_FILE;
+use crate::files::{Access, create_empty_directory, create_file, write_cluster, write_file};
+use crate::node_directory::{CONFIG_FILE, get_node_path, merge_tables};
+use crate::{BackupPassphrase, parse_node_address};
+
+/// The passphrase of every development backup. The keys lie next to it unencrypted.
+pub const BACKUP_PASSPHRASE: &str = "development cluster";
+/// A node's ports for clients, peers and metrics are consecutive.
+pub const PORTS_PER_NODE: u16 = 3;
+/// The number of ports that the nodes on one host may use, from the base port.
+const PORT_RANGE_LENGTH: u16 = 200;
+
+/// Where the nodes run.
+#[derive(Clone, Debug)]
+pub enum Placement {
+    /// On loopback, with this many nodes per operator. Their data directories are created.
+    Loopback([u16; OPERATOR_COUNT]),
+    /// On these hosts, by operator. `splitpass node init` creates each data directory there.
+    Hosts([Vec<String>; OPERATOR_COUNT]),
+}
+
+/// The parameters of [`DevelopmentDirectory::create_cluster`].
+#[derive(Clone, Debug)]
+pub struct DevelopmentOptions {
+    /// Where the nodes run.
+    pub placement: Placement,
+    /// The first port on each host.
+    pub base_port: u16,
+    /// The settings, to which the default application and a registrar are added.
+    pub settings: Settings,
+    /// Overrides of every `node.toml`. By default, all origins are allowed and rates are unlimited.
+    pub node_template: toml::Table,
+}
+
+/// The layout of a development cluster's files.
+#[derive(Clone, Debug)]
+pub struct DevelopmentDirectory(pub PathBuf);
+
+impl Placement {
+    /// Parses lines of the form `OPERATOR HOST`, one per node. `#` starts a comment.
+    pub fn parse_hosts(text: &str) -> Result<Self> {
+        let mut hosts: [Vec<String>; OPERATOR_COUNT] = Default::default();
+        for (line_number, line) in (1..).zip(text.lines()) {
+            let content = line.split('#').next().unwrap_or_default();
+            let mut add_node = || match content.split_whitespace().collect::<Vec<_>>()[..] {
+                [] => Ok(()),
+                [operator, host] => {
+                    let operator = OperatorIndex::try_from(operator.parse::<u8>()?)?;
+                    NodeAddress::split_host_and_port(&format!("{host}:1")).map_err(|_| {
+                        anyhow::anyhow!("{host:?} is not a host name or IP address")
+                    })?;
+                    hosts[operator.to_offset()].push(host.to_owned());
+                    Ok(())
+                }
+                _ => bail!("wrong number of fields"),
+            };
+            add_node()
+                .with_context(|| format!("line {line_number} is not OPERATOR HOST: {line:?}"))?;
+        }
+        Ok(Self::Hosts(hosts))
+    }
+
+    fn assign_addresses(&self, base_port: u16) -> Result<Vec<Vec<NodeAddress>>> {
+        let hosts = match self {
+            Self::Loopback(counts) => {
+                &counts.map(|count| vec!["127.0.0.1".to_owned(); count.into()])
+            }
+            Self::Hosts(hosts) => hosts,
+        };
+        let mut next_offsets = BTreeMap::new();
+        let mut addresses = Vec::new();
+        for (operator, operator_hosts) in OperatorIndex::ALL.into_iter().zip(hosts) {
+            ensure!(!operator_hosts.is_empty(), "operator {operator} has no node");
+            let mut nodes = Vec::new();
+            for (id, host) in (1..=u16::MAX).map(NodeId).zip(operator_hosts) {
+                let offset = next_offsets.entry(host).or_insert(0);
+                let port = u32::from(base_port) + u32::from(*offset);
+                *offset += PORTS_PER_NODE;
+                ensure!(
+                    *offset <= PORT_RANGE_LENGTH,
+                    "{host} has more than the maximum of {} nodes",
+                    PORT_RANGE_LENGTH / PORTS_PER_NODE
+                );
+                nodes.push(parse_node_address(id, &format!("{host}:{port}"))?);
+            }
+            addresses.push(nodes);
+        }
+        Ok(addresses)
+    }
+}
+
+impl DevelopmentDirectory {
+    /// Returns the path of the public `cluster.json`, which setup writes last.
+    pub fn get_cluster_path(&self) -> PathBuf {
+        self.0.join(CLUSTER_FILE)
+    }
+
+    /// Returns the path of the default application's private key.
+    pub fn get_application_key_path(&self) -> PathBuf {
+        self.0.join("application.key")
+    }
+
+    /// Returns the path of the registrar's private key.
+    pub fn get_registrar_key_path(&self) -> PathBuf {
+        self.0.join("registrar.key")
+    }
+
+    /// Returns the directory of `operator`.
+    pub fn get_operator_path(&self, operator: OperatorIndex) -> PathBuf {
+        self.0.join(format!("operator-{operator}"))
+    }
+
+    /// Returns the path of one node's `node.toml`.
+    pub fn get_config_path(&self, operator: OperatorIndex, node: NodeId) -> PathBuf {
+        get_node_path(&self.get_operator_path(operator), node).join(CONFIG_FILE)
+    }
+
+    /// Runs every step of setup for all five operators. The directory must be absent or empty.
+    pub fn create_cluster(&self, options: &DevelopmentOptions) -> Result<Cluster> {
+        let addresses = options.placement.assign_addresses(options.base_port)?;
+        options.settings.validate()?;
+        create_empty_directory(&self.0)?;
+        let template = build_template(options, addresses.iter().map(Vec::len).sum());
+        let entry_paths = map_operators(|operator| {
+            let nodes = addresses[operator.to_offset()].clone();
+            generate_keys(&self.get_operator_path(operator), operator, nodes, &template)
+        })?;
+        let cluster = assemble_cluster(&entry_paths, self.generate_service_keys(options)?)?;
+        let contribution_paths =
+            map_operators(|operator| contribute_key(&self.get_operator_path(operator), &cluster))?;
+        let passphrase = BackupPassphrase::parse(BACKUP_PASSPHRASE, Argon2Profile::MINIMAL)?;
+        map_operators(|operator| {
+            finish_setup(&self.get_operator_path(operator), &contribution_paths, &passphrase)?;
+            if let Placement::Loopback(_) = options.placement {
+                for node in cluster.get_operator(operator).iter_nodes() {
+                    let config = NodeConfig::load(&self.get_config_path(operator, node.id))?;
+                    initialize_data_directory(&config)?;
+                }
+            }
+            Ok(())
+        })?;
+        write_roots(&self.0.join("ca.pem"), &cluster)?;
+        write_cluster(&self.get_cluster_path(), &cluster)?;
+        Ok(cluster)
+    }
+
+    /// Returns the settings with a new default application and a new registrar.
+    fn generate_service_keys(&self, options: &DevelopmentOptions) -> Result<Settings> {
+        let rng = &mut rand::rng();
+        let (application, registrar) = (ExchangeKey::generate(rng), SigningKey::generate(rng));
+        let text = encode_application_key(&application);
+        create_file(&self.get_application_key_path(), Access::Private, &text)?;
+        let text = encode_registrar_key(&registrar);
+        create_file(&self.get_registrar_key_path(), Access::Private, &text)?;
+        let mut settings = options.settings.clone();
+        let audience = Settings::DEFAULT_AUDIENCE.to_owned();
+        settings.applications.entry(audience).or_insert(application.get_public_key());
+        settings.registrars.push(registrar.get_public_key());
+        Ok(settings)
+    }
+}
+
+fn build_template(options: &DevelopmentOptions, node_count: usize) -> toml::Table {
+    let mut template = toml::toml! {
+        cors_origins = ["*"]
+        [rate_limit]
+        enabled = false
+    };
+    if let Placement::Loopback(_) = options.placement {
+        // The nodes share this machine's cores.
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let thread_count = core_count.div_ceil(node_count) as i64;
+        template.insert("worker_threads".to_owned(), thread_count.into());
+    }
+    merge_tables(&mut template, options.node_template.clone());
+    template
+}
+
+/// Runs `step` for all operators in parallel, because it mostly waits for the disk.
+fn map_operators<T: Send>(step: impl Fn(OperatorIndex) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let step = &step;
+    std::thread::scope(|scope| {
+        let threads = OperatorIndex::ALL.map(|operator| scope.spawn(move || step(operator)));
+        threads.into_iter().map(|thread| thread.join().expect("a setup step panicked")).collect()
+    })
+}
+
+fn write_roots(path: &Path, cluster: &Cluster) -> Result<()> {
+    let roots = OperatorIndex::ALL.map(|operator| {
+        let root = cluster.get_operator(operator).get_current_keys().tls_root.clone();
+        pem::Pem::new("CERTIFICATE", root)
+    });
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    write_file(path, Access::Public, &pem::encode_many_config(&roots, config))
+}

@@ -1,0 +1,112 @@
+//! Bounded reads and atomic, durable writes. Every error names the file.
+
+use std::fs::{DirBuilder, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use splitpass_protocol::cluster::{Cluster, parse_versioned_json};
+use zeroize::Zeroizing;
+
+/// The `format_version` of every file that this crate writes.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Everyone: mode 0644.
+    Public,
+    /// Only the owner: mode 0600. Reading fails if anyone else has access.
+    Private,
+}
+
+/// Reads the text of `path` and converts it with `parse`.
+pub fn parse_file<T, E: Into<anyhow::Error>>(
+    path: &Path,
+    access: Access,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T> {
+    let name_file = || path.display().to_string();
+    let text = match access {
+        Access::Public => Zeroizing::new(read_bounded_text(path).with_context(name_file)?),
+        Access::Private => splitpass_server::read_private_file(path)?,
+    };
+    parse(text.strip_prefix('\u{feff}').unwrap_or(&text))
+        .map_err(Into::into)
+        .with_context(name_file)
+}
+
+/// Reads and verifies a `cluster.json`.
+pub fn read_cluster(path: &Path) -> Result<Cluster> {
+    parse_file(path, Access::Public, Cluster::from_json)
+}
+
+/// Writes a `cluster.json`.
+pub fn write_cluster(path: &Path, cluster: &Cluster) -> Result<()> {
+    write_file(path, Access::Public, &cluster.get_document().to_json())
+}
+
+/// Creates or atomically replaces `path`.
+pub fn write_file(path: &Path, access: Access, text: &str) -> Result<()> {
+    write_atomically(path, access, text, |file| file.persist(path))
+}
+
+/// Creates `path`, and fails if it exists: a key is never replaced by accident.
+pub fn create_file(path: &Path, access: Access, text: &str) -> Result<()> {
+    write_atomically(path, access, text, |file| file.persist_noclobber(path))
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_file(path, Access::Public, parse_versioned_json)
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<String> {
+    Zeroizing::new(serde_json::to_string_pretty(value).expect("all map keys are strings") + "\n")
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.with_context(|| path.display().to_string())
+}
+
+/// Creates the directory `path`, which must be absent or empty.
+pub(crate) fn create_empty_directory(path: &Path) -> Result<()> {
+    create_private_directory(path)?;
+    ensure!(
+        path.read_dir().with_context(|| path.display().to_string())?.next().is_none(),
+        "{} is not empty; existing keys are never replaced",
+        path.display()
+    );
+    Ok(())
+}
+
+fn read_bounded_text(path: &Path) -> Result<String> {
+    let text = std::io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES + 1))?;
+    ensure!(text.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+    Ok(text)
+}
+
+fn write_atomically(
+    path: &Path,
+    access: Access,
+    text: &str,
+    rename: impl FnOnce(tempfile::NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> Result<()> {
+    let write = || {
+        let absolute_path = std::path::absolute(path)?;
+        let directory = absolute_path.parent().unwrap_or(&absolute_path);
+        let mode = if access == Access::Private { 0o600 } else { 0o644 };
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        rename(file)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,116 @@
+//! A `splitpass serve` child process.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, getpid, kill_process};
+use splitpass_server::{ListenConfig, NodeConfig};
+
+/// A running node. Dropping it kills the process, and so does the death of its parent.
+#[derive(Debug)]
+pub struct NodeProcess {
+    child: Child,
+    log_path: PathBuf,
+    listen: ListenConfig,
+}
+
+impl NodeProcess {
+    /// Runs `command`, the `splitpass` program, on `config_path`. Appends its output to `node.log`.
+    pub fn start(mut command: Command, config_path: &Path) -> Result<Self> {
+        let listen = NodeConfig::load(config_path)?.listen;
+        // Otherwise the other process could answer this one's readiness probe.
+        ensure!(TcpStream::connect(listen.client).is_err(), "{} is already in use", listen.client);
+        let log_path = config_path.with_file_name("node.log");
+        let log = OpenOptions::new().create(true).append(true).open(&log_path);
+        let log = log.with_context(|| log_path.display().to_string())?;
+        command.args(["serve", "--stop-at-end-of-input", "--config"]).arg(config_path);
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
+        Ok(Self { child, log_path, listen })
+    }
+
+    /// Returns the process identifier.
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Sends `signal`, unless the process has exited.
+    pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
+        if self.child.try_wait()?.is_none() {
+            kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Shuts the node down gracefully, also if it is paused, and waits for its exit.
+    pub fn stop(mut self) -> Result<ExitStatus> {
+        self.send_signal(Signal::TERM)?;
+        self.send_signal(Signal::CONT)?;
+        Ok(self.child.wait()?)
+    }
+
+    /// Returns the whole HTTP response to `GET path` on the node's metrics port.
+    pub fn fetch_page(&self, path: &str) -> Result<String> {
+        let mut stream =
+            TcpStream::connect(self.listen.metrics.context("listen.metrics is not set")?)?;
+        stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+        let request =
+            format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes())?;
+        Ok(std::io::read_to_string(stream)?)
+    }
+
+    /// Returns whether the node answers for all its partitions.
+    pub fn is_ready(&self) -> bool {
+        self.fetch_page("/readyz").is_ok_and(|response| response.starts_with("HTTP/1.1 200"))
+    }
+
+    /// Waits until [`Self::is_ready`]. Fails if the process exits or `timeout` passes.
+    pub fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        while !self.is_ready() {
+            self.ensure_running()?;
+            ensure!(
+                start.elapsed() < timeout,
+                "a node is not ready after {timeout:?}; see {}",
+                self.log_path.display()
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    /// Fails with the last line of the node's log if the process has exited.
+    pub fn ensure_running(&mut self) -> Result<()> {
+        let Some(status) = self.child.try_wait()? else { return Ok(()) };
+        let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
+        let last_line = log.lines().next_back().unwrap_or_default();
+        anyhow::bail!(
+            "a node exited ({status}); {} ends with: {last_line}",
+            self.log_path.display()
+        )
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        // Both calls fail only if the process has already been reaped.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Sends SIGTERM to this process when its standard input ends.
+///
+/// [`NodeProcess`] holds the other end of the pipe, so no node outlives a parent that was killed.
+pub fn terminate_at_end_of_input() {
+    std::thread::spawn(|| {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        kill_process(getpid(), Signal::TERM)
+    });
+}

@@ -1,0 +1,190 @@
+//! A change to `cluster.json` that is passed between operators until three have signed it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use splitpass_crypto::{SymmetricKey, seal};
+use splitpass_protocol::cluster::{
+    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorKeys, OperatorUpdate, Settings,
+    SettingsUpdate, SignedUpdate,
+};
+use splitpass_protocol::statement::OperatorSignature;
+use splitpass_protocol::{THRESHOLD, implement_signable};
+
+use crate::ceremony::EntryFile;
+use crate::files::{Access, FORMAT_VERSION, encode_json, read_json, write_file};
+
+const ASSOCIATED_DATA: &[u8] = b"splitpass/1/sealed-enumeration-key";
+
+/// The contents of a proposal file. It holds nothing secret.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    format_version: u32,
+    update: Update,
+    signatures: Vec<OperatorSignature>,
+    /// For a replacement: each signer's copy of the enumeration key, sealed to the new entry.
+    enumeration_keys: Vec<SignedUpdate<SealedEnumerationKey>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Update {
+    Settings(SettingsUpdate),
+    Replacement(OperatorUpdate),
+}
+
+#[derive(BorshSerialize, Serialize, Deserialize)]
+struct SealedEnumerationKey(#[serde(with = "hex")] Vec<u8>);
+
+implement_signable!(SealedEnumerationKey, "splitpass/1/sealed-enumeration-key");
+
+impl Proposal {
+    /// Proposes to replace the settings of `cluster`.
+    pub fn for_settings(cluster: &Cluster, settings: Settings) -> Result<Self> {
+        ensure!(settings != *cluster.get_settings(), "the proposal changes no setting");
+        Ok(Self::new(Update::Settings(cluster.propose_settings(settings))))
+    }
+
+    /// Proposes to replace an operator's entry with the one in the file `entry_path`.
+    pub fn for_replacement(cluster: &Cluster, entry_path: &Path) -> Result<Self> {
+        let file: EntryFile = read_json(entry_path)?;
+        let operator = file.operator;
+        let change =
+            OperatorChange::Replace(file.into_entry(cluster.get_settings().partition_count));
+        Ok(Self::new(Update::Replacement(cluster.propose_operator_change(operator, change))))
+    }
+
+    /// Reads a proposal file.
+    pub fn read(path: &Path) -> Result<Self> {
+        read_json(path)
+    }
+
+    /// Writes a proposal file.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        write_file(path, Access::Public, &encode_json(self))
+    }
+
+    /// Returns the number of operators that have signed.
+    pub fn get_signature_count(&self) -> usize {
+        self.signatures.len()
+    }
+
+    /// Returns one line for each value that the proposal changes in `cluster`.
+    pub fn describe_changes(&self, cluster: &Cluster) -> Result<Vec<String>> {
+        match &self.update {
+            Update::Settings(update) => {
+                let old_values = serde_json::to_value(cluster.get_settings())?;
+                let new_values: serde_json::Map<_, _> =
+                    serde_json::from_value(serde_json::to_value(&update.settings)?)?;
+                let changes = new_values.iter().filter(|(key, value)| old_values[key] != **value);
+                Ok(changes
+                    .map(|(key, value)| format!("{key}: {} -> {value}", old_values[key]))
+                    .collect())
+            }
+            Update::Replacement(update) => {
+                let entry = get_new_entry(update)?;
+                let nodes = entry.nodes.iter().map(|node| {
+                    format!(
+                        "node {}: {:?}, {:?}",
+                        node.id.0, node.client_address, node.peer_address
+                    )
+                });
+                let summary = format!(
+                    "operator {} is replaced by the entry with fingerprint {}",
+                    update.operator,
+                    crate::ceremony::compute_fingerprint(&entry.keys, &entry.nodes)
+                );
+                Ok(std::iter::once(summary).chain(nodes).collect())
+            }
+        }
+    }
+
+    /// Adds the signature of the operator that holds `keys`, in place of its earlier one.
+    pub fn add_signature(&mut self, cluster: &Cluster, keys: &OperatorKeys) -> Result<()> {
+        keys.validate(cluster)?;
+        let (signature, is_current) = match &self.update {
+            Update::Settings(update) => {
+                cluster.get_settings().validate_successor(&update.settings)?;
+                let current = cluster.propose_settings(update.settings.clone());
+                (keys.sign(cluster, update), current == *update)
+            }
+            Update::Replacement(update) => {
+                (keys.sign(cluster, update), cluster.has_link(update.operator, &update.predecessor))
+            }
+        };
+        ensure!(is_current, "the proposal does not follow this operator's cluster.json");
+        let is_other = |other: &OperatorSignature| other.operator != signature.operator;
+        if let Update::Replacement(update) = &self.update {
+            let update = SealedEnumerationKey(seal(
+                &get_new_entry(update)?.keys.sealing_key,
+                ASSOCIATED_DATA,
+                keys.get_enumeration_key().expose_secret(),
+                &mut rand::rng(),
+            )?);
+            self.enumeration_keys.retain(|signed| signed.signatures.iter().all(is_other));
+            let signatures = vec![keys.sign(cluster, &update)];
+            self.enumeration_keys.push(SignedUpdate { update, signatures });
+        }
+        self.signatures.retain(is_other);
+        self.signatures.push(signature);
+        Ok(())
+    }
+
+    /// Returns `cluster` with the update, which it may already hold.
+    pub fn apply(&self, cluster: &Cluster) -> Result<Cluster> {
+        let signatures = self.signatures.clone();
+        let document = cluster.get_document();
+        Ok(match &self.update {
+            Update::Settings(update)
+                if !document.settings_updates.iter().any(|signed| signed.update == *update) =>
+            {
+                cluster
+                    .append_settings_update(SignedUpdate { update: update.clone(), signatures })?
+            }
+            Update::Replacement(update)
+                if !cluster.has_link(update.operator, &update.compute_digest()) =>
+            {
+                cluster
+                    .append_operator_update(SignedUpdate { update: update.clone(), signatures })?
+            }
+            _ => cluster.clone(),
+        })
+    }
+
+    /// Returns the enumeration key that three operators sealed to `keys`.
+    pub(crate) fn open_enumeration_key(
+        &self,
+        cluster: &Cluster,
+        keys: &EpochKeys,
+    ) -> Result<SymmetricKey> {
+        let open_copy = |SignedUpdate { update, signatures }: &SignedUpdate<
+            SealedEnumerationKey,
+        >| {
+            let signature = signatures.first()?;
+            cluster.verify_signature(update, signature, KeyPolicy::Historical).ok()?;
+            let bytes = keys.sealing_key.open(ASSOCIATED_DATA, &update.0).ok()?;
+            Some((signature.operator, SymmetricKey::from_bytes(bytes.as_slice().try_into().ok()?)))
+        };
+        let copies: std::collections::BTreeMap<_, _> =
+            self.enumeration_keys.iter().filter_map(open_copy).collect();
+        let has_quorum =
+            |key: &&SymmetricKey| copies.values().filter(|copy| copy == key).count() >= THRESHOLD;
+        (copies.values().find(has_quorum).cloned())
+            .context("the proposal does not hold one enumeration key from three operators")
+    }
+
+    fn new(update: Update) -> Self {
+        let (signatures, enumeration_keys) = (Vec::new(), Vec::new());
+        Self { format_version: FORMAT_VERSION, update, signatures, enumeration_keys }
+    }
+}
+
+fn get_new_entry(update: &OperatorUpdate) -> Result<&splitpass_protocol::cluster::OperatorEntry> {
+    match &update.change {
+        OperatorChange::Replace(entry) => Ok(entry),
+        _ => anyhow::bail!("the proposed change to an operator's entry is not a replacement"),
+    }
+}

@@ -1,0 +1,151 @@
+//! `splitpass serve` and `splitpass node`: commands that run on a node's own machine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_server::{AdminRequest, AdminResponse, NodeConfig, PeerClient};
+use splitpass_setup::files::read_cluster;
+
+/// The options of `splitpass serve`.
+#[derive(clap::Args)]
+pub struct ServeArguments {
+    #[command(flatten)]
+    config: ConfigFile,
+    /// Shut down when standard input ends, so that a child process never outlives its parent
+    #[arg(long, hide = true)]
+    stop_at_end_of_input: bool,
+}
+
+/// A command for one node.
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// Create the data directory of a node of a new cluster. Never run it to replace a lost disk
+    Init(ConfigFile),
+    /// Check node.toml, cluster.json, the keys and the certificates
+    Check(ConfigFile),
+    /// Make a running node read its keys, certificates and cluster.json again
+    Reload(ConfigFile),
+    /// Copy the data directory of a running node
+    Backup {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// The directory to create
+        destination: PathBuf,
+    },
+    /// Copy a backup to the missing data directory. The node catches up before it serves
+    Restore {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// The directory that `node backup` created
+        backup: PathBuf,
+    },
+    /// Make a stopped node rebuild from its peers at its next start
+    Rebuild(ConfigFile),
+}
+
+/// The `--config` option.
+#[derive(clap::Args)]
+pub struct ConfigFile {
+    /// The node's node.toml
+    #[arg(long, env = "SPLITPASS_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Serves until SIGTERM or SIGINT.
+pub fn serve(arguments: ServeArguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    if arguments.stop_at_end_of_input {
+        splitpass_setup::terminate_at_end_of_input();
+    }
+    Ok(splitpass_server::run(config)?)
+}
+
+/// Runs `command`, and prints its result.
+pub fn run(command: NodeCommand) -> Result<()> {
+    match command {
+        NodeCommand::Init(config) => {
+            let config = config.load()?;
+            splitpass_server::check_config(&config)?;
+            ensure!(
+                read_cluster(&config.files.cluster)?.get_revision() == 0
+                    && !config.files.high_water_mark.exists(),
+                "this node or its cluster has run before; `splitpass serve` rebuilds a missing \
+                 data directory from the other operators"
+            );
+            splitpass_server::initialize_data_directory(&config)?;
+            println!("Created {}.", config.files.data_directory.display());
+        }
+        NodeCommand::Check(config) => {
+            splitpass_server::check_config(&config.load()?)?;
+            println!("The configuration is valid.");
+        }
+        NodeCommand::Reload(config) => {
+            administer_local_node(&config.load()?, AdminRequest::Reload)?;
+            println!("The node has reloaded its files.");
+        }
+        NodeCommand::Backup { config, destination } => {
+            let path = std::path::absolute(&destination)?.into_os_string().into_string();
+            let Ok(path) = path else { bail!("{} is not UTF-8", destination.display()) };
+            administer_local_node(&config.load()?, AdminRequest::Backup { destination: path })?;
+            println!("Wrote {}.", destination.display());
+        }
+        NodeCommand::Restore { config, backup } => {
+            restore_data_directory(&config.load()?, &backup)?;
+            println!("Restored. The node will catch up with three operators before it serves.");
+        }
+        NodeCommand::Rebuild(config) => {
+            splitpass_server::force_rebuild(&config.load()?)?;
+            println!("The node will rebuild from three operators at its next start.");
+        }
+    }
+    Ok(())
+}
+
+impl ConfigFile {
+    fn load(&self) -> Result<NodeConfig> {
+        Ok(NodeConfig::load(&self.config)?)
+    }
+}
+
+/// Sends `request` to the node's listening address, authenticated by the node's own certificate.
+fn administer_local_node(config: &NodeConfig, request: AdminRequest) -> Result<AdminResponse> {
+    let (files, peer_address) = (&config.files, config.listen.peer.to_string());
+    let cluster = read_cluster(&files.cluster)?;
+    let client_address = config.listen.client.to_string();
+    let address = NodeAddress { id: config.node, client_address, peer_address };
+    crate::block_on(async {
+        let client =
+            PeerClient::new(config.operator, &files.certificate, &files.certificate_key, &cluster)?;
+        Ok(client.administer(&address, &request).await?)
+    })
+}
+
+/// Copies under another name first, so that a crash leaves no partial data directory.
+fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
+    let destination = &config.files.data_directory;
+    ensure!(
+        !destination.exists(),
+        "{} exists; stop the node and move it away first",
+        destination.display()
+    );
+    let mut staged_config = config.clone();
+    let staging_path = destination.with_added_extension("restoring");
+    staged_config.files.data_directory.clone_from(&staging_path);
+    let copy_files = || {
+        let entries = backup.read_dir()?;
+        if staging_path.exists() {
+            std::fs::remove_dir_all(&staging_path)?;
+        }
+        std::fs::create_dir_all(&staging_path)?;
+        for entry in entries {
+            let entry = entry?;
+            let path = staging_path.join(entry.file_name());
+            std::fs::copy(entry.path(), &path)?;
+            std::fs::File::open(&path)?.sync_all()?;
+        }
+        splitpass_server::force_rebuild(&staged_config)?;
+        anyhow::Ok(std::fs::rename(&staging_path, destination)?)
+    };
+    copy_files().with_context(|| format!("cannot restore {}", backup.display()))
+}

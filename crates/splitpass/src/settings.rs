@@ -1,0 +1,123 @@
+//! The options that set or change a cluster's settings.
+
+use anyhow::{Context, Result, bail, ensure};
+use splitpass_crypto::{Argon2Profile, Element, PublicSigningKey};
+use splitpass_protocol::cluster::{Settings, SignUp};
+
+/// The settings of a new cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster settings")]
+pub struct InitialSettings {
+    /// Number of partitions, which bounds the nodes per operator and never changes [default: 1024]
+    #[arg(long, value_name = "COUNT")]
+    partitions: Option<u16>,
+    /// Length of the guess limit's sliding window, which never changes [default: 3600]
+    #[arg(long, value_name = "SECONDS")]
+    guess_window: Option<u32>,
+    #[command(flatten)]
+    changes: SettingsChanges,
+}
+
+/// The settings that three operators can change.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster settings")]
+pub struct SettingsChanges {
+    /// Unconfirmed attempts per account, operator and window [initially: 12]
+    #[arg(long, value_name = "L")]
+    guess_limit: Option<u32>,
+    /// Argon2id cost of new credentials: default, minimal (insecure) or MEMORY_KIB,PASSES,LANES
+    #[arg(long, value_name = "PROFILE", value_parser = parse_argon2_profile)]
+    argon2: Option<Argon2Profile>,
+    /// Who may register: the holder of a registrar's grant, or anyone
+    #[arg(long, value_name = "grant|open", value_parser = parse_sign_up)]
+    sign_up: Option<SignUp>,
+    /// Fewest characters of a new password [initially: 8]
+    #[arg(long, value_name = "COUNT")]
+    min_password_length: Option<u16>,
+    /// Validity period of a session token [initially: 300]
+    #[arg(long, value_name = "SECONDS")]
+    token_lifetime: Option<u32>,
+    /// Accept the grants of this registrar
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    add_registrar: Vec<PublicSigningKey>,
+    /// Stop accepting the grants of this registrar
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    remove_registrar: Vec<PublicSigningKey>,
+    /// List an application's static key, or replace it
+    #[arg(long, value_name = "AUDIENCE=PUBLIC_KEY", value_parser = parse_application)]
+    add_application: Vec<(String, Element)>,
+    /// Remove an application's static key
+    #[arg(long, value_name = "AUDIENCE")]
+    remove_application: Vec<String>,
+}
+
+impl InitialSettings {
+    /// Returns `defaults` with the options applied.
+    pub fn apply(&self, mut defaults: Settings) -> Result<Settings> {
+        defaults.partition_count = self.partitions.unwrap_or(defaults.partition_count);
+        defaults.guess_window_s = self.guess_window.unwrap_or(defaults.guess_window_s);
+        if let Some(profile) = self.changes.argon2 {
+            defaults.argon2_profiles = vec![profile];
+        }
+        self.changes.apply(defaults)
+    }
+}
+
+impl SettingsChanges {
+    /// Returns `settings` with the options applied.
+    pub fn apply(&self, mut settings: Settings) -> Result<Settings> {
+        settings.guess_limit = self.guess_limit.unwrap_or(settings.guess_limit);
+        settings.sign_up = self.sign_up.unwrap_or(settings.sign_up);
+        settings.token_lifetime_s = self.token_lifetime.unwrap_or(settings.token_lifetime_s);
+        settings.min_password_length =
+            self.min_password_length.unwrap_or(settings.min_password_length);
+        if let Some(profile) = self.argon2 {
+            let profiles = &mut settings.argon2_profiles;
+            let index =
+                profiles.iter().position(|listed| *listed == profile).unwrap_or_else(|| {
+                    profiles.push(profile);
+                    profiles.len() - 1
+                });
+            settings.current_argon2_profile =
+                index.try_into().context("cluster.json can list at most 256 Argon2 profiles")?;
+        }
+        for key in &self.remove_registrar {
+            ensure!(settings.registrars.contains(key), "the registrar {key} is not listed");
+            settings.registrars.retain(|listed| listed != key);
+        }
+        for key in &self.add_registrar {
+            if !settings.registrars.contains(key) {
+                settings.registrars.push(*key);
+            }
+        }
+        for audience in &self.remove_application {
+            let removed_key = settings.applications.remove(audience);
+            ensure!(removed_key.is_some(), "the application {audience:?} is not listed");
+        }
+        settings.applications.extend(self.add_application.iter().cloned());
+        settings.validate()?;
+        Ok(settings)
+    }
+}
+
+fn parse_argon2_profile(text: &str) -> Result<Argon2Profile> {
+    Ok(match text.split(',').collect::<Vec<_>>()[..] {
+        ["default"] => Argon2Profile::DEFAULT,
+        ["minimal"] => Argon2Profile::MINIMAL,
+        [memory_kib, iterations, parallelism] => Argon2Profile {
+            memory_kib: memory_kib.parse()?,
+            iterations: iterations.parse()?,
+            parallelism: parallelism.parse()?,
+        },
+        _ => bail!("expected default, minimal or MEMORY_KIB,PASSES,LANES"),
+    })
+}
+
+fn parse_sign_up(text: &str) -> Result<SignUp> {
+    Ok(serde_json::from_value(text.into())?)
+}
+
+fn parse_application(text: &str) -> Result<(String, Element)> {
+    let (audience, key) = text.rsplit_once('=').context("expected AUDIENCE=PUBLIC_KEY")?;
+    Ok((audience.to_owned(), key.parse()?))
+}

@@ -1,0 +1,234 @@
+//! `splitpass setup`: the steps by which five operators create a cluster.
+
+use std::io::BufRead;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey, Zeroizing};
+use splitpass_protocol::cluster::{
+    Cluster, Settings, encode_application_key, encode_registrar_key,
+};
+use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_setup::files::{Access, create_file, parse_file, read_cluster};
+use splitpass_setup::{
+    BackupPassphrase, OperatorDirectory, Proposal, ceremony, parse_node_address,
+    parse_node_template, restore_keys,
+};
+
+use crate::settings::InitialSettings;
+
+/// A backup is decrypted rarely, so each guess at its passphrase may cost more than a login.
+const BACKUP_PROFILE: Argon2Profile =
+    Argon2Profile { memory_kib: 256 << 10, iterations: 3, parallelism: 4 };
+
+/// A step of setup.
+#[derive(clap::Subcommand)]
+pub enum SetupCommand {
+    /// Step 1, each operator: generate keys, and an entry file to publish
+    Init {
+        #[command(flatten)]
+        directory: OperatorPath,
+        /// This operator's index, from 1 to 5
+        #[arg(long, value_name = "INDEX", value_parser = parse_operator)]
+        operator: OperatorIndex,
+        /// A node's address for clients. Its peer address defaults to the next port
+        #[arg(long, value_name = "HOST:PORT[,PEER_HOST:PORT]", required = true)]
+        node: Vec<String>,
+        #[command(flatten)]
+        node_template: NodeTemplate,
+    },
+    /// Step 2, anyone: build cluster.json from the five entry files
+    Assemble {
+        /// The five entry files
+        #[arg(required = true)]
+        entries: Vec<PathBuf>,
+        /// The file to create
+        #[arg(long, value_name = "FILE", default_value = "cluster.json")]
+        output: PathBuf,
+        #[command(flatten)]
+        settings: InitialSettings,
+    },
+    /// Step 3, each operator: check and pin cluster.json, and write a contribution to publish
+    Contribute {
+        #[command(flatten)]
+        directory: OperatorPath,
+        /// The assembled cluster.json
+        #[arg(long, value_name = "FILE")]
+        cluster: PathBuf,
+    },
+    /// Step 4, each operator: write the nodes' directories and the encrypted key backup
+    Finish {
+        #[command(flatten)]
+        directory: OperatorPath,
+        /// The five contribution files
+        #[arg(required = true)]
+        contributions: Vec<PathBuf>,
+        #[command(flatten)]
+        passphrase: PassphraseSource,
+    },
+    /// After step 1, join an existing cluster in place of an entry whose keys were lost or stolen
+    Rejoin {
+        #[command(flatten)]
+        directory: OperatorPath,
+        /// The cluster.json of an operator that has applied the proposal
+        #[arg(long, value_name = "FILE")]
+        cluster: PathBuf,
+        /// The replacement that three operators signed
+        proposal: PathBuf,
+        #[command(flatten)]
+        passphrase: PassphraseSource,
+    },
+    /// Recreate an operator's directory from its encrypted key backup
+    RestoreKeys {
+        #[command(flatten)]
+        directory: OperatorPath,
+        /// The keys.backup file
+        backup: PathBuf,
+        #[command(flatten)]
+        passphrase: PassphraseSource,
+    },
+    /// Generate an application's private key, and print its public key
+    ApplicationKey {
+        /// The file to create
+        output: PathBuf,
+    },
+    /// Generate a registrar's private key, and print its public key
+    RegistrarKey {
+        /// The file to create
+        output: PathBuf,
+    },
+}
+
+/// The `--dir` option of an operator's commands.
+#[derive(clap::Args)]
+pub struct OperatorPath {
+    /// The operator's private directory
+    #[arg(long = "dir", env = "SPLITPASS_OPERATOR_DIR", value_name = "DIR")]
+    pub path: PathBuf,
+}
+
+/// The `--node-template` option.
+#[derive(clap::Args)]
+pub struct NodeTemplate {
+    /// Keys to set in every node.toml; {operator} and {node} stand for the node's numbers
+    #[arg(long, value_name = "FILE")]
+    node_template: Option<PathBuf>,
+}
+
+/// Where the backup's passphrase comes from.
+#[derive(clap::Args)]
+pub struct PassphraseSource {
+    /// Read the backup's passphrase from a line of standard input instead of a hidden prompt
+    #[arg(long)]
+    passphrase_stdin: bool,
+}
+
+/// Runs `command`, and prints what to do next.
+pub fn run(command: SetupCommand) -> Result<()> {
+    match command {
+        SetupCommand::Init { directory, operator, node, node_template } => {
+            let nodes = std::iter::zip((1..).map(NodeId), &node)
+                .map(|(id, address)| parse_node_address(id, address))
+                .collect::<Result<_>>()?;
+            let path =
+                ceremony::generate_keys(&directory.path, operator, nodes, &node_template.load()?)?;
+            println!("Fingerprint: {}", ceremony::read_fingerprint(&path)?);
+            println!("Send {} to the other operators.", path.display());
+        }
+        SetupCommand::Assemble { entries, output, settings } => {
+            let cluster =
+                ceremony::assemble_cluster(&entries, settings.apply(Settings::default())?)?;
+            create_file(&output, Access::Public, &cluster.get_document().to_json())?;
+            print_cluster(&cluster)?;
+            println!("Send {} to all five operators.", output.display());
+        }
+        SetupCommand::Contribute { directory, cluster } => {
+            let cluster = read_cluster(&cluster)?;
+            let path = ceremony::contribute_key(&directory.path, &cluster)?;
+            print_cluster(&cluster)?;
+            println!("Confirm this identifier with each operator over a channel that you trust.");
+            println!("Send {} to the other operators.", path.display());
+        }
+        SetupCommand::Finish { directory, contributions, passphrase } => {
+            let passphrase = passphrase.read_new_passphrase()?;
+            print_next_steps(&ceremony::finish_setup(
+                &directory.path,
+                &contributions,
+                &passphrase,
+            )?);
+            println!("There, run `splitpass node init` once, and then `splitpass serve`.");
+        }
+        SetupCommand::Rejoin { directory, cluster, proposal, passphrase } => {
+            let (cluster, proposal) = (read_cluster(&cluster)?, Proposal::read(&proposal)?);
+            let passphrase = passphrase.read_new_passphrase()?;
+            let directory =
+                ceremony::rejoin_cluster(&directory.path, &cluster, &proposal, &passphrase)?;
+            print_next_steps(&directory);
+            println!(
+                "There, run `splitpass serve` without a data directory: the node rebuilds it."
+            );
+        }
+        SetupCommand::RestoreKeys { directory, backup, passphrase } => {
+            let passphrase = passphrase.read_passphrase("Backup passphrase: ")?;
+            print_next_steps(&restore_keys(&backup, &passphrase, &directory.path)?);
+        }
+        SetupCommand::ApplicationKey { output } => {
+            let key = ExchangeKey::generate(&mut rand::rng());
+            create_file(&output, Access::Private, &encode_application_key(&key))?;
+            println!("{}", key.get_public_key());
+        }
+        SetupCommand::RegistrarKey { output } => {
+            let key = SigningKey::generate(&mut rand::rng());
+            create_file(&output, Access::Private, &encode_registrar_key(&key))?;
+            println!("{}", key.get_public_key());
+        }
+    }
+    Ok(())
+}
+
+impl NodeTemplate {
+    /// Reads and checks the template. Without the option, it is empty.
+    pub fn load(&self) -> Result<toml::Table> {
+        let read_template = |path| parse_file(path, Access::Public, parse_node_template);
+        self.node_template.as_deref().map_or_else(|| Ok(toml::Table::new()), read_template)
+    }
+}
+
+impl PassphraseSource {
+    fn read_new_passphrase(&self) -> Result<BackupPassphrase> {
+        let text = self.read_passphrase("New backup passphrase: ")?;
+        let passphrase = BackupPassphrase::parse(&text, BACKUP_PROFILE)?;
+        ensure!(
+            self.passphrase_stdin || text == self.read_passphrase("Repeat it: ")?,
+            "the passphrases differ"
+        );
+        Ok(passphrase)
+    }
+
+    fn read_passphrase(&self, prompt: &str) -> Result<Zeroizing<String>> {
+        if !self.passphrase_stdin {
+            let text = rpassword::prompt_password(prompt).map(Zeroizing::new);
+            return text.context("cannot prompt for the passphrase; use --passphrase-stdin");
+        }
+        let line = std::io::stdin().lock().lines().next().context("standard input is empty")?;
+        Ok(Zeroizing::new(Zeroizing::new(line?).trim_start_matches('\u{feff}').to_owned()))
+    }
+}
+
+fn parse_operator(text: &str) -> Result<OperatorIndex> {
+    Ok(text.parse::<u8>()?.try_into()?)
+}
+
+fn print_cluster(cluster: &Cluster) -> Result<()> {
+    println!("Settings: {}", serde_json::to_string_pretty(cluster.get_settings())?);
+    println!("Cluster identifier: {}", cluster.get_id());
+    Ok(())
+}
+
+fn print_next_steps(directory: &OperatorDirectory) {
+    println!("Store a copy of {} offline.", directory.get_backup_path().display());
+    println!("Copy each node's directory to its machine:");
+    for node in directory.get_entry().iter_nodes() {
+        println!("    {}  {}", directory.get_node_path(node.id).display(), node.client_address);
+    }
+}

@@ -1,0 +1,4 @@
+//! Tests against real node processes, one module per topic.
+#![allow(clippy::unwrap_used)]
+
+mod dev;
