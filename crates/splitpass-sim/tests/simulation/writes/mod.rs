@@ -1,0 +1,9 @@
+//! Writes and repair: consensus, abandoned writes, the account lifecycle and malicious operators.
+
+mod acceptor;
+mod consensus;
+mod fixture;
+mod lifecycle;
+mod malicious;
+mod repair;
+mod settlement;
