@@ -10,7 +10,7 @@ use super::storage::{RecordBatch, RecordRow, read_record, read_version};
 use super::summary::ShareStatus;
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Refusal;
-use crate::node::write::{AcceptorState, LoginRecord, Record, SignatureChecks, reencrypt_share};
+use crate::node::write::{AcceptorState, LoginRecord, Record, SignatureChecks, reencrypt_shares};
 use crate::node::{Node, StoreError, Table};
 use crate::{AccountId, Partition};
 
@@ -57,10 +57,7 @@ pub(in crate::node) fn adopt_records(
     }
     checks.verify()?;
 
-    let prepared: Vec<_> = relevant
-        .into_iter()
-        .map(|(record, digest)| prepare_record(node, &cluster, record, digest))
-        .collect();
+    let prepared = prepare_records(node, &cluster, &relevant);
     let get_partition = |it: &PreparedRecord<'_>| cluster.get_partition(&it.record.account);
     let mut adopted_count = 0;
     for group in prepared.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
@@ -101,7 +98,8 @@ pub(super) fn reopen_share(node: &Node, account: &AccountId) -> Result<(), Store
         read_record(node, account)?
     };
     let PreparedRecord { row, login, .. } =
-        prepare_record(node, &node.get_cluster(), &record, record.state.compute_digest());
+        prepare_records(node, &node.get_cluster(), &[(&record, record.state.compute_digest())])
+            .remove(0);
     let _guard = node.lock_account(account);
     let mut changes = RecordBatch::new(node);
     if let Some(held) = read_unreadable_row()?
@@ -156,18 +154,21 @@ pub(super) async fn yield_to_scheduler() {
     .await;
 }
 
-fn prepare_record<'a>(
+fn prepare_records<'a>(
     node: &Node,
     cluster: &Cluster,
-    record: &'a Record,
-    digest: Digest,
-) -> PreparedRecord<'a> {
-    let live = record.state.live.as_ref();
-    let share = live.and_then(|live| {
-        reencrypt_share(cluster.get_id(), &node.get_keys(), &record.account, &live.credential)
+    records: &[(&'a Record, Digest)],
+) -> Vec<PreparedRecord<'a>> {
+    let credentials = records.iter().map(|(record, _)| {
+        (&record.account, record.state.live.as_ref().map(|live| &live.credential))
     });
-    let (row, login) = RecordRow::split_record(node, record, digest, share);
-    PreparedRecord { record, row, login }
+    let shares =
+        reencrypt_shares(cluster.get_id(), &node.get_keys(), &credentials.collect::<Vec<_>>());
+    let prepared = records.iter().zip(shares).map(|(&(record, digest), share)| {
+        let (row, login) = RecordRow::split_record(node, record, digest, share);
+        PreparedRecord { record, row, login }
+    });
+    prepared.collect()
 }
 
 /// Applies the adoption rule to `records`, which are in one partition, under its lock.

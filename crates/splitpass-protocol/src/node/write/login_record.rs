@@ -1,5 +1,7 @@
 //! The part of a committed record that a login reads, with this operator's share.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, PublicSigningKey, Share, compute_digest};
 
@@ -46,25 +48,45 @@ impl LoginCredential {
     }
 }
 
-/// Opens the sealed share of the operator of `keys` and encrypts it under the storage key.
-pub(in crate::node) fn reencrypt_share(
+/// Opens each credential's share for the operator of `keys` and encrypts it under the storage key.
+///
+/// The result is `None` for an absent credential, and for a share that does not open.
+pub(in crate::node) fn reencrypt_shares(
     cluster_id: &ClusterId,
     keys: &OperatorKeys,
-    account: &AccountId,
-    credential: &Credential,
-) -> Option<Vec<u8>> {
-    let (operator, digest) = (keys.get_operator(), credential.header.compute_digest());
-    let context = build_share_context(cluster_id, account, operator, &digest);
-    let sealed_share = &credential.sealed_shares[operator.to_offset()];
-    let sealing_key = keys.get_sealing_key(credential.header.key_epochs[operator.to_offset()])?;
-    let share = sealing_key.open_share(&context, sealed_share).ok()?;
-    // The context and the sealed share determine the plaintext, so equal nonces have equal inputs.
-    let nonce = compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, &context]);
-    let nonce = nonce.0.first_chunk()?;
-    let associated_data = build_associated_data(account, &digest);
-    let ciphertext =
-        keys.get_storage_key().encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
-    Some([&nonce[..], &ciphertext].concat())
+    credentials: &[(&AccountId, Option<&Credential>)],
+) -> Vec<Option<Vec<u8>>> {
+    let (operator, offset) = (keys.get_operator(), keys.get_operator().to_offset());
+    let mut batches = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for (index, (account, credential)) in credentials.iter().enumerate() {
+        let Some(Credential { header, sealed_shares, .. }) = credential else { continue };
+        let digest = header.compute_digest();
+        let (jobs, outputs) = batches.entry(header.key_epochs[offset]).or_default();
+        jobs.push((
+            build_share_context(cluster_id, account, operator, &digest),
+            &sealed_shares[offset],
+        ));
+        outputs.push((index, build_associated_data(account, &digest)));
+    }
+    let mut encrypted_shares = vec![None; credentials.len()];
+    for (key_epoch, (jobs, outputs)) in batches {
+        let Some(sealing_key) = keys.get_sealing_key(key_epoch) else { continue };
+        let shares = sealing_key.open_shares(&jobs);
+        for (((context, sealed_share), (index, associated_data)), share) in
+            jobs.iter().zip(outputs).zip(&shares)
+        {
+            encrypted_shares[index] = share.as_ref().ok().and_then(|share| {
+                // The context and the sealed share determine the plaintext, so equal nonces have
+                // equal inputs.
+                let nonce = compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, context]);
+                let (nonce, key) = (nonce.0.first_chunk()?, keys.get_storage_key());
+                let ciphertext =
+                    key.encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
+                Some([&nonce[..], &ciphertext].concat())
+            });
+        }
+    }
+    encrypted_shares
 }
 
 /// Binds an encrypted share to its row, so that a copy in another row does not decrypt.

@@ -23,7 +23,7 @@ pub(super) use self::authorize::authorize;
 pub use self::ballot::{Ballot, MAX_BALLOT_SKEW, SLOT_DURATION, get_next_slot_start, get_rank};
 pub use self::instance::{AcceptorState, ExportedInstance};
 pub(super) use self::instance::{export_instances, import_instances};
-pub(super) use self::login_record::reencrypt_share;
+pub(super) use self::login_record::reencrypt_shares;
 pub use self::login_record::{LoginCredential, LoginRecord};
 pub use self::proposal::{Accepted, AcceptedDigest, Promise, Proposal, SignedPromise};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
