@@ -27,6 +27,7 @@ mod symmetric;
 #[cfg(test)]
 mod vectors;
 mod wire;
+mod x25519;
 
 pub use backend::Backend;
 #[cfg(feature = "fuzzing")]
@@ -48,6 +49,7 @@ pub use stretch::{
 };
 pub use symmetric::SymmetricKey;
 pub use wire::*;
+pub use x25519::{X25519Job, X25519Output, exchange_x25519_batch};
 pub use zeroize::Zeroizing;
 
 #[doc(hidden)]

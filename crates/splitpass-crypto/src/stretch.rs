@@ -96,9 +96,11 @@ impl Argon2Profile {
         let error = CryptoError::InvalidArgon2Profile(*self);
         let parameters = Params::new(self.memory_kib, self.iterations, self.parallelism, None)
             .map_err(|_| error)?;
-        let mut memory = Zeroizing::new(Vec::new());
+        let mut memory = Vec::new();
         memory.try_reserve_exact(parameters.block_count()).map_err(|_| error)?;
         memory.resize(parameters.block_count(), Block::new());
+        // A `Vec` would be erased twice: its elements, then its capacity.
+        let mut memory = Zeroizing::new(memory.into_boxed_slice());
         let mut output = Zeroizing::new([0; N]);
         Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
             .hash_password_into_with_memory(password, salt, &mut *output, &mut *memory)

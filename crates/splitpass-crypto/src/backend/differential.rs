@@ -14,6 +14,7 @@ use super::{Backend, Base, GroupBatch, Hash, Messages, OpenJob, SealJob};
 use crate::wire::{concatenate, get_array};
 use crate::{
     PublicSealingKey, PublicSigningKey, SealingKey, Signature, SigningKey, VerifyJob, VerifyingKey,
+    X25519Job, Zeroizing, exchange_x25519_batch,
 };
 
 /// Exceeds three vectors of eight lanes, the longest interleaving.
@@ -30,6 +31,7 @@ pub fn compare_backends(data: &[u8]) {
         compare_hashes,
         compare_signing,
         compare_verification,
+        compare_exchanges,
         compare_sealing,
         compare_opening,
     ];
@@ -84,6 +86,18 @@ fn compare_verification(input: &mut Unstructured<'_>) -> Result<()> {
     let jobs: Vec<_> =
         jobs.map(|(key, message, signature)| VerifyJob { key, message, signature }).collect();
     assert_backends_agree(|| super::verify_all(&jobs));
+    Ok(())
+}
+
+fn compare_exchanges(input: &mut Unstructured<'_>) -> Result<()> {
+    let jobs = read_list(input, |input| {
+        let private_key = Zeroizing::new(read_field_string(input)?);
+        Ok(X25519Job { private_key, peer_key: read_coordinate(input)? })
+    })?;
+    assert_backends_agree(|| {
+        let outputs = exchange_x25519_batch(&jobs).into_iter();
+        outputs.map(|output| output.map(|it| (it.public_key, it.shared_secret))).collect::<Vec<_>>()
+    });
     Ok(())
 }
 

@@ -16,7 +16,7 @@ pub(crate) use ifma::FixedBaseTable;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::{SealingKey, Signature, SigningKey, VerifyJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
 
 /// Whether the SIMD back end is the default where the processor supports it. It gains a factor of
 /// six, and is off until the baseline is measured: see `journal/simd-backend.md`.
@@ -145,4 +145,8 @@ pub(crate) fn seal_all<const N: usize>(
 /// Returns each plaintext, or `None` if its job does not authenticate.
 pub(crate) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
     dispatch!(Backend::get_active(), open_all(key, jobs))
+}
+
+pub(crate) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
+    dispatch!(Backend::get_active(), exchange_all(jobs))
 }

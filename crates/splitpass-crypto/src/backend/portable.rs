@@ -3,7 +3,7 @@
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::MultiscalarMul;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::{MontgomeryPoint, RistrettoPoint, Scalar};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use super::batch::{Base, GroupBatch, Hash, Messages, OpenJob, SealJob, Term};
 use crate::hash::compute_hmac;
-use crate::{SealingKey, Signature, SigningKey, VerifyJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
 
 pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
     let bases = Zeroizing::new(batch.bases.iter().map(decode_base).collect::<Vec<_>>());
@@ -104,4 +104,14 @@ pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zer
         plaintext.ok().map(Zeroizing::new)
     };
     jobs.iter().map(open_job).collect()
+}
+
+pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
+    let exchange_keys = |job: &X25519Job| X25519Output {
+        public_key: MontgomeryPoint::mul_base_clamped(*job.private_key).0,
+        shared_secret: Zeroizing::new(
+            MontgomeryPoint(job.peer_key).mul_clamped(*job.private_key).0,
+        ),
+    };
+    jobs.iter().map(exchange_keys).collect()
 }

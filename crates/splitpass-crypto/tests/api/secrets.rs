@@ -16,7 +16,8 @@ fn debug_output_of_every_secret_type_is_redacted() {
     let envelope = open_envelope(&login, &answers).unwrap();
     let jobs = fixture.build_jobs(login.get_ke1());
     let Fixture { rng, credential, server_keys } = &mut fixture;
-    let secrets: [(&str, &dyn Debug); 15] = [
+    let x25519_jobs = [X25519Job { private_key: [1; 32].into(), peer_key: [2; 32] }];
+    let secrets: [(&str, &dyn Debug); 17] = [
         ("ClientLogin", &login),
         ("ClientSession", &login.finish(&envelope, &[(answers[0], CONTEXT)]).remove(0).unwrap()),
         ("Dealer", &Dealer::new(PASSWORD, rng).unwrap()),
@@ -35,6 +36,8 @@ fn debug_output_of_every_secret_type_is_redacted() {
         ("StartJob", &jobs[0]),
         ("StretchedOutput", &stretch(&oprf_output, &Argon2Profile::MINIMAL).unwrap()),
         ("SymmetricKey", &credential.export_key),
+        ("X25519Job", &x25519_jobs[0]),
+        ("X25519Output", &exchange_x25519_batch(&x25519_jobs).remove(0).unwrap()),
     ];
     for (name, secret) in secrets {
         assert_eq!(format!("{secret:#?}"), format!("{name}(<redacted>)"));
@@ -69,4 +72,17 @@ fn passphrase_ciphertext_rejects_every_change() {
         assert!(decrypt_with_passphrase(PASSWORD, &ciphertext).is_err(), "offset {offset}");
         ciphertext[offset] ^= 0x80;
     }
+}
+
+#[test]
+fn x25519_secret_is_shared_unless_the_peer_key_has_small_order() {
+    run_on_every_backend(|| {
+        let exchange_keys = |private_byte: u8, peer_key| {
+            exchange_x25519_batch(&[X25519Job { private_key: [private_byte; 32].into(), peer_key }])
+                .remove(0)
+        };
+        let first = exchange_keys(2, exchange_keys(1, [9; 32]).unwrap().public_key).unwrap();
+        assert_eq!(exchange_keys(1, first.public_key).unwrap().shared_secret, first.shared_secret);
+        assert!(exchange_keys(1, [0; 32]).is_none());
+    });
 }

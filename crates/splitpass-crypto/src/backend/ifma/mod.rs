@@ -21,6 +21,7 @@ mod sha512;
 #[cfg(test)]
 mod tests;
 mod vector;
+mod x25519;
 
 pub(crate) use edwards::FixedBaseTable;
 
@@ -28,7 +29,7 @@ use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use super::{GroupBatch, Hash, Messages, OpenJob, SealJob};
-use crate::{SealingKey, Signature, SigningKey, VerifyJob};
+use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
 
 /// Proof that the processor supports AVX-512 F, BW, DQ and IFMA.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +72,11 @@ impl Ifma {
     pub(super) fn verify_all(self, jobs: &[VerifyJob<'_>]) -> Vec<bool> {
         // SAFETY: the callee's only requirement is its target features, which `self` proves.
         unsafe { ed25519::verify_all(jobs) }
+    }
+
+    pub(super) fn exchange_all(self, jobs: &[X25519Job]) -> Vec<X25519Output> {
+        // SAFETY: the callee's only requirement is its target features, which `self` proves.
+        unsafe { x25519::exchange_all(jobs) }
     }
 
     pub(super) fn seal_all<const N: usize>(

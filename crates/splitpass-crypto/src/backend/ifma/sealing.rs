@@ -5,23 +5,18 @@
 
 use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
-use curve25519_dalek::Scalar;
-use curve25519_dalek::scalar::clamp_integer;
 use hmac::{Hmac, Mac};
 use hpke::Serializable;
 use rand_core::CryptoRng;
 use sha2::Sha256;
-use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use super::field::raise_to_p58;
-use super::lanes::{get_generator_table, load_strings, store_strings, sum_fixed_products};
-use super::montgomery::Projective;
-use super::vector::LANE_COUNT;
-use crate::SealingKey;
+use super::x25519::{compute_shared_secrets, exchange_all};
 use crate::backend::{OpenJob, SealJob};
 use crate::secret::draw_bytes;
 use crate::wire::{concatenate, get_array};
+use crate::x25519::is_zero;
+use crate::{SealingKey, X25519Job, X25519Output};
 
 /// `"HPKE-v1" || suite_id` of the KEM and of the key schedule.
 const KEM_PREFIX: &[u8] = b"HPKE-v1KEM\x00\x20";
@@ -32,24 +27,17 @@ pub(super) fn seal_all<const N: usize>(
     jobs: &[SealJob<'_>; N],
     rng: &mut dyn CryptoRng,
 ) -> [Option<Vec<u8>>; N] {
-    const { assert!(N > 0 && N <= LANE_COUNT) };
-    let private_keys: Zeroizing<[_; N]> = Zeroizing::new(std::array::from_fn(|_| {
+    let outputs = exchange_all(&jobs.each_ref().map(|job| {
         let key = extract(KEM_PREFIX, &[], "dkp_prk", &*draw_bytes::<32>(rng));
-        clamp_integer(*expand(KEM_PREFIX, &key, "sk", &[], 32))
+        X25519Job {
+            private_key: expand(KEM_PREFIX, &key, "sk", &[], 32),
+            peer_key: job.recipient.0,
+        }
     }));
-    let scalars = Zeroizing::new(private_keys.map(Scalar::from_bytes_mod_order));
-    let items = scalars.each_ref().map(|scalar| [(get_generator_table(), scalar)]);
-    let public = Projective::from_edwards(&sum_fixed_products(&items)[0]);
-    let recipients = load_strings(jobs.iter().map(|job| job.recipient.0));
-    let shared = Projective::multiply(&load_strings(*private_keys), &recipients);
-    let mut powers = [public.denominator, shared.denominator];
-    raise_to_p58(&mut powers);
-    let public_keys = store_strings(&public.finish_encoding(&powers[0]));
-    let shared_values = Zeroizing::new(store_strings(&shared.finish_encoding(&powers[1])));
-    std::array::from_fn(|lane| {
-        let (job, public_key) = (&jobs[lane], public_keys[lane]);
+    std::array::from_fn(|index| {
+        let (job, X25519Output { public_key, shared_secret }) = (&jobs[index], &outputs[index]);
         let (cipher, nonce) =
-            derive_cipher(&shared_values[lane], &[public_key, job.recipient.0], job.info)?;
+            derive_cipher(shared_secret, &[*public_key, job.recipient.0], job.info)?;
         let payload = Payload { msg: job.plaintext, aad: job.associated_data };
         Some([&public_key[..], &cipher.encrypt(&nonce.into(), payload).ok()?].concat())
     })
@@ -57,20 +45,14 @@ pub(super) fn seal_all<const N: usize>(
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
-    let private_key = Zeroizing::new(clamp_integer(key.private_key.to_bytes().into()));
-    let scalars = Zeroizing::new(load_strings([*private_key; LANE_COUNT]));
-    let multiply_chunk = |chunk: &[OpenJob<'_>]| {
-        Projective::multiply(&scalars, &load_strings(chunk.iter().map(|job| *job.encapsulated_key)))
-    };
-    let products = Zeroizing::new(jobs.chunks(LANE_COUNT).map(multiply_chunk).collect::<Vec<_>>());
-    let mut powers =
-        Zeroizing::new(products.iter().map(|product| product.denominator).collect::<Vec<_>>());
-    raise_to_p58(&mut powers);
-    let shared_values = (products.iter().zip(&*powers))
-        .flat_map(|(product, power)| store_strings(&product.finish_encoding(power)));
-    let plaintexts = jobs.iter().zip(shared_values).map(|(job, shared_value)| {
+    let private_key = Zeroizing::new(<[u8; 32]>::from(key.private_key.to_bytes()));
+    let exchanges = jobs
+        .iter()
+        .map(|job| X25519Job { private_key: private_key.clone(), peer_key: *job.encapsulated_key });
+    let shared_values = compute_shared_secrets(&exchanges.collect::<Vec<_>>());
+    let plaintexts = jobs.iter().zip(&*shared_values).map(|(job, shared_value)| {
         let public_keys = [*job.encapsulated_key, key.get_public_key().0];
-        let (cipher, nonce) = derive_cipher(&shared_value, &public_keys, job.info)?;
+        let (cipher, nonce) = derive_cipher(shared_value, &public_keys, job.info)?;
         let payload = Payload { msg: job.ciphertext, aad: job.associated_data };
         cipher.decrypt(&nonce.into(), payload).ok().map(Zeroizing::new)
     });
@@ -85,7 +67,7 @@ fn derive_cipher(
     public_keys: &[[u8; 32]; 2],
     info: &[u8],
 ) -> Option<(ChaCha20Poly1305, [u8; 12])> {
-    if shared_value.ct_eq(&[0; 32]).into() {
+    if is_zero(shared_value) {
         return None;
     }
     let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
