@@ -18,6 +18,8 @@ use crate::threshold::Cluster;
 const PASSWORD: &[u8] = b"correct horse battery staple";
 /// Minimum number of operations behind one sample.
 const SAMPLE_SIZE: usize = 32;
+/// Number of records that a node adopts at once during a rebuild or a repair.
+const ADOPTION_BATCH_SIZE: usize = 8;
 
 /// Command-line options of the comparison.
 #[derive(Clone, Debug, clap::Args)]
@@ -58,6 +60,7 @@ enum Case {
     Server { batch_size: usize },
     Client { late_count: usize },
     Dealing,
+    Adoption,
 }
 
 /// Runs the comparison and prints it to standard output.
@@ -85,8 +88,12 @@ pub fn measure_cases(arguments: &Arguments) -> Result<Vec<Measurement>> {
             .batch_sizes
             .iter()
             .map(|size| Case::Server { batch_size: usize::from(*size) });
-        let clients =
-            [Case::Client { late_count: 0 }, Case::Client { late_count: 2 }, Case::Dealing];
+        let clients = [
+            Case::Client { late_count: 0 },
+            Case::Client { late_count: 2 },
+            Case::Dealing,
+            Case::Adoption,
+        ];
         cases.extend(servers.chain(clients).map(|case| (case, Some(backend))));
     }
     let (mut peer, mut cluster) = (Peer::new()?, Cluster::new()?);
@@ -108,7 +115,7 @@ pub fn measure_cases(arguments: &Arguments) -> Result<Vec<Measurement>> {
         speedup: match case {
             Case::Server { .. } => Some(get_median(0) / get_median(index)),
             Case::Client { .. } => Some(get_median(1) / get_median(index)),
-            Case::PeerServer | Case::PeerClient | Case::Dealing => None,
+            Case::PeerServer | Case::PeerClient | Case::Dealing | Case::Adoption => None,
         },
     });
     Ok(measurements.collect())
@@ -122,13 +129,18 @@ impl Case {
             Self::Server { batch_size } => format!("operator login, batch of {batch_size}"),
             Self::Client { late_count } => format!("client login, {late_count} of 5 answers late"),
             Self::Dealing => "client dealing of a credential".into(),
+            Self::Adoption => format!("record adoption, batch of {ADOPTION_BATCH_SIZE}"),
         }
     }
 
     /// Returns the mean time of at least [`SAMPLE_SIZE`] operations, in microseconds.
     fn take_sample(self, peer: &mut Peer, cluster: &mut Cluster) -> Result<f64> {
         let (mut server, mut client) = (Duration::ZERO, Duration::ZERO);
-        let batch_size = if let Self::Server { batch_size } = self { batch_size } else { 1 };
+        let batch_size = match self {
+            Self::Server { batch_size } => batch_size,
+            Self::Adoption => ADOPTION_BATCH_SIZE,
+            _ => 1,
+        };
         let batch_count = SAMPLE_SIZE.div_ceil(batch_size);
         for _ in 0..batch_count {
             match self {
@@ -138,10 +150,11 @@ impl Case {
                     cluster.run_logins(1, late_count, &mut server, &mut client)
                 }
                 Self::Dealing => cluster.run_dealing(&mut client),
+                Self::Adoption => cluster.run_adoption(batch_size, &mut server),
             }?;
         }
         let total = match self {
-            Self::PeerServer => server,
+            Self::PeerServer | Self::Adoption => server,
             Self::PeerClient => client * OPERATOR_COUNT as u32,
             Self::Server { .. } => server / OPERATOR_COUNT as u32,
             Self::Client { .. } | Self::Dealing => client,
@@ -166,7 +179,7 @@ mod tests {
     fn every_case_completes_on_every_backend() {
         let arguments = Arguments { rounds: 1, batch_sizes: vec![3], json: false };
         let measurements = measure_cases(&arguments).unwrap();
-        assert_eq!(measurements.len(), 2 + 4 * Backend::list_supported().len());
+        assert_eq!(measurements.len(), 2 + 5 * Backend::list_supported().len());
         assert!(measurements.iter().all(|measurement| measurement.median_us > 0.0));
     }
 }

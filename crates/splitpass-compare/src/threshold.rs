@@ -13,10 +13,11 @@ use crate::{PASSWORD, add_elapsed};
 
 const CLUSTER_ID: [u8; 32] = [1; 32];
 const ACCOUNT_ID: [u8; 32] = [2; 32];
-// These have about the lengths of the protocol's contexts and of a token's signing input.
+// These have about the lengths of the protocol's contexts, a token's signing input and a vote.
 const OPRF_CONTEXT: [u8; 160] = [3; 160];
 const OPAQUE_CONTEXT: [u8; 200] = [4; 200];
 const STATEMENT: [u8; 500] = [5; 500];
+const VOTE: [u8; 200] = [6; 200];
 
 struct Operator {
     index: OperatorIndex,
@@ -122,6 +123,27 @@ impl Cluster {
         let share = operators[0].sealing_key.open_share(&OPRF_CONTEXT, &sealed_shares[0])?;
         ensure!(share.to_bytes() == credential.shares[0].to_bytes(), "the opened share differs");
         Ok(())
+    }
+
+    /// Verifies three signatures and opens one share per record, and adds one operator's time.
+    pub(crate) fn run_adoption(&mut self, batch_size: usize, server: &mut Duration) -> Result<()> {
+        let Self { operators, rng, .. } = self;
+        let keys = std::array::from_fn(|offset| operators[offset].sealing_key.get_public_key());
+        let sealed = seal_shares(&deal_credential(rng)?.shares, &keys, &[OPRF_CONTEXT; 5], rng)?;
+        let signatures =
+            collect_results(THRESHOLD, |offset| Ok(operators[offset].signing_key.sign(&VOTE)))?;
+        let jobs = operators.iter().zip(&signatures).map(|(operator, signature)| VerifyJob {
+            key: &operator.verifying_key,
+            message: &VOTE,
+            signature,
+        });
+        let jobs = jobs.collect::<Vec<_>>().repeat(batch_size);
+        add_elapsed(server, || {
+            ensure!(!verify_batch(&jobs).contains(&false), "a vote's signature does not verify");
+            let shares =
+                operators[0].sealing_key.open_shares(&vec![(OPRF_CONTEXT, &sealed[0]); batch_size]);
+            Ok(shares.into_iter().try_for_each(|share| share.map(drop))?)
+        })
     }
 }
 
