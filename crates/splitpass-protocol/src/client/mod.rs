@@ -28,17 +28,18 @@ pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordPolicy
 pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use recovery_code::RecoveryCode;
 
-use self::exchange::Exchange;
+use self::exchange::{Event, Exchange};
 use self::login::{Proof, prove_password};
 use self::operation::{Failure, Operation};
 use self::shared::Shared;
 use self::write::{Authority, NewPassword, Write};
 use crate::account::WriteValue;
 use crate::cluster::{Cluster, Settings};
+use crate::encoding::encode;
 use crate::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
 use crate::session::{Token, derive_session_key};
 use crate::statement::{Certified, SessionClaims, Statement};
-use crate::{Nonce, OperatorIndex, THRESHOLD};
+use crate::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 
 /// A client of one cluster. Clones share their state, and operations may run concurrently.
 #[derive(Clone)]
@@ -153,6 +154,20 @@ impl Client {
     /// Returns the latest `cluster.json`. Save it when its revision has increased.
     pub fn get_cluster(&self) -> Arc<Cluster> {
         self.shared.get_cluster()
+    }
+
+    /// Fetches the operators' `cluster.json` and returns the latest that chains from the client's.
+    ///
+    /// Other operations do this by themselves when a reply shows a newer revision.
+    pub async fn update_cluster(&self) -> Arc<Cluster> {
+        let account = AccountId(self.shared.platform.generate_bytes());
+        let mut exchange = Exchange::new(Operation::new(self, account));
+        for operator in exchange.list_due().iter() {
+            exchange.send(operator, encode(&Request::GetCluster), ());
+        }
+        while let Event::Reply(_) = exchange.wait_for_event().await {}
+        exchange.linger();
+        self.get_cluster()
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `grant`.
@@ -300,6 +315,11 @@ impl Client {
     /// Waits until the background work of earlier operations has ended. That work is bounded.
     pub async fn wait_until_idle(&self) {
         self.shared.wait_until_idle().await;
+    }
+
+    /// Returns whether the background work includes the refresh of a credential.
+    pub fn is_refreshing(&self) -> bool {
+        self.shared.is_refreshing()
     }
 
     fn spawn(&self, task: impl platform::Task) {

@@ -91,6 +91,10 @@ impl Shared {
             .then(|| RefreshGuard(Arc::clone(self), account))
     }
 
+    pub fn is_refreshing(&self) -> bool {
+        !self.state.lock().refreshing_accounts.is_empty()
+    }
+
     pub async fn wait_until_idle(&self) {
         let (sender, receiver) = oneshot::channel();
         {

@@ -1,12 +1,130 @@
-//! The commands of users and applications.
+//! The commands of users and applications. `docs/cli.md` describes them.
 
+mod account;
+mod input;
+mod output;
+mod state;
+mod verify;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use splitpass_client::{Client, ClientConfig, create_client};
+use splitpass_protocol::OperatorIndex;
+
+use self::account::{AccountArguments, LoginArguments, RegisterArguments};
+use self::output::Report;
+use self::state::StateDirectory;
+use self::verify::VerifyArguments;
+use crate::arguments::ClusterFile;
+
+/// How long the process stays after printing its result, to complete slower operators' handshakes.
+/// Those that it leaves clear the attempt with their peers' signatures.
+const EXIT_DELAY: Duration = Duration::from_millis(50);
 
 /// A command of a user or an application.
 #[derive(clap::Subcommand)]
-pub enum ClientCommand {}
+pub enum ClientCommand {
+    /// Create an account and print its recovery code
+    Register(RegisterArguments),
+    /// Log in and print the session key
+    Login(LoginArguments),
+    /// Change the password (standard input: old password, new password)
+    Passwd(AccountArguments),
+    /// Set a password with the recovery code (standard input: code, new password)
+    Reset(AccountArguments),
+    /// Delete the account
+    Delete(AccountArguments),
+    /// Verify the output of `login --json` on standard input, as an application does
+    Verify(VerifyArguments),
+}
+
+/// The options of every command in this module.
+#[derive(clap::Args)]
+struct CommonOptions {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// The operators to contact
+    #[arg(long, value_name = "LIST", default_value = "1,2,3,4,5")]
+    operators: String,
+    /// Holds device keys and cluster.json updates [default: the platform's state directory]
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+    /// The longest wait for operators
+    #[arg(long, value_name = "SECONDS", default_value = "10", allow_hyphen_values = true)]
+    timeout: String,
+}
 
 /// Runs `command` and prints its result.
 pub fn run(command: ClientCommand) -> ExitCode {
-    match command {}
+    let options = command.get_options();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let prepared = runtime.context("cannot start the runtime").and_then(|runtime| {
+        let state = StateDirectory::locate(options.state_dir.clone(), options.cluster.load()?)?;
+        Ok((runtime, create_client(state.get_cluster(), options.build_config()?), state))
+    });
+    let (runtime, client, state) = match prepared {
+        Ok(prepared) => prepared,
+        Err(error) => return output::print_result(Err(error), options.json),
+    };
+    let exit_code = runtime.block_on(async {
+        let exit_code = output::print_result(command.execute(&client, &state).await, options.json);
+        let is_idle = tokio::time::timeout(EXIT_DELAY, client.wait_until_idle()).await.is_ok();
+        if !is_idle && client.is_refreshing() {
+            client.wait_until_idle().await;
+        }
+        exit_code
+    });
+    state.save_cluster(&client.get_cluster());
+    // A pending DNS lookup must not delay the exit.
+    runtime.shutdown_background();
+    exit_code
+}
+
+impl ClientCommand {
+    fn get_options(&self) -> &CommonOptions {
+        match self {
+            Self::Register(RegisterArguments { account, .. })
+            | Self::Login(LoginArguments { account, .. })
+            | Self::Passwd(account)
+            | Self::Reset(account)
+            | Self::Delete(account) => &account.options,
+            Self::Verify(arguments) => &arguments.options,
+        }
+    }
+
+    async fn execute(&self, client: &Client, state: &StateDirectory) -> anyhow::Result<Report> {
+        match self {
+            Self::Register(arguments) => account::register(arguments, client, state).await,
+            Self::Login(arguments) => account::log_in(arguments, client, state).await,
+            Self::Passwd(arguments) => account::change_password(arguments, client, state).await,
+            Self::Reset(arguments) => account::reset_password(arguments, client, state).await,
+            Self::Delete(arguments) => account::delete_account(arguments, client, state).await,
+            Self::Verify(arguments) => verify::verify_login(arguments, client).await,
+        }
+    }
+}
+
+impl CommonOptions {
+    fn build_config(&self) -> anyhow::Result<ClientConfig> {
+        let parse_operator = |text: &str| Ok(OperatorIndex::try_from(text.trim().parse::<u8>()?)?);
+        let operators = (self.operators.split(',').map(parse_operator))
+            .collect::<anyhow::Result<_>>()
+            .with_context(|| {
+                format!("--operators {:?} is not a list like 1,2,3", self.operators)
+            })?;
+        let seconds = self.timeout.parse().unwrap_or(f64::NAN);
+        ensure!(
+            seconds > 0.0 && seconds <= 86_400.0,
+            "--timeout is {:?}; it must be above 0 and at most 86400 seconds",
+            self.timeout
+        );
+        let timeout = Duration::from_secs_f64(seconds);
+        Ok(ClientConfig { operators, timeout, ..ClientConfig::default() })
+    }
 }

@@ -178,6 +178,8 @@ impl Login {
     }
 
     async fn run(&mut self) -> Result<Proof, ClientError> {
+        // With fewer than three operators to contact, a start would only use up the guess limit.
+        self.exchange.check_permanent_failures()?;
         let operators = self.select_first_operators();
         self.send_start(operators, false);
         loop {

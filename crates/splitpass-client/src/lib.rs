@@ -1,0 +1,32 @@
+//! The Splitpass client for native programs, on Tokio and rustls.
+//!
+//! ```no_run
+//! use splitpass_client::{ClientConfig, Cluster, SessionRequest, create_client};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let cluster = Cluster::from_json(&std::fs::read_to_string("cluster.json")?)?;
+//! let client = create_client(cluster.into(), ClientConfig::default());
+//! client.register("alice", "tulip anchor nine", None, None).await?;
+//! let session = client.login("alice", "tulip anchor nine", &SessionRequest::default(), None).await?;
+//! let (token, proof) = (session.encode_token(), session.compute_proof());
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The flows belong to `splitpass_protocol::client` and run on any [`Platform`]. This crate adds
+//! [`NativePlatform`].
+
+mod connection;
+mod endpoint;
+mod platform;
+
+use std::sync::Arc;
+
+pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
+pub use splitpass_protocol::client::*;
+pub use splitpass_protocol::cluster::Cluster;
+
+/// Returns a client with the default [`NativeOptions`]. Its operations need a Tokio runtime.
+pub fn create_client(cluster: Arc<Cluster>, config: ClientConfig) -> Client {
+    Client::new(cluster, Arc::new(NativePlatform::new(NativeOptions::default())), config)
+}

@@ -1,0 +1,136 @@
+//! The operating system's clocks, randomness and network.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::RwLock;
+use rand::Rng;
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
+use splitpass_protocol::client::{Channel, Platform, PlatformFuture};
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::endpoint::Endpoint;
+
+/// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
+const MAX_INLINE_STRETCH_COST: u64 = 64;
+
+/// A [`Platform`] on the Tokio runtime of the calling task.
+pub struct NativePlatform {
+    options: NativeOptions,
+    start_time: Instant,
+    connection_limits: [Arc<Semaphore>; OPERATOR_COUNT],
+    endpoints: RwLock<HashMap<(ClusterId, OperatorIndex, NodeId), Arc<Endpoint>>>,
+}
+
+/// The options of a [`NativePlatform`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NativeOptions {
+    /// Default: [`ConnectionMode::Reused`].
+    pub connections: ConnectionMode,
+    /// The most open sockets to one operator, so that a paused one cannot exhaust the process's
+    /// descriptors. Further requests to it fail at once. Default: 128.
+    pub max_connections_per_operator: usize,
+}
+
+/// Whether connections outlive an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionMode {
+    /// Each operation opens one connection per operator, with a full TLS handshake.
+    Fresh,
+    /// Operations share a pool of connections to each node.
+    Reused,
+}
+
+impl Default for NativeOptions {
+    fn default() -> Self {
+        Self { connections: ConnectionMode::Reused, max_connections_per_operator: 128 }
+    }
+}
+
+impl NativePlatform {
+    /// Creates a platform without connections.
+    pub fn new(options: NativeOptions) -> Self {
+        let permit_count = options.max_connections_per_operator.min(Semaphore::MAX_PERMITS);
+        Self {
+            options,
+            start_time: Instant::now(),
+            connection_limits: std::array::from_fn(|_| Arc::new(Semaphore::new(permit_count))),
+            endpoints: RwLock::default(),
+        }
+    }
+
+    /// Replaces the endpoint, and with it the pool, when the operator's entry has been updated.
+    fn get_endpoint(
+        &self,
+        cluster: &Cluster,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+    ) -> Arc<Endpoint> {
+        let key = (*cluster.get_id(), operator, node.id);
+        if let Some(endpoint) = self.endpoints.read().get(&key)
+            && endpoint.revision >= cluster.get_operator(operator).get_revision()
+        {
+            return Arc::clone(endpoint);
+        }
+        let limit = Arc::clone(&self.connection_limits[operator.to_offset()]);
+        let endpoint = Arc::new(Endpoint::new(cluster, operator, node, self.options, limit));
+        self.endpoints.write().insert(key, Arc::clone(&endpoint));
+        endpoint
+    }
+}
+
+impl Platform for NativePlatform {
+    fn get_monotonic_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp::from(SystemTime::now())
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        rand::rng().fill_bytes(bytes);
+    }
+
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, task: PlatformFuture<()>) {
+        tokio::spawn(task);
+    }
+
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+        let cost = u64::from(profile.memory_kib) * u64::from(profile.iterations);
+        let run = move || stretch(&oprf_output, &profile);
+        Box::pin(async move {
+            if cost <= MAX_INLINE_STRETCH_COST {
+                return run();
+            }
+            match tokio::task::spawn_blocking(run).await {
+                Ok(result) => result,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and drops this task next.
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        operation_id: u32,
+    ) -> Box<dyn Channel> {
+        Box::new(self.get_endpoint(cluster, operator, node).open_channel(operation_id))
+    }
+}

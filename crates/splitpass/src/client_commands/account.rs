@@ -1,0 +1,159 @@
+//! `register`, `login`, `passwd`, `reset` and `delete`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use serde_json::json;
+use splitpass_client::{Client, Grant, RecoveryCode, SessionRequest, WriteReceipt};
+use splitpass_crypto::Element;
+use splitpass_protocol::Nonce;
+use splitpass_protocol::cluster::Settings;
+
+use super::CommonOptions;
+use super::input::{SecretReader, read_text};
+use super::output::Report;
+use super::state::StateDirectory;
+
+/// The arguments of every command that names an account.
+#[derive(clap::Args)]
+pub struct AccountArguments {
+    /// The account; case is ignored
+    username: String,
+    /// Read each password or code as one line of standard input, instead of prompting
+    #[arg(long)]
+    password_stdin: bool,
+    #[command(flatten)]
+    pub(super) options: CommonOptions,
+}
+
+/// The arguments of `register`.
+#[derive(clap::Args)]
+pub struct RegisterArguments {
+    #[command(flatten)]
+    pub(super) account: AccountArguments,
+    /// The registration grant, unless sign-up is open
+    #[arg(long, value_name = "FILE")]
+    grant: Option<PathBuf>,
+}
+
+/// The arguments of `login`.
+#[derive(clap::Args)]
+pub struct LoginArguments {
+    #[command(flatten)]
+    pub(super) account: AccountArguments,
+    /// The application to log in to
+    #[arg(long, default_value = Settings::DEFAULT_AUDIENCE)]
+    audience: String,
+    /// The application's challenge [default: random]
+    #[arg(long, value_name = "HEX")]
+    nonce: Option<Nonce>,
+    /// The application's public key [default: the audience's key in cluster.json]
+    #[arg(long, value_name = "HEX")]
+    application_public_key: Option<Element>,
+    /// Read the recovery code first, to log in on a new device while others' guesses throttle it
+    #[arg(long)]
+    with_recovery_code: bool,
+}
+
+pub(super) async fn register(
+    RegisterArguments { account, grant }: &RegisterArguments,
+    client: &Client,
+    state: &StateDirectory,
+) -> anyhow::Result<Report> {
+    let read_grant = |path: &PathBuf| {
+        let read = || anyhow::Ok(Grant::parse(&read_text(std::fs::File::open(path)?)?)?);
+        read().with_context(|| path.display().to_string())
+    };
+    let grant = grant.as_ref().map(read_grant).transpose()?;
+    let mut device = state.open_device(&account.username)?;
+    let password = account.create_reader().read_new_password()?;
+    let device = Some(&mut device.state);
+    let receipt = client.register(&account.username, &password, grant.as_ref(), device).await?;
+    Ok(report_write("Registered the account.", &receipt))
+}
+
+pub(super) async fn log_in(
+    arguments: &LoginArguments,
+    client: &Client,
+    state: &StateDirectory,
+) -> anyhow::Result<Report> {
+    let account = &arguments.account;
+    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
+    if arguments.with_recovery_code {
+        device.state.recovery_code =
+            Some(RecoveryCode::parse(&reader.read_secret("recovery code")?)?);
+    }
+    let password = reader.read_secret("password")?;
+    let request = SessionRequest {
+        audience: arguments.audience.clone(),
+        nonce: arguments.nonce,
+        application_key: arguments.application_public_key,
+    };
+    let device = Some(&mut device.state);
+    let session = client.login(&account.username, &password, &request, device).await?;
+
+    let session_key = hex::encode(session.session_key.expose_secret());
+    let operators @ [first, second, third] = session.get_operators();
+    Ok(Report {
+        text: format!(
+            "Logged in through operators {first}, {second} and {third}.\nSession key: {session_key}"
+        ),
+        fields: json!({
+            "session_key": session_key,
+            "token": session.encode_token(),
+            "proof": session.compute_proof(),
+            "operators": operators,
+        }),
+    })
+}
+
+pub(super) async fn change_password(
+    account: &AccountArguments,
+    client: &Client,
+    state: &StateDirectory,
+) -> anyhow::Result<Report> {
+    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
+    let (old, new) = (reader.read_secret("current password")?, reader.read_new_password()?);
+    let device = Some(&mut device.state);
+    let receipt = client.change_password(&account.username, &old, &new, device).await?;
+    Ok(report_write("Changed the password.", &receipt))
+}
+
+pub(super) async fn reset_password(
+    account: &AccountArguments,
+    client: &Client,
+    state: &StateDirectory,
+) -> anyhow::Result<Report> {
+    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
+    let code = RecoveryCode::parse(&reader.read_secret("recovery code")?)?;
+    let password = reader.read_new_password()?;
+    let receipt =
+        client.reset(&account.username, &code, &password, Some(&mut device.state)).await?;
+    Ok(report_write("Reset the password.", &receipt))
+}
+
+pub(super) async fn delete_account(
+    account: &AccountArguments,
+    client: &Client,
+    state: &StateDirectory,
+) -> anyhow::Result<Report> {
+    let mut device = state.open_device(&account.username)?;
+    let password = account.create_reader().read_secret("password")?;
+    let receipt = client.delete(&account.username, &password, Some(&mut device.state)).await?;
+    Ok(report_write("Deleted the account.", &receipt))
+}
+
+impl AccountArguments {
+    fn create_reader(&self) -> SecretReader {
+        SecretReader::new(self.password_stdin)
+    }
+}
+
+fn report_write(summary: &str, receipt: &WriteReceipt) -> Report {
+    let mut report =
+        Report { text: summary.to_owned(), fields: json!({ "version": receipt.version }) };
+    if let Some(code) = &receipt.recovery_code {
+        report.add_recovery_code("Recovery code (shown only once)", code);
+    }
+    report
+}

@@ -1,0 +1,86 @@
+//! `verify`: the application's side of a login.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use splitpass_client::{Client, ClientError};
+use splitpass_protocol::cluster::Settings;
+use splitpass_verifier::{Digest, Nonce, Token, Verifier, parse_application_key};
+
+use super::CommonOptions;
+use super::input::read_text;
+use super::output::Report;
+
+/// The arguments of `verify`.
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The application's private key
+    #[arg(long, value_name = "FILE")]
+    application_key: PathBuf,
+    /// The application that the token must be for
+    #[arg(long, default_value = Settings::DEFAULT_AUDIENCE)]
+    audience: String,
+    /// The challenge that the token must answer
+    #[arg(long, value_name = "HEX")]
+    nonce: Option<Nonce>,
+    /// Also ask three operators whether the password is still current
+    #[arg(long)]
+    check_revocation: bool,
+    #[command(flatten)]
+    pub(super) options: CommonOptions,
+}
+
+/// Marks an error as `invalid_credentials`.
+#[derive(Debug, thiserror::Error)]
+#[error("the token is not valid")]
+pub(super) struct InvalidToken;
+
+#[derive(Deserialize)]
+struct LoginOutput {
+    token: Value,
+    proof: Value,
+}
+
+pub(super) async fn verify_login(
+    arguments: &VerifyArguments,
+    client: &Client,
+) -> anyhow::Result<Report> {
+    let path = &arguments.application_key;
+    let read_key = || anyhow::Ok(parse_application_key(&read_text(std::fs::File::open(path)?)?)?);
+    let key = read_key().with_context(|| path.display().to_string())?;
+    let read_output = || anyhow::Ok(serde_json::from_str(&read_text(std::io::stdin())?)?);
+    let output: LoginOutput =
+        read_output().context("standard input is not the output of `login --json`")?;
+    let token = Token::deserialize(output.token).context(InvalidToken)?;
+    let proof =
+        Digest::deserialize(output.proof).context("malformed proof").context(InvalidToken)?;
+
+    let verify = |cluster| {
+        let (nonce, now) = (arguments.nonce.as_ref(), SystemTime::now().into());
+        Verifier::new(cluster, &arguments.audience).verify(&token, &proof, &key, nonce, now)
+    };
+    let mut result = verify(client.get_cluster());
+    if result.as_ref().is_err_and(|error| error.may_need_cluster_update()) {
+        result = verify(client.update_cluster().await);
+    }
+    let session = result.context(InvalidToken)?;
+    if arguments.check_revocation {
+        match session.check_revocation(client).await {
+            Err(ClientError::InvalidCredentials) => {
+                let error = anyhow::anyhow!("its password was changed, reset or deleted");
+                return Err(error.context(InvalidToken));
+            }
+            result => result?,
+        }
+    }
+
+    let subject = session.get_subject();
+    let session_key = hex::encode(session.session_key.expose_secret());
+    Ok(Report {
+        text: format!("Subject: {subject}\nSession key: {session_key}"),
+        fields: json!({ "subject": subject, "session_key": session_key }),
+    })
+}
