@@ -76,6 +76,21 @@ impl Guess {
         operators.iter().zip(results).map(record_result).collect()
     }
 
+    /// As [`Self::request_evaluations`], but reserves first and claims only if all `operators` have
+    /// room, so that no budget goes to a guess that cannot complete.
+    pub async fn request_reserved_evaluations(&mut self, operators: &[OperatorIndex]) {
+        self.request.claim_reservation = false;
+        let has_room = self.request_evaluations(operators).await.iter().all(Result::is_ok);
+        self.request.claim_reservation = true;
+        if has_room {
+            self.request_evaluations(operators).await;
+        } else {
+            let request =
+                Request::Release { account: self.request.account, attempt: self.get_attempt() };
+            join_all(operators.iter().map(|it| self.guesser.send_request(*it, &request))).await;
+        }
+    }
+
     /// Returns whether three evaluations have equal version tags, which makes this one guess.
     pub fn is_decided(&self) -> bool {
         let tags = self.received.iter().flatten().map(|received| received.version_tag);

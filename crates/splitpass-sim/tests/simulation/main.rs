@@ -2,4 +2,5 @@
 
 mod harness;
 mod lifecycle;
+mod login;
 mod writes;

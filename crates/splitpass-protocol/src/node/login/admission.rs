@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::attempts::{AttemptLog, Class, EntryKey, Limits};
 use super::expiring_map::SHARD_COUNT;
+use super::pacer::{Pacer, TABLE_COST};
 use crate::message::{Refusal, Response};
 use crate::node::Node;
 use crate::{AccountId, AttemptId, Timestamp};
@@ -22,10 +23,9 @@ const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
 /// The most starts that wait for room in one account.
 const MAX_WAITER_COUNT: usize = 256;
 /// The most accounts with reservations in one shard.
-const MAX_QUEUE_COUNT: usize = 1 << 14;
+const MAX_QUEUE_COUNT: usize = 1 << 12;
 
 /// The admission state of the accounts that have a login in progress.
-#[derive(Default)]
 pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
 
 /// A start that asks for room.
@@ -118,6 +118,10 @@ pub(super) fn build_refusal(
 }
 
 impl Queues {
+    pub(super) fn new() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+
     /// Calls `update` with the queue of `account`.
     pub(super) fn update_queue<T>(
         &self,
@@ -142,12 +146,15 @@ impl Queues {
     }
 
     /// Frees the memory of abandoned reservations. It needs no account lock.
-    pub(super) fn remove_expired(&self, now: Duration) {
+    pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.0 {
+            let mut queue_count = 0;
             shard.lock().retain(|_, queue| {
+                queue_count += 1;
                 queue.remove_expired(now);
                 !queue.is_empty()
             });
+            pacer.add_cost(queue_count * TABLE_COST).await;
         }
     }
 

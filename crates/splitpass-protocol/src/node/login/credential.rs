@@ -40,22 +40,17 @@ pub fn compute_version_tag(keys: &OperatorKeys, oprf_context: &[u8], ke1: &Ke1) 
     keys.get_enumeration_key().compute_mac("splitpass/1/version-tag", &parts)
 }
 
-/// Returns this operator's share. Real and unknown accounts cost one derivation and one decryption.
+/// Returns this operator's share. Deriving a fake one takes about as long as reading and
+/// decrypting a real one: see `journal/fake-credential-timing.md`.
 pub(super) fn open_credential(
     cluster: &Cluster,
     keys: &OperatorKeys,
     account: &AccountId,
     record: &LoginRecord,
 ) -> Result<EvaluationInput, Refusal> {
-    let fake = FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
     let Some(credential) = &record.account else {
-        let nonce = [0; splitpass_crypto::SymmetricKey::NONCE_LENGTH];
-        let storage_key = keys.get_storage_key();
-        std::hint::black_box(storage_key.encrypt_with_nonce(
-            &nonce,
-            &account.0,
-            &[0; Share::LENGTH],
-        ));
+        let fake =
+            FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
         let argon2_profile = cluster.get_settings().current_argon2_profile;
         return Ok(EvaluationInput { share: fake.share, record: fake.record, argon2_profile });
     };

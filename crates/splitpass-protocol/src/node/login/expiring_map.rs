@@ -1,16 +1,19 @@
 //! A bounded concurrent map whose entries leave in insertion order.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::hash::Hash;
 use std::ops::Range;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::pacer::{Pacer, TABLE_COST};
 use crate::{AttemptId, HandshakeId};
 
-/// The number of independently locked parts of each in-memory table.
-pub(super) const SHARD_COUNT: usize = 16;
+/// The number of independently locked parts of each in-memory table. A full shard rehashes in about
+/// a millisecond.
+pub(super) const SHARD_COUNT: usize = 64;
 /// The order queue also holds removed keys, so it may be this many times longer than the map.
 const ORDER_FACTOR: usize = 4;
 
@@ -45,7 +48,7 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
     pub(super) fn new(capacity: usize) -> Self {
         let capacity = capacity.div_ceil(SHARD_COUNT);
         Self(std::array::from_fn(|_| {
-            Mutex::new(Shard { capacity, values: HashMap::new(), order: VecDeque::new() })
+            Mutex::new(Shard { capacity, values: HashMap::default(), order: VecDeque::new() })
         }))
     }
 
@@ -58,31 +61,28 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
         self.0.iter().map(|shard| shard.lock().values.len()).sum()
     }
 
-    /// Calls `visit` for each entry that was inserted during `period`.
-    pub(super) fn visit_period(&self, period: &Range<Duration>, mut visit: impl FnMut(&K, &V)) {
+    /// Returns `convert` of each entry that was inserted during `period`.
+    pub(super) async fn collect_period<T>(
+        &self,
+        period: Range<Duration>,
+        pacer: &mut Pacer<'_>,
+        convert: impl Fn(&K, &V) -> T,
+    ) -> Vec<T> {
+        let mut results = Vec::new();
         for shard in &self.0 {
-            let shard = shard.lock();
-            let first_index = shard.order.partition_point(|(time, _)| *time < period.start);
-            let keys = shard.order.range(first_index..).take_while(|(time, _)| *time < period.end);
-            for (_, key) in keys {
-                if let Some(value) = shard.values.get(key) {
-                    visit(key, value);
-                }
-            }
+            let key_count = shard.lock().visit_period(&period, |key, value| {
+                results.push(convert(key, value));
+            });
+            pacer.add_cost(key_count * TABLE_COST).await;
         }
+        results
     }
 
     /// Removes the entries that were inserted before `cutoff`.
-    pub(super) fn remove_older_than(&self, cutoff: Duration) {
+    pub(super) async fn remove_older_than(&self, cutoff: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.0 {
-            let mut shard = shard.lock();
-            while shard.order.front().is_some_and(|(time, _)| *time < cutoff) {
-                shard.remove_oldest();
-            }
-            if shard.order.is_empty() {
-                shard.values.shrink_to(0);
-                shard.order.shrink_to(0);
-            }
+            let key_count = shard.lock().remove_older_than(cutoff);
+            pacer.add_cost(key_count * TABLE_COST).await;
         }
     }
 }
@@ -102,11 +102,39 @@ impl<K: ShardKey, V> Shard<K, V> {
         if self.values.insert(key, value).is_some() {
             return;
         }
-        let last_time = self.order.back().map_or(time, |(last_time, _)| *last_time);
-        self.order.push_back((time.max(last_time), key));
-        while self.values.len() > self.capacity || self.order.len() > ORDER_FACTOR * self.capacity {
+        // Before the push, which would double a full queue's allocation.
+        while self.values.len() > self.capacity || self.order.len() >= ORDER_FACTOR * self.capacity
+        {
             self.remove_oldest();
         }
+        let last_time = self.order.back().map_or(time, |(last_time, _)| *last_time);
+        self.order.push_back((time.max(last_time), key));
+    }
+
+    /// Returns the number of keys examined.
+    fn visit_period(&self, period: &Range<Duration>, mut visit: impl FnMut(&K, &V)) -> usize {
+        let indices = self.find_index(period.start)..self.find_index(period.end.max(period.start));
+        for (_, key) in self.order.range(indices.clone()) {
+            if let Some(value) = self.values.get(key) {
+                visit(key, value);
+            }
+        }
+        indices.len()
+    }
+
+    /// Returns the number of keys examined.
+    fn remove_older_than(&mut self, cutoff: Duration) -> usize {
+        let key_count = self.find_index(cutoff);
+        (0..key_count).for_each(|_| self.remove_oldest());
+        if self.order.is_empty() {
+            self.values.shrink_to(0);
+            self.order.shrink_to(0);
+        }
+        key_count
+    }
+
+    fn find_index(&self, time: Duration) -> usize {
+        self.order.partition_point(|(insertion_time, _)| *insertion_time < time)
     }
 
     fn remove_oldest(&mut self) {
@@ -127,7 +155,7 @@ mod tests {
     fn list_values(map: &ExpiringMap<HandshakeId, u8>, seconds: Range<u64>) -> Vec<u8> {
         let mut values = Vec::new();
         let period = Duration::from_secs(seconds.start)..Duration::from_secs(seconds.end);
-        map.visit_period(&period, |_, value| values.push(*value));
+        map.lock_shard(&build_key(0)).visit_period(&period, |_, value| values.push(*value));
         values
     }
 
@@ -142,7 +170,7 @@ mod tests {
         (0..5).for_each(|index| insert(&map, index));
         assert_eq!(list_values(&map, 0..9), [2, 3, 4]);
         assert_eq!(list_values(&map, 3..4), [3]);
-        map.remove_older_than(Duration::from_secs(4));
+        map.lock_shard(&build_key(0)).remove_older_than(Duration::from_secs(4));
         assert_eq!(list_values(&map, 0..9), [4]);
     }
 

@@ -9,6 +9,7 @@ mod confirmation;
 mod credential;
 mod expiring_map;
 mod finish;
+mod pacer;
 mod peer_check;
 mod retention;
 mod start;
@@ -28,6 +29,7 @@ pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
 use self::expiring_map::ExpiringMap;
 pub(super) use self::finish::{check_session, finish};
+use self::pacer::Pacer;
 pub(super) use self::start::start;
 pub use self::statistics::LoginStatistics;
 pub use self::transfer::ExportedAttempts;
@@ -40,7 +42,7 @@ use crate::{AttemptId, HandshakeId, OperatorIndex};
 
 /// The most handshakes that await their `KE3`, at about 500 bytes each. The oldest is evicted.
 const MAX_HANDSHAKE_COUNT: usize = 1 << 17;
-/// The most confirmed attempts in memory, at about 100 bytes each. The oldest is evicted.
+/// The most confirmed attempts in memory, at about 130 bytes each. The oldest is evicted.
 const MAX_CONFIRMED_COUNT: usize = 1 << 20;
 /// How long a confirmed attempt stays in memory: at least two context lifetimes.
 const CONFIRMED_LIFETIME: Duration = Duration::from_secs(60);
@@ -77,7 +79,7 @@ impl State {
     pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
         Ok(Self {
             shed_threshold: AtomicU32::new(0),
-            admission: admission::Queues::default(),
+            admission: admission::Queues::new(),
             handshakes: ExpiringMap::new(MAX_HANDSHAKE_COUNT),
             confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
             retention: retention::Retention::new(),
@@ -114,17 +116,19 @@ pub(super) async fn handle_peer_request(
 }
 
 async fn run_maintenance(node: Arc<Node>) {
-    retention::load(&node).await;
+    let pacer = &mut Pacer::new(&*node.environment);
+    retention::load(&node, pacer).await;
     let mut retained_until = Duration::ZERO;
     loop {
         node.environment.sleep(MAINTENANCE_INTERVAL).await;
         let now = node.environment.get_monotonic_time();
         // After a pause of this node, the expiry below would remove what silent peers need.
-        if let Err(error) = retention::retain_for_silent_peers(&node, &mut retained_until, now) {
+        let result = retention::retain_for_silent_peers(&node, &mut retained_until, now, pacer);
+        if let Err(error) = result.await {
             tracing::warn!(%error, "cannot store confirmations for a silent peer");
         }
-        node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME));
-        node.login.admission.remove_expired(now);
+        node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME), pacer).await;
+        node.login.admission.remove_expired(now, pacer).await;
     }
 }
 

@@ -4,18 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
 use super::{PeerRequest, PeerResponse, confirmation};
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::node::{self, Node};
 use crate::statement::{Confirmation, OperatorSignature};
 use crate::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-/// The most attempts in one round, and therefore in one request.
-pub(super) const MAX_CHECKS_PER_REQUEST: usize = 8192;
+/// The most attempts in one request.
+pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;
+/// The most requests to one peer node that a round has in progress.
+const MAX_BATCH_COUNT: usize = 8;
 /// The most scheduled checks, at about 150 bytes each. The one that is due last is dropped.
 pub(super) const MAX_SCHEDULED_COUNT: usize = 1 << 17;
 /// The time from an answer to the first check of its unfinished handshake.
@@ -27,8 +31,8 @@ const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
 /// The time between two rounds, if a handshake or a check is outstanding.
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// The number of quorums verified before the task lets logins run.
-const VERIFICATION_CHUNK_LENGTH: usize = 8;
+/// The cost of scheduling one check.
+const CHECK_COST: usize = 4 * TABLE_COST;
 
 /// The scheduled checks, by due time and attempt.
 #[derive(Default)]
@@ -79,7 +83,7 @@ pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
 
 /// Checks unfinished handshakes and scheduled entries, and expires handshakes after their check.
 pub(super) async fn run_checks(node: Arc<Node>) {
-    let state = &node.login;
+    let (state, pacer) = (&node.login, &mut Pacer::new(&*node.environment));
     let mut checked_until = Duration::ZERO;
     loop {
         let is_idle = state.checks.count_checks() == 0 && state.handshakes.count_entries() == 0;
@@ -87,37 +91,44 @@ pub(super) async fn run_checks(node: Arc<Node>) {
 
         let now = node.environment.get_monotonic_time();
         let period = checked_until..now.saturating_sub(FIRST_DELAY);
-        let mut unfinished = Vec::new();
-        state.handshakes.visit_period(&period, |_, handshake| {
-            unfinished.push(handshake.key.to_confirmation(handshake.account));
-        });
-        for confirmation in unfinished {
-            state.checks.insert(now, Check { confirmation, delay: FIRST_DELAY });
-        }
         checked_until = period.end;
+        let unfinished = state.handshakes.collect_period(period, pacer, |_, handshake| {
+            handshake.key.to_confirmation(handshake.account)
+        });
+        for confirmation in unfinished.await {
+            state.checks.insert(now, Check { confirmation, delay: FIRST_DELAY });
+            pacer.add_cost(CHECK_COST).await;
+        }
 
-        let cluster = node.get_cluster();
-        let limits = Limits::new(cluster.get_settings());
+        let limits = Limits::new(node.get_cluster().get_settings());
         // A timestamp may be one context lifetime ahead of the answer.
         let expiry_cutoff = now.saturating_sub(2 * limits.context_lifetime);
-        state.handshakes.remove_older_than(expiry_cutoff.min(checked_until));
-        run_round(&node, &cluster, &limits, state.checks.take_due(now)).await;
+        state.handshakes.remove_older_than(expiry_cutoff.min(checked_until), pacer).await;
+        run_round(&node, &limits, now, pacer).await;
     }
 }
 
-async fn run_round(node: &Node, cluster: &Cluster, limits: &Limits, checks: Vec<Check>) {
-    let mut inquiries: Vec<_> =
-        checks.into_iter().filter_map(|check| begin_inquiry(node, limits, check)).collect();
-    ask_peers(node, cluster, &mut inquiries).await;
-
-    let mut verification_count = 0;
-    for inquiry in inquiries {
-        let may_verify = inquiry.signatures.len() >= THRESHOLD;
-        conclude_inquiry(node, cluster, inquiry);
-        verification_count += usize::from(may_verify);
-        if verification_count == VERIFICATION_CHUNK_LENGTH {
-            verification_count = 0;
-            node.environment.sleep(Duration::from_millis(1)).await;
+/// Runs the checks that are due at `now`. Batches overlap, so a silent peer costs one timeout.
+async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut Pacer<'_>) {
+    let mut batches = Vec::new();
+    for _ in 0..MAX_BATCH_COUNT {
+        let mut inquiries = Vec::new();
+        for check in node.login.checks.take_due(now) {
+            inquiries.extend(begin_inquiry(node, limits, check));
+            pacer.add_cost(ROW_COST).await;
+        }
+        if !inquiries.is_empty() {
+            let (task, batch) = ask_peers(Arc::clone(node), inquiries).remote_handle();
+            node.environment.spawn(Box::pin(task));
+            batches.push(batch);
+        }
+    }
+    for batch in batches {
+        let (inquiries, cluster) = (batch.await, node.get_cluster());
+        for inquiry in inquiries {
+            let may_verify = inquiry.signatures.len() >= THRESHOLD;
+            conclude_inquiry(node, &cluster, inquiry);
+            pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
         }
     }
 }
@@ -142,7 +153,8 @@ fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> 
 }
 
 /// Sends one request to each peer node that holds any of the accounts, and adds up the answers.
-async fn ask_peers(node: &Node, cluster: &Cluster, inquiries: &mut [Inquiry]) {
+async fn ask_peers(node: Arc<Node>, mut inquiries: Vec<Inquiry>) -> Vec<Inquiry> {
+    let (node, cluster) = (&*node, &*node.get_cluster());
     let mut groups = BTreeMap::new();
     for (index, inquiry) in inquiries.iter().enumerate() {
         let partition = cluster.get_partition(&inquiry.check.confirmation.account);
@@ -166,6 +178,7 @@ async fn ask_peers(node: &Node, cluster: &Cluster, inquiries: &mut [Inquiry]) {
             inquiries[*index].add_answer(*operator, signature);
         }
     }
+    inquiries
 }
 
 fn conclude_inquiry(node: &Node, cluster: &Cluster, inquiry: Inquiry) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::attempts::{EntryKey, Limits};
 use super::expiring_map::ExpiringMap;
+use super::pacer::{Pacer, TABLE_COST};
 use super::{CONFIRMED_LIFETIME, MAINTENANCE_INTERVAL};
 use crate::AttemptId;
 use crate::encoding::decode;
@@ -19,7 +20,7 @@ use crate::node::{Node, StoreError, Table, WriteBatch};
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 /// Attempts confirmed within this time of a silent peer's last contact are always kept.
 const ONSET_MARGIN: Duration = Duration::from_secs(10);
-/// The most attempts in the in-memory index, at about 100 bytes each. The oldest is evicted.
+/// The most attempts in the in-memory index, at about 130 bytes each. The oldest is evicted.
 const MAX_RETAINED_COUNT: usize = 1 << 20;
 /// Attempts outside every onset margin are kept only while the index has fewer than this.
 const MAX_OPTIONAL_COUNT: usize = 1 << 18;
@@ -65,7 +66,7 @@ impl Retention {
 }
 
 /// Builds the index from the stored rows.
-pub(super) async fn load(node: &Node) {
+pub(super) async fn load(node: &Node, pacer: &mut Pacer<'_>) {
     let retention = &node.login.retention;
     let mut first_key = vec![0];
     loop {
@@ -77,21 +78,22 @@ pub(super) async fn load(node: &Node) {
         for (key, value) in &rows {
             if let (Some(stamp_ms), Ok(keys)) = (key.first_chunk(), decode::<Vec<_>>(value)) {
                 retention.index_row(&keys, Duration::from_millis(u64::from_be_bytes(*stamp_ms)));
+                pacer.add_cost(keys.len() * TABLE_COST).await;
             }
             first_key = [key, &[0][..]].concat();
         }
         if rows.len() < PAGE_LENGTH {
             return retention.is_loaded.store(true, Ordering::Release);
         }
-        node.environment.sleep(Duration::from_millis(1)).await;
     }
 }
 
 /// Stores the attempts confirmed from `retained_until` to `now` that a silent peer may hold.
-pub(super) fn retain_for_silent_peers(
+pub(super) async fn retain_for_silent_peers(
     node: &Node,
     retained_until: &mut Duration,
     now: Duration,
+    pacer: &mut Pacer<'_>,
 ) -> Result<(), StoreError> {
     let retention = &node.login.retention;
     let has_optional_room = || retention.count_attempts() < MAX_OPTIONAL_COUNT;
@@ -102,26 +104,29 @@ pub(super) fn retain_for_silent_peers(
         .min();
     let Some(first_time) = first_time else { return Ok(()) };
 
-    let mut keys = Vec::new();
-    node.login.confirmed.visit_period(&(first_time..now), |attempt, version| {
-        keys.push(EntryKey { attempt: *attempt, version: *version });
-    });
+    let build_key = |attempt: &_, version: &_| EntryKey { attempt: *attempt, version: *version };
+    let keys = node.login.confirmed.collect_period(first_time..now, pacer, build_key).await;
     let stamp = node.get_aging_stamp();
     for row in keys.chunks(MAX_ROW_LENGTH) {
         let mut batch = WriteBatch::default();
         batch.put(Table::Confirmations, &build_row_key(stamp, &row[0].attempt), &row);
         node.store.write(batch)?;
         retention.index_row(row, stamp);
+        pacer.add_cost(2 * row.len() * TABLE_COST).await;
     }
     *retained_until = now;
     Ok(())
 }
 
 /// Deletes a page of the rows that no peer can still need. Returns whether more may remain.
-pub(super) fn remove_expired_page(node: &Node, limits: &Limits) -> Result<bool, StoreError> {
+pub(super) async fn remove_expired_page(
+    node: &Node,
+    limits: &Limits,
+    pacer: &mut Pacer<'_>,
+) -> Result<bool, StoreError> {
     let lifetime = limits.attempt_lifetime.max(CONFIRMED_LIFETIME);
     let Some(cutoff) = node.get_aging_time().checked_sub(lifetime) else { return Ok(false) };
-    node.login.retention.versions.remove_older_than(cutoff);
+    node.login.retention.versions.remove_older_than(cutoff, pacer).await;
     let last_key = build_row_key(cutoff, &AttemptId([0; 32]));
     let rows = node.store.scan(Table::Confirmations, &[0], &last_key, PAGE_LENGTH)?;
     if !rows.is_empty() {

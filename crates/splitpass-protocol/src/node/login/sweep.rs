@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempts::{AttemptLog, Limits};
+use super::pacer::{Pacer, ROW_COST};
 use super::peer_check::{self, MAX_SCHEDULED_COUNT};
 use super::{retention, transfer};
 use crate::AccountId;
@@ -43,6 +44,7 @@ pub(super) async fn run_sweeps(node: Arc<Node>) {
 
 async fn run_pass(node: &Node, is_first_pass: bool) -> Result<Census, StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
+    let pacer = &mut Pacer::new(&*node.environment);
     let mut census = Census::default();
     let mut first_key = vec![0];
     loop {
@@ -55,13 +57,15 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<Census, StoreError
             if entries.is_empty() {
                 expired_count += 1;
                 delete_if_expired(node, account)?;
+                pacer.add_cost(ROW_COST).await;
             }
             for entry in entries.iter().filter(|_| is_first_pass) {
                 peer_check::schedule(node, entry.key.to_confirmation(*account));
             }
         }
         // A long pass must not delay this table, whose rows expire in key order.
-        let has_expired_confirmations = retention::remove_expired_page(node, &limits)?;
+        let has_expired_confirmations =
+            retention::remove_expired_page(node, &limits, pacer).await?;
         match page.last() {
             Some((account, _)) => first_key = [&account.0[..], &[0]].concat(),
             None if has_expired_confirmations => {}
