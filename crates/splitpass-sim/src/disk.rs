@@ -39,7 +39,8 @@ struct State {
 }
 
 impl Disk {
-    pub(crate) fn new(scheduler: &Arc<Scheduler>, image: DiskImage) -> Arc<Self> {
+    /// Returns a disk that durably holds `image`.
+    pub fn new(scheduler: &Arc<Scheduler>, image: DiskImage) -> Arc<Self> {
         let initial_position = image.get_position();
         let state = State {
             image,
@@ -101,7 +102,8 @@ impl Disk {
 }
 
 impl DiskImage {
-    pub(crate) fn get_position(&self) -> LogPosition {
+    /// Returns the position of the last batch.
+    pub fn get_position(&self) -> LogPosition {
         LogPosition(self.position)
     }
 

@@ -3,4 +3,5 @@
 mod harness;
 mod lifecycle;
 mod login;
+mod recovery;
 mod writes;

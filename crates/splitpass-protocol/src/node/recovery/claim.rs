@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Refusal;
+use crate::node::Node;
 use crate::statement::OperatorSignature;
 use crate::{Epochs, NodeId, OperatorIndex, Partition, implement_signable};
 
@@ -46,11 +47,16 @@ implement_signable!(Claim, "splitpass/1/claim");
 
 impl SignedClaim {
     /// Checks the fields and that the claimant's operator signed them.
-    pub(super) fn verify(&self, cluster: &Cluster, policy: KeyPolicy) -> Result<(), Refusal> {
+    ///
+    /// The epoch must not exceed the Unix time in seconds. Otherwise one claim by a stolen key could
+    /// take the last epoch, and its operator could never serve the partition again.
+    pub(super) fn verify(&self, node: &Node, policy: KeyPolicy) -> Result<(), Refusal> {
         let Claim { operator, partitions, epoch, .. } = self.claim;
-        partitions.validate(cluster)?;
-        if epoch == Epochs::EXCLUDED {
-            return Err(Refusal::InvalidRequest(format!("epoch {epoch} cannot be claimed")));
+        let cluster = node.get_cluster();
+        partitions.validate(&cluster)?;
+        let max_epoch = (node.get_time().0 / 1000).min((Epochs::EXCLUDED - 1).into());
+        if u64::from(epoch) > max_epoch {
+            return Err(Refusal::InvalidRequest(format!("epoch {epoch} exceeds {max_epoch}")));
         }
         let is_valid = self.signature.operator == operator
             && cluster.verify_signature(&self.claim, &self.signature, policy).is_ok();

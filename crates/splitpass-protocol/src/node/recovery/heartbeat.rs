@@ -237,7 +237,7 @@ pub(super) fn record_relayed_claims(node: &Node, claims: &[SignedClaim]) -> Resu
             })
             .collect();
         if !raised_partitions.is_empty() {
-            signed.verify(&cluster, KeyPolicy::Historical)?;
+            signed.verify(node, KeyPolicy::Historical)?;
             // Every partition is fenced in memory, even if the store refuses the first row.
             let results: Vec<_> = raised_partitions
                 .into_iter()

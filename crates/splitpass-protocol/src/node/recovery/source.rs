@@ -39,7 +39,7 @@ pub(super) async fn grant_claim(
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
     let claim = &signed.claim;
-    signed.verify(&cluster, KeyPolicy::Active)?;
+    signed.verify(node, KeyPolicy::Active)?;
     if claim.operator != sender
         || sender == node.operator
         || !claim.partitions.contains(partition)

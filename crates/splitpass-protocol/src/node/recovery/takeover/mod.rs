@@ -221,7 +221,6 @@ fn record_reported_claims(
     partition: Partition,
     claims: &PartitionClaims,
 ) -> Result<(), Refusal> {
-    let cluster = node.get_cluster();
     let recorded = node.lock_partition(partition).get_epochs();
     for (operator, signed) in OperatorIndex::ALL.into_iter().zip(claims) {
         let Some(signed) = signed else { continue };
@@ -229,7 +228,7 @@ fn record_reported_claims(
             return Err(Refusal::InvalidProof);
         }
         if signed.claim.epoch > recorded.get(operator) {
-            signed.verify(&cluster, KeyPolicy::Historical)?;
+            signed.verify(node, KeyPolicy::Historical)?;
             node.lock_partition(partition).record_claim(signed)?;
         }
     }

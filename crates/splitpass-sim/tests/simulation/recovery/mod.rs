@@ -1,0 +1,139 @@
+//! Lost and old disks, fencing, resharding, clocks and heartbeats.
+
+mod clock;
+mod fencing;
+mod peers;
+mod rebuild;
+mod resharding;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::pending;
+use splitpass_protocol::client::{Client, ClientError, SessionRequest};
+use splitpass_protocol::cluster::{NodeAddress, OperatorChange};
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::{Refusal, StartResponse};
+use splitpass_protocol::node::{PeerRequest, StoreOrigin, Table, recovery};
+use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_sim::guesser::{Guess, Guesser};
+use splitpass_sim::{Call, Host, NodeName, Simulation, SimulationConfig};
+
+const USERNAME: &str = "alice";
+const OLD_PASSWORD: &str = "old password";
+const NEW_PASSWORD: &str = "new password";
+/// The attempts that one operator admits without a device key, at the default `guess_limit`.
+const PUBLIC_ATTEMPT_COUNT: usize = 8;
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Returns the first node of `operator`.
+fn name_node(operator: u8) -> NodeName {
+    NodeName::new(operator, 1)
+}
+
+fn create_client(simulation: &Simulation, operators: &[u8]) -> Client {
+    let operators: Vec<_> = operators.iter().map(|&index| name_node(index).operator).collect();
+    simulation.create_client_for(&operators)
+}
+
+/// Starts a cluster in which all five operators hold [`USERNAME`] with [`OLD_PASSWORD`].
+fn start_with_account(seed: u64) -> Simulation {
+    let simulation = Simulation::new(seed);
+    simulation.block_on(register_account(&simulation, USERNAME));
+    simulation.block_on(simulation.sleep(5 * SECOND));
+    simulation
+}
+
+async fn register_account(simulation: &Simulation, username: &str) {
+    let client = simulation.create_client();
+    client.register(username, OLD_PASSWORD, None, None).await.expect("the registration succeeds");
+}
+
+/// Logs in to [`USERNAME`] through `operators`, and returns the result's code.
+async fn log_in(simulation: &Simulation, operators: &[u8], password: &str) -> &'static str {
+    let client = create_client(simulation, operators);
+    let result = client.login(USERNAME, password, &SessionRequest::default(), None).await;
+    client.wait_until_idle().await;
+    get_code(result)
+}
+
+async fn change_password(simulation: &Simulation, operators: &[u8]) -> &'static str {
+    let client = create_client(simulation, operators);
+    get_code(client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, None).await)
+}
+
+fn get_code<T>(result: Result<T, ClientError>) -> &'static str {
+    result.map_or_else(|error| error.get_code(), |_| "ok")
+}
+
+/// Makes wrong guesses through `operators` until each has no room without a device key.
+async fn exhaust_guesses(simulation: &Simulation, operators: &[u8]) {
+    for _ in 0..PUBLIC_ATTEMPT_COUNT {
+        assert_eq!(log_in(simulation, operators, "wrong").await, "invalid_credentials");
+    }
+    simulation.sleep(MINUTE).await;
+    assert_eq!(log_in(simulation, operators, "wrong").await, "throttled");
+}
+
+/// Returns a wrong guess with the true time.
+fn prepare_guess(simulation: &Simulation) -> Guess {
+    let guesser = Guesser::new(simulation.get_cluster(), simulation.create_client_driver());
+    guesser.prepare_guess(USERNAME, "wrong").expect("the input is valid")
+}
+
+async fn send_guess(guess: &mut Guess, operator: u8) -> Result<StartResponse, Refusal> {
+    guess.request_evaluations(&[name_node(operator).operator]).await.remove(0)
+}
+
+async fn is_refusing(simulation: &Simulation, operator: u8) -> bool {
+    matches!(send_guess(&mut prepare_guess(simulation), operator).await, Err(Refusal::NotReady(_)))
+}
+
+fn count_rows(simulation: &Simulation, name: NodeName, table: Table) -> usize {
+    simulation.get_disk(name).list_rows(table).len()
+}
+
+fn get_statistics(simulation: &Simulation, name: NodeName) -> recovery::RecoveryStatistics {
+    simulation.get_node(name).get_recovery_statistics()
+}
+
+/// Returns the sender and the request if `call` is between nodes.
+fn decode_peer_call(call: &Call) -> Option<(NodeName, PeerRequest)> {
+    let Host::Node(sender) = call.source else { return None };
+    Some((sender, decode(&call.request).expect("nodes send valid requests")))
+}
+
+/// Drops the requests between nodes for which `is_dropped(sender, receiver, request)` holds.
+fn drop_peer_requests(
+    simulation: &Simulation,
+    is_dropped: impl Fn(NodeName, NodeName, &PeerRequest) -> bool + Send + Sync + 'static,
+) {
+    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+        Some((sender, request)) if is_dropped(sender, call.destination, &request) => {
+            pending().boxed()
+        }
+        _ => network.transmit(call),
+    });
+}
+
+/// Signs `change` to the entry of `operator`. Only nodes and clients that start later know it.
+fn change_entry(simulation: &Simulation, operator: OperatorIndex, change: OperatorChange) {
+    let cluster = simulation.get_cluster().change_own_entry(&simulation.get_keys(operator), change);
+    simulation.set_cluster(Arc::new(cluster.expect("the change is valid")));
+}
+
+/// Lists `name` in `cluster.json`, balances its operator's partitions over `owners` and starts it.
+fn add_node(simulation: &Simulation, name: NodeName, owners: &[u16]) {
+    let address = NodeAddress::build_placeholder(name.operator, name.id);
+    change_entry(simulation, name.operator, OperatorChange::PutNodes(vec![address]));
+    assign_partitions(simulation, name.operator, owners);
+    simulation.start(name);
+}
+
+fn assign_partitions(simulation: &Simulation, operator: OperatorIndex, owners: &[u16]) {
+    let owners: Vec<_> = owners.iter().copied().map(NodeId).collect();
+    let map = simulation.get_cluster().get_operator(operator).get_shard_map().rebalance(&owners);
+    change_entry(simulation, operator, OperatorChange::SetShardMap(map));
+}

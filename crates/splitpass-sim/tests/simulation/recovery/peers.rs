@@ -1,0 +1,306 @@
+//! Heartbeats: the spread of `cluster.json`, their cost, and peers that lie in them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::node::LogPosition;
+use splitpass_protocol::node::recovery::{
+    Claim, HeartbeatResponse, PartitionRange, PeerResponse, SignedClaim,
+};
+use splitpass_protocol::{Epochs, Partition};
+
+use super::*;
+
+type RecoveryResult = Result<PeerResponse, Refusal>;
+
+/// Lets `tamper` change every recovery response of operators 4 and 5.
+fn tamper_with_responses(
+    simulation: &Simulation,
+    tamper: impl Fn(&mut PeerResponse) + Send + Sync + 'static,
+) {
+    let tamper = Arc::new(tamper);
+    simulation.network.set_interceptor(move |network, call| {
+        let is_tampered = call.destination.operator.get() >= 4
+            && matches!(decode_peer_call(&call), Some((_, PeerRequest::Recovery(_))));
+        let (response, tamper) = (network.transmit(call), Arc::clone(&tamper));
+        if !is_tampered {
+            return response;
+        }
+        async move {
+            let mut result: RecoveryResult = decode(&response.await?).expect("it is valid");
+            result.iter_mut().for_each(&*tamper);
+            Ok(encode(&result))
+        }
+        .boxed()
+    });
+}
+
+fn tamper_with_heartbeats(
+    simulation: &Simulation,
+    tamper: impl Fn(&mut HeartbeatResponse) + Send + Sync + 'static,
+) {
+    tamper_with_responses(simulation, move |response| {
+        if let PeerResponse::Heartbeat(heartbeat) = response {
+            tamper(heartbeat);
+        }
+    });
+}
+
+/// Returns a claim in the name of operator 1, signed with the keys of `signer`.
+fn sign_claim(simulation: &Simulation, signer: u8, epoch: u32) -> SignedClaim {
+    let NodeName { operator, id } = name_node(1);
+    let partitions = PartitionRange { first: Partition(0), last: Partition(3) };
+    let claim = Claim { operator, node: id, partitions, epoch, nonce: [0; 16] };
+    let signature =
+        simulation.get_keys(name_node(signer).operator).sign(&simulation.get_cluster(), &claim);
+    SignedClaim { claim, signature }
+}
+
+async fn send_request(
+    simulation: &Simulation,
+    (sender, receiver): (u8, u8),
+    request: recovery::PeerRequest,
+) -> RecoveryResult {
+    let bytes = encode(&PeerRequest::Recovery(request));
+    let node = simulation.get_node(name_node(receiver));
+    decode(&node.handle_peer_request(name_node(sender).operator, &bytes).await)
+        .expect("it is valid")
+}
+
+/// Requires that operator 1 has served without interruption, under the first epochs.
+async fn assert_undisturbed(simulation: &Simulation) {
+    simulation.sleep(MINUTE).await;
+    let statistics = get_statistics(simulation, name_node(1));
+    assert_eq!((statistics.served_partition_count, statistics.takeover_count), (4, 0));
+    let response = send_guess(&mut prepare_guess(simulation), 2).await.expect("it answers");
+    assert_eq!(response.epochs, Epochs::default());
+}
+
+#[test]
+fn forged_claims_fence_nobody() {
+    let simulation = &start_with_account(1);
+    let mislabeled = sign_claim(simulation, 4, 7);
+    let mut forged = mislabeled.clone();
+    forged.signature.operator = forged.claim.operator;
+    for claim in [mislabeled, forged] {
+        let relayed = claim.clone();
+        tamper_with_heartbeats(simulation, move |response| response.claims = vec![relayed.clone()]);
+        simulation.block_on(async {
+            let announcement = recovery::PeerRequest::AnnounceClaim(claim.clone());
+            send_request(simulation, (4, 1), announcement).await.expect_err("it is forged");
+            let request = recovery::PeerRequest::RecordClaim { partition: Partition(0), claim };
+            send_request(simulation, (4, 2), request).await.expect_err("it is forged");
+            assert_undisturbed(simulation).await;
+        });
+    }
+}
+
+#[test]
+fn one_epoch_is_granted_to_one_claim_even_across_a_restart() {
+    let simulation = &start_with_account(2);
+    let first = sign_claim(simulation, 1, 1);
+    let claim = Claim { nonce: [1; 16], ..first.claim };
+    let signature = simulation.get_keys(claim.operator).sign(&simulation.get_cluster(), &claim);
+    let second = SignedClaim { claim, signature };
+    let is_granted = async |claim: &SignedClaim| {
+        let request =
+            recovery::PeerRequest::RecordClaim { partition: Partition(0), claim: claim.clone() };
+        match send_request(simulation, (1, 2), request).await {
+            Ok(PeerResponse::Grant { is_granted, .. }) => is_granted,
+            other => panic!("{other:?}"),
+        }
+    };
+    simulation.block_on(async {
+        simulation.partition(&[name_node(2)]);
+        assert!(is_granted(&first).await);
+        assert!(!is_granted(&second).await);
+        simulation.restart(name_node(2));
+        simulation.sleep(2 * SECOND).await;
+        assert!(!is_granted(&second).await);
+    });
+}
+
+#[test]
+fn stolen_key_cannot_use_up_the_epochs() {
+    let simulation = &start_with_account(3);
+    let announce = async |epoch| {
+        let request = recovery::PeerRequest::AnnounceClaim(sign_claim(simulation, 1, epoch));
+        send_request(simulation, (4, 2), request).await
+    };
+    simulation.block_on(async {
+        announce(Epochs::EXCLUDED - 1).await.expect_err("the epoch is too high");
+        let highest_epoch = simulation.get_node(name_node(2)).get_time().0 / 1000;
+        announce(highest_epoch as u32).await.expect("the epoch is allowed");
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(get_statistics(simulation, name_node(1)).takeover_count, 4);
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+    });
+}
+
+#[test]
+fn forged_position_forces_no_rebuild() {
+    let simulation = &start_with_account(4);
+    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(name_node(4).operator));
+    for is_signed_again in [false, true] {
+        let (cluster, keys) = (Arc::clone(&cluster), Arc::clone(&keys));
+        tamper_with_heartbeats(simulation, move |response| {
+            let signed = response.position.as_mut().expect("the peer holds a position");
+            signed.position.log_position = LogPosition(u64::MAX);
+            if is_signed_again {
+                signed.signature = keys.sign(&cluster, &signed.position);
+            }
+        });
+        simulation.block_on(assert_undisturbed(simulation));
+    }
+}
+
+#[test]
+fn position_from_before_a_rebuild_forces_no_second_one() {
+    let simulation = &start_with_account(5);
+    let old_position = Arc::new(Mutex::new(None));
+    let replayed = Arc::clone(&old_position);
+    tamper_with_heartbeats(simulation, move |response| {
+        let mut replayed = replayed.lock();
+        if response.position.as_ref().is_some_and(|it| it.signature.operator.get() == 1) {
+            response.position = Some(
+                replayed.get_or_insert_with(|| response.position.clone().expect("checked")).clone(),
+            );
+        }
+    });
+    simulation.block_on(async {
+        assert!(simulation.wait_until(MINUTE, || old_position.lock().is_some()).await);
+        simulation.wipe(name_node(1));
+        simulation.start(name_node(1));
+        simulation.sleep(MINUTE).await;
+        let statistics = get_statistics(simulation, name_node(1));
+        assert_eq!((statistics.rollback_count, statistics.takeover_count), (0, 4));
+    });
+}
+
+#[test]
+fn two_peers_cannot_move_the_time() {
+    for offset in [10 * SECOND, 120 * MINUTE] {
+        let simulation = &start_with_account(6);
+        tamper_with_heartbeats(simulation, move |response| {
+            response.clock.wall_time = response.clock.wall_time + offset;
+            response.clock.trusted_time = Some(response.clock.wall_time);
+        });
+        simulation.block_on(async {
+            [2, 3].map(|operator| simulation.crash(name_node(operator)));
+            simulation.sleep(10 * MINUTE).await;
+            let true_time = simulation.get_clock(name_node(2)).get_wall_time();
+            assert!(simulation.get_node(name_node(1)).get_time().abs_diff(true_time) < SECOND / 10);
+        });
+    }
+}
+
+#[test]
+fn rebuild_completes_although_one_source_stalls_at_any_request() {
+    use recovery::PeerRequest::{ExportAttempts, ExportInstances, Probe, RecordClaim};
+    let stalls: [fn(&PeerRequest) -> bool; 5] = [
+        |request| matches!(request, PeerRequest::Recovery(Probe(_))),
+        |request| matches!(request, PeerRequest::Repair(_)),
+        |request| matches!(request, PeerRequest::Recovery(RecordClaim { .. })),
+        |request| matches!(request, PeerRequest::Recovery(ExportInstances(_))),
+        |request| matches!(request, PeerRequest::Recovery(ExportAttempts(_))),
+    ];
+    for is_stalled in stalls {
+        let simulation = &start_with_account(7);
+        drop_peer_requests(simulation, move |_, to, request| {
+            to == name_node(2) && is_stalled(request)
+        });
+        simulation.wipe(name_node(1));
+        simulation.start(name_node(1));
+        let is_ready = || simulation.get_node(name_node(1)).is_ready();
+        assert!(simulation.block_on(simulation.wait_until(10 * SECOND, is_ready)));
+        assert_eq!(simulation.block_on(log_in(simulation, &[1, 3, 4], OLD_PASSWORD)), "ok");
+    }
+}
+
+#[test]
+fn sources_that_report_forged_claims_do_not_count() {
+    let simulation = &start_with_account(8);
+    let forged = sign_claim(simulation, 4, 7);
+    tamper_with_responses(simulation, move |response| {
+        if let PeerResponse::Grant { claims, .. } = response {
+            claims[0] = Some(forged.clone());
+        }
+    });
+    simulation.block_on(async {
+        simulation.wipe(name_node(1));
+        simulation.start(name_node(1));
+        simulation.sleep(4 * SECOND).await;
+        assert!(is_refusing(simulation, 1).await);
+        simulation.network.clear_interceptor();
+        simulation.wait_until_ready().await;
+    });
+}
+
+fn start_large_cluster(node_count: u16) -> Simulation {
+    let mut config = SimulationConfig { node_counts: [node_count; 5], ..Default::default() };
+    config.settings.partition_count = 256;
+    Simulation::with_config(9, config)
+}
+
+#[test]
+fn concurrent_updates_of_cluster_json_reach_every_node_and_survive_a_restart() {
+    let simulation = &start_large_cluster(16);
+    let original = simulation.get_cluster();
+    for name in [NodeName::new(1, 1), NodeName::new(4, 16)] {
+        let address = NodeAddress::build_placeholder(name.operator, NodeId(17));
+        let change = OperatorChange::PutNodes(vec![address]);
+        let updated = original.change_own_entry(&simulation.get_keys(name.operator), change);
+        let updated = updated.expect("the change is valid");
+        simulation.get_node(name).update_cluster(updated.get_document()).expect("it chains");
+    }
+    let has_both = |name| simulation.get_node(name).get_cluster().get_revision() == 2;
+    let is_spread = || simulation.list_nodes().into_iter().all(has_both);
+    assert!(simulation.block_on(simulation.wait_until(10 * SECOND, is_spread)));
+
+    simulation.block_on(simulation.sleep(2 * SECOND));
+    simulation.restart(name_node(2));
+    assert!(has_both(name_node(2)));
+}
+
+#[test]
+fn update_of_cluster_json_with_another_operators_signature_does_not_spread() {
+    let simulation = &start_with_account(10);
+    let (cluster, victim) = (simulation.get_cluster(), name_node(1).operator);
+    let change = OperatorChange::PutNodes(vec![NodeAddress::build_placeholder(victim, NodeId(2))]);
+    let update = cluster.propose_operator_change(victim, change);
+    let signatures = vec![simulation.get_keys(name_node(4).operator).sign(&cluster, &update)];
+    let mut document = cluster.get_document().clone();
+    document.operator_updates[0]
+        .push(splitpass_protocol::cluster::SignedUpdate { update, signatures });
+    let request = recovery::PeerRequest::ExchangeCluster(Box::new(document));
+    simulation.block_on(send_request(simulation, (4, 2), request)).expect_err("it is forged");
+    assert_eq!(simulation.get_node(name_node(2)).get_cluster().get_revision(), 0);
+}
+
+#[test]
+fn requests_peers_and_rows_per_node_do_not_grow_with_the_cluster() {
+    // The mean number of requests per node, and the most foreign peers and metadata rows of a node.
+    let measure_costs = |node_count| {
+        let simulation = &start_large_cluster(node_count);
+        simulation.block_on(simulation.sleep(5 * SECOND));
+        let receivers = Arc::new(Mutex::new(BTreeMap::<_, Vec<_>>::new()));
+        let recorded = Arc::clone(&receivers);
+        drop_peer_requests(simulation, move |sender, receiver, _| {
+            recorded.lock().entry(sender).or_default().push(receiver);
+            false
+        });
+        simulation.block_on(simulation.sleep(MINUTE));
+        let receivers = receivers.lock();
+        let peer_counts = receivers.iter().map(|(sender, receivers)| {
+            BTreeSet::from_iter(receivers.iter().filter(|it| it.operator != sender.operator)).len()
+        });
+        let row_counts =
+            receivers.keys().map(|name| count_rows(simulation, *name, Table::Metadata));
+        let request_count = receivers.values().map(Vec::len).sum::<usize>() / receivers.len();
+        (request_count, peer_counts.max(), row_counts.max())
+    };
+    let (small, large) = (measure_costs(8), measure_costs(200));
+    println!("8 nodes per operator: {small:?}; 200: {large:?}");
+    assert!(large.0 <= small.0 * 11 / 10 && large.1 <= small.1 && large.2 <= small.2);
+}
