@@ -23,7 +23,7 @@ fn step_stops_evaluations_until_two_peers_confirm_the_time() {
     for offset_ms in [-2 * HOUR_MS, -2000, 2000, 2 * HOUR_MS] {
         let simulation = &start_with_account(1);
         simulation.block_on(async {
-            [3, 4, 5].map(|operator| simulation.crash(name_node(operator)));
+            crash_nodes(simulation, &[3, 4, 5]);
             simulation.get_clock(name_node(1)).set_wall_offset(offset_ms);
             assert!(is_refusing(simulation, 1).await);
             simulation.sleep(MINUTE).await;
@@ -81,8 +81,9 @@ fn step_during_downtime_frees_no_attempt() {
         exhaust_guesses(simulation, &[1, 2, 3]).await;
         simulation.crash(name_node(1));
         // One peer with the same wrong clock is not enough.
-        [1, 2]
-            .map(|operator| simulation.get_clock(name_node(operator)).set_wall_offset(2 * HOUR_MS));
+        for operator in [1, 2] {
+            simulation.get_clock(name_node(operator)).set_wall_offset(2 * HOUR_MS);
+        }
         simulation.partition(&[name_node(1)]);
         simulation.start(name_node(1));
         simulation.sleep(MINUTE).await;
@@ -99,9 +100,9 @@ fn downtime_counts_once_two_peers_agree_with_the_wall_clock() {
     let simulation = &start_with_account(5);
     simulation.block_on(async {
         exhaust_guesses(simulation, &[1, 2, 3]).await;
-        (1..=5).for_each(|operator| simulation.crash(name_node(operator)));
+        crash_nodes(simulation, &[1, 2, 3, 4, 5]);
         simulation.sleep(62 * MINUTE).await;
-        [1, 2].map(|operator| simulation.start(name_node(operator)));
+        start_nodes(simulation, &[1, 2]);
         simulation.sleep(10 * SECOND).await;
         assert!(is_throttling(simulation, 1).await);
         simulation.start(name_node(3));

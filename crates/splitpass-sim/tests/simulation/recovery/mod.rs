@@ -33,6 +33,14 @@ fn name_node(operator: u8) -> NodeName {
     NodeName::new(operator, 1)
 }
 
+fn crash_nodes(simulation: &Simulation, operators: &[u8]) {
+    operators.iter().for_each(|&operator| simulation.crash(name_node(operator)));
+}
+
+fn start_nodes(simulation: &Simulation, operators: &[u8]) {
+    operators.iter().for_each(|&operator| simulation.start(name_node(operator)));
+}
+
 fn create_client(simulation: &Simulation, operators: &[u8]) -> Client {
     let operators: Vec<_> = operators.iter().map(|&index| name_node(index).operator).collect();
     simulation.create_client_for(&operators)

@@ -187,7 +187,7 @@ fn two_peers_cannot_move_the_time() {
             response.clock.trusted_time = Some(response.clock.wall_time);
         });
         simulation.block_on(async {
-            [2, 3].map(|operator| simulation.crash(name_node(operator)));
+            crash_nodes(simulation, &[2, 3]);
             simulation.sleep(10 * MINUTE).await;
             let true_time = simulation.get_clock(name_node(2)).get_wall_time();
             assert!(simulation.get_node(name_node(1)).get_time().abs_diff(true_time) < SECOND / 10);

@@ -20,13 +20,13 @@ fn assert_change_survives(origin: StoreOrigin, get_image: fn(&Simulation) -> Dis
                 _ => false,
             }
         });
-        [4, 5].map(|operator| simulation.crash(name_node(operator)));
+        crash_nodes(simulation, &[4, 5]);
         assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
         simulation.sleep(5 * SECOND).await;
 
         simulation.replace_disk(name_node(1), image, origin);
         simulation.crash(name_node(2));
-        [4, 5, 1].map(|operator| simulation.start(name_node(operator)));
+        start_nodes(simulation, &[4, 5, 1]);
         // Operator 1 may pull the record only as part of a takeover, and must not answer before.
         for _ in 0..20 {
             assert_ne!(log_in(simulation, &[1, 4, 5], OLD_PASSWORD).await, "ok");
@@ -66,7 +66,7 @@ fn suspect_disk_neither_answers_nor_votes_until_three_peers_are_up() {
         let simulation = &start_with_account(2);
         simulation.block_on(async {
             simulation.replace_disk(name_node(1), image(simulation), StoreOrigin::Suspect);
-            [4, 5].map(|operator| simulation.crash(name_node(operator)));
+            crash_nodes(simulation, &[4, 5]);
             simulation.start(name_node(1));
             simulation.sleep(MINUTE).await;
             // The local checks pass at the second start, but their first result was stored.
@@ -160,7 +160,7 @@ fn two_operators_rebuild_at_once_but_three_cannot() {
         let simulation = &start_with_account(seed);
         let wipe_all = |operators: &[u8]| {
             operators.iter().for_each(|operator| simulation.wipe(name_node(*operator)));
-            operators.iter().for_each(|operator| simulation.start(name_node(*operator)));
+            start_nodes(simulation, operators);
         };
         simulation.block_on(async {
             wipe_all(&[1, 2]);
@@ -203,7 +203,7 @@ fn chosen_but_uncommitted_write_survives_a_rebuild() {
     let simulation = &start_with_account(7);
     simulation.block_on(async {
         // Operators 1, 2 and 3 accept the change, and no proposer hears of it.
-        [4, 5].map(|operator| simulation.crash(name_node(operator)));
+        crash_nodes(simulation, &[4, 5]);
         simulation.network.set_interceptor(|network, call| {
             let request = decode_peer_call(&call).map(|(_, request)| request);
             let response = network.transmit(call);
@@ -219,7 +219,7 @@ fn chosen_but_uncommitted_write_survives_a_rebuild() {
         drop_peer_requests(simulation, |_, _, request| matches!(request, PeerRequest::Write(_)));
         simulation.wipe(name_node(1));
         simulation.crash(name_node(2));
-        [4, 5, 1].map(|operator| simulation.start(name_node(operator)));
+        start_nodes(simulation, &[4, 5, 1]);
         simulation.wait_until_ready().await;
         assert_eq!(log_in(simulation, &[1, 3, 4], OLD_PASSWORD).await, "ok");
 
