@@ -186,6 +186,18 @@ impl PartitionGuard<'_> {
         }
     }
 
+    /// Fails unless the node holds the whole partition or is to serve it. A transfer that outlasts
+    /// a move would otherwise leave records that nothing deletes.
+    pub(in crate::node) fn admit_records(&mut self) -> Result<(), Refusal> {
+        if self.state.row.data == DataState::Complete {
+            Ok(())
+        } else if self.node.is_assigned(&self.node.get_cluster(), self.partition) {
+            Ok(self.set_data_state(DataState::Incomplete)?)
+        } else {
+            self.check_serving().map(drop)
+        }
+    }
+
     pub(super) fn get_row(&self) -> &PartitionRow {
         &self.state.row
     }

@@ -171,14 +171,15 @@ fn prepare_records<'a>(
     prepared.collect()
 }
 
-/// Applies the adoption rule to `records`, which are in one partition, under its lock.
+/// Applies the adoption rule to one or more `records` of one partition, under its lock.
 fn store_records(
     node: &Node,
     records: &[PreparedRecord<'_>],
     source: Source,
-) -> Result<usize, StoreError> {
+) -> Result<usize, Refusal> {
     let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
-    let guard = records.first().map(|first| node.lock_account(&first.record.account));
+    let mut guard = node.lock_account(&records[0].record.account);
+    guard.admit_records()?;
     let mut changes = RecordBatch::new(node);
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;

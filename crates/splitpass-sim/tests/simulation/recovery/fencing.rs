@@ -57,7 +57,7 @@ fn replaced_node_completes_no_quorum_of_votes() {
             matches!(decode_peer_call(call), Some((_, PeerRequest::Write(_))))
         });
         assert_eq!(change_password(simulation, &[2, 3, 4]).await, "outcome_unknown");
-        assert_eq!(count_rows(simulation, name_node(1), Table::Instances), 1);
+        assert_eq!(count_rows(simulation, name_node(2), Table::Instances), 1);
         assert_eq!(log_in(simulation, &[2, 3, 4], OLD_PASSWORD).await, "ok");
     });
 }

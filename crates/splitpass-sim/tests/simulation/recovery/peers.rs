@@ -145,7 +145,10 @@ fn forged_position_forces_no_rebuild() {
     for is_signed_again in [false, true] {
         let (cluster, keys) = (Arc::clone(&cluster), Arc::clone(&keys));
         tamper_with_heartbeats(simulation, move |response| {
-            let signed = response.position.as_mut().expect("the peer holds a position");
+            let position = response.position.as_mut();
+            let Some(signed) = position.filter(|it| it.signature.operator.get() == 1) else {
+                return;
+            };
             signed.position.log_position = LogPosition(u64::MAX);
             if is_signed_again {
                 signed.signature = keys.sign(&cluster, &signed.position);

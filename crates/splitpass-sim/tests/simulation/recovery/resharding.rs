@@ -56,8 +56,9 @@ async fn run_under_load(simulation: &Simulation, scenario: impl Future<Output = 
 async fn wait_until_moved(simulation: &Simulation, node_count: u16) {
     let names = || (1..=node_count).map(|id| NodeName::new(1, id));
     let is_settled = |name: NodeName| {
-        let expected = simulation.get_cluster().list_partitions(name.operator, name.id);
-        simulation.get_node(name).list_served_partitions() == expected
+        let (cluster, node) = (simulation.get_cluster(), simulation.get_node(name));
+        node.get_cluster().get_digest() == cluster.get_digest()
+            && node.list_served_partitions() == cluster.list_partitions(name.operator, name.id)
             && get_statistics(simulation, name).outgoing_partition_count == 0
     };
     assert!(simulation.wait_until(2 * MINUTE, || names().all(is_settled)).await);
