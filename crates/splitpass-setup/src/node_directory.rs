@@ -62,11 +62,14 @@ pub(crate) fn build_config_text(
         metrics: peer.port().checked_add(1).map(|port| (Ipv4Addr::LOCALHOST, port).into()),
     };
     let mut table = Table::try_from(NodeConfig::new(operator, node.id, files, listen))?;
+    // Defaults are left out, so that a later release can improve them.
+    table.retain(|key, _| ["operator", "node", "files", "listen"].contains(&key));
     let overrides = (template.to_string())
         .replace("{operator}", &operator.to_string())
         .replace("{node}", &node.id.0.to_string());
     merge_tables(&mut table, overrides.parse()?);
-    Ok(table.try_into::<NodeConfig>().context("invalid node template")?.to_toml()?)
+    table.clone().try_into::<NodeConfig>().context("invalid node template")?;
+    Ok(table.to_string())
 }
 
 /// Sets every key of `overrides` in `table`, recursively.

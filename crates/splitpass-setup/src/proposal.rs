@@ -7,12 +7,13 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{SymmetricKey, seal};
 use splitpass_protocol::cluster::{
-    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorKeys, OperatorUpdate, Settings,
+    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings,
     SettingsUpdate, SignedUpdate,
 };
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{THRESHOLD, implement_signable};
 
+use crate::OperatorDirectory;
 use crate::ceremony::EntryFile;
 use crate::files::{Access, FORMAT_VERSION, encode_json, read_json, write_file};
 
@@ -102,8 +103,9 @@ impl Proposal {
         }
     }
 
-    /// Adds the signature of the operator that holds `keys`, in place of its earlier one.
-    pub fn add_signature(&mut self, cluster: &Cluster, keys: &OperatorKeys) -> Result<()> {
+    /// Adds the signature of the operator of `directory`, in place of its earlier one.
+    pub fn add_signature(&mut self, directory: &OperatorDirectory) -> Result<()> {
+        let (cluster, keys) = (directory.get_cluster(), directory.get_keys());
         keys.validate(cluster)?;
         let (signature, is_current) = match &self.update {
             Update::Settings(update) => {

@@ -80,7 +80,7 @@ impl TestCluster {
     pub fn create(options: ClusterOptions) -> Self {
         let port_count = options.node_counts.iter().sum::<u16>() * PORTS_PER_NODE;
         assert!(port_count <= PortRange::LENGTH, "node_counts needs too many ports: {port_count}");
-        let ports = PortRange::reserve();
+        let ports = require(PortRange::reserve());
         let temporary_directory = require(TempDir::with_prefix("splitpass-test-"));
         let directory = DevelopmentDirectory(temporary_directory.path().join("cluster"));
         require(directory.create_cluster(&DevelopmentOptions {
@@ -153,7 +153,7 @@ impl TestCluster {
 
     /// Returns `127.0.0.1:PORT` for a new node. The following ports are also free.
     pub fn reserve_address(&self) -> String {
-        let ports = PortRange::reserve();
+        let ports = require(PortRange::reserve());
         let address = format!("127.0.0.1:{}", ports.get_first_port());
         self.port_ranges.lock().push(ports);
         address

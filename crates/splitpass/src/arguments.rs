@@ -1,5 +1,4 @@
 //! Arguments that several commands share.
-#![allow(dead_code)]
 
 use std::path::PathBuf;
 

@@ -2,10 +2,15 @@
 
 mod arguments;
 mod client_commands;
+mod demo;
 mod dev;
+mod enrollment;
 mod node;
+mod operator;
+mod probe;
 mod settings;
 mod setup;
+mod status;
 
 use std::process::ExitCode;
 
@@ -21,15 +26,27 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Show registration, login, outages and a password change on a temporary cluster
+    Demo(demo::DemoArguments),
     /// Run a development cluster on this machine
     Dev(dev::DevArguments),
     #[command(flatten)]
     Client(client_commands::ClientCommand),
+    /// Begin a reset that three operators approve, for a user without a recovery code
+    RequestReset(enrollment::RequestResetArguments),
+    /// Sign a registration grant as a registrar
+    Grant(enrollment::GrantArguments),
+    /// Show which operators are ready
+    Status(status::StatusArguments),
+    /// Add the operators' signed updates to cluster.json
+    UpdateCluster(arguments::ClusterFile),
     /// Run one node in the foreground
     Serve(node::ServeArguments),
     /// Create a cluster together with four other operators
     #[command(subcommand)]
     Setup(setup::SetupCommand),
+    /// Administer one operator: nodes, keys, settings and reset approvals
+    Operator(operator::OperatorArguments),
     /// Maintain one node, on its own machine
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -38,6 +55,12 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Client(command) => return client_commands::run(command),
+        Command::Demo(arguments) => block_on(demo::run(arguments)),
+        Command::RequestReset(arguments) => enrollment::request_reset(arguments),
+        Command::Grant(arguments) => enrollment::issue_grant(arguments),
+        Command::Status(arguments) => block_on(status::print_status(arguments)),
+        Command::UpdateCluster(file) => block_on(status::update_cluster(file)),
+        Command::Operator(arguments) => block_on(operator::run(arguments)),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Serve(arguments) => node::serve(arguments),
         Command::Setup(command) => setup::run(command),

@@ -1,5 +1,7 @@
 //! `splitpass serve` and `splitpass node`: commands that run on a node's own machine.
 
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -124,28 +126,35 @@ fn administer_local_node(config: &NodeConfig, request: AdminRequest) -> Result<A
 /// Copies under another name first, so that a crash leaves no partial data directory.
 fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
     let destination = &config.files.data_directory;
+    ensure!(backup.join("format").is_file(), "{} is not a backup", backup.display());
     ensure!(
         !destination.exists(),
         "{} exists; stop the node and move it away first",
         destination.display()
     );
-    let mut staged_config = config.clone();
     let staging_path = destination.with_added_extension("restoring");
-    staged_config.files.data_directory.clone_from(&staging_path);
     let copy_files = || {
-        let entries = backup.read_dir()?;
         if staging_path.exists() {
-            std::fs::remove_dir_all(&staging_path)?;
+            fs::remove_dir_all(&staging_path)?;
         }
-        std::fs::create_dir_all(&staging_path)?;
-        for entry in entries {
-            let entry = entry?;
-            let path = staging_path.join(entry.file_name());
-            std::fs::copy(entry.path(), &path)?;
-            std::fs::File::open(&path)?.sync_all()?;
-        }
-        splitpass_server::force_rebuild(&staged_config)?;
-        anyhow::Ok(std::fs::rename(&staging_path, destination)?)
+        copy_directory(backup, &staging_path)?;
+        fs::rename(&staging_path, destination)
     };
-    copy_files().with_context(|| format!("cannot restore {}", backup.display()))
+    copy_files().with_context(|| format!("cannot restore {}", backup.display()))?;
+    Ok(splitpass_server::force_rebuild(config)?)
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(destination)?;
+    for entry in source.read_dir()? {
+        let entry = entry?;
+        let path = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &path)?;
+        } else {
+            fs::copy(entry.path(), &path)?;
+        }
+        fs::File::open(&path)?.sync_all()?;
+    }
+    Ok(())
 }

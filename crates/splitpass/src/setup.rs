@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey, Zeroizing};
 use splitpass_protocol::cluster::{
-    Cluster, Settings, encode_application_key, encode_registrar_key,
+    Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key,
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_setup::files::{Access, create_file, parse_file, read_cluster};
@@ -228,7 +228,15 @@ fn print_cluster(cluster: &Cluster) -> Result<()> {
 fn print_next_steps(directory: &OperatorDirectory) {
     println!("Store a copy of {} offline.", directory.get_backup_path().display());
     println!("Copy each node's directory to its machine:");
-    for node in directory.get_entry().iter_nodes() {
+    print_node_directories(directory, directory.get_entry().iter_nodes());
+}
+
+/// Prints the directory and the address of each of `nodes`.
+pub fn print_node_directories<'a>(
+    directory: &OperatorDirectory,
+    nodes: impl IntoIterator<Item = &'a NodeAddress>,
+) {
+    for node in nodes {
         println!("    {}  {}", directory.get_node_path(node.id).display(), node.client_address);
     }
 }

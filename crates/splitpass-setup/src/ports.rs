@@ -1,6 +1,8 @@
-//! Loopback ports that no other test uses, even while a node is stopped.
+//! Loopback ports that no other temporary cluster uses, even while a node is stopped.
 
 use std::net::{Ipv4Addr, TcpListener};
+
+use anyhow::{Context, Result};
 
 /// Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
 const FIRST_PORT: u16 = 20_000;
@@ -21,17 +23,16 @@ impl PortRange {
     pub const LENGTH: u16 = BLOCK_LENGTH - 1;
 
     /// Reserves a range in which every port is free.
-    pub fn reserve() -> Self {
+    pub fn reserve() -> Result<Self> {
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-        let mut range = None;
-        crate::wait_until("a range of ports is free", || {
-            let start = FIRST_PORT + BLOCK_LENGTH * rand::random_range(0..BLOCK_COUNT);
-            range = (bind(start).ok())
-                .filter(|_| (1..BLOCK_LENGTH).all(|offset| bind(start + offset).is_ok()))
-                .map(|listener| Self { first_port: start + 1, _reservation: listener });
-            range.is_some()
-        });
-        range.expect("the condition holds")
+        let first_block = rand::random_range(0..BLOCK_COUNT);
+        let reserve_block = |block| {
+            let start = FIRST_PORT + BLOCK_LENGTH * ((first_block + block) % BLOCK_COUNT);
+            let reservation = bind(start).ok()?;
+            let is_free = (1..BLOCK_LENGTH).all(|offset| bind(start + offset).is_ok());
+            is_free.then_some(Self { first_port: start + 1, _reservation: reservation })
+        };
+        (0..BLOCK_COUNT).find_map(reserve_block).context("no range of loopback ports is free")
     }
 
     /// Returns the lowest port.

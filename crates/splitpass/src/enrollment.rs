@@ -1,0 +1,74 @@
+//! `splitpass grant` and `splitpass request-reset`: inputs to a registration and to a reset.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use splitpass_client::{Grant, RecoveryCode, Username};
+use splitpass_protocol::Timestamp;
+use splitpass_protocol::cluster::parse_registrar_key;
+use splitpass_setup::files::{Access, parse_file};
+
+use crate::arguments::ClusterFile;
+
+/// The options of `splitpass grant`.
+#[derive(clap::Args)]
+pub struct GrantArguments {
+    /// The username that the grant's holder may register
+    username: String,
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The private key of a registrar that cluster.json lists
+    #[arg(long, value_name = "FILE")]
+    registrar_key: PathBuf,
+    /// How long the grant is valid
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    lifetime: u32,
+}
+
+/// The options of `splitpass request-reset`.
+#[derive(clap::Args)]
+pub struct RequestResetArguments {
+    /// The account's username
+    username: String,
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Prints a registration grant.
+pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
+    let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
+    let key = parse_file(&arguments.registrar_key, Access::Private, parse_registrar_key)?;
+    ensure!(
+        cluster.get_settings().registrars.contains(&key.get_public_key()),
+        "{} does not list the registrar {}; `splitpass update-cluster` fetches new settings",
+        arguments.cluster.get_path().display(),
+        key.get_public_key()
+    );
+    let now = Timestamp(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+    let expiry = now + Duration::from_secs(arguments.lifetime.into());
+    let grant = Grant::issue(cluster.get_id(), &username, &key, expiry, &mut rand::rng());
+    println!("{}", *grant.expose_text());
+    Ok(())
+}
+
+/// Prints a temporary recovery code, and the public key that three operators must approve.
+pub fn request_reset(arguments: RequestResetArguments) -> Result<()> {
+    let username = Username::parse(&arguments.username)?;
+    let account = username.derive_account(arguments.cluster.load()?.get_id());
+    let code = RecoveryCode::generate(&mut rand::rng());
+    let (reset_key, code) = (code.derive_key(&account).get_public_key(), code.expose_text());
+    if arguments.json {
+        println!("{}", json!({ "result": "ok", "reset_key": reset_key, "recovery_code": *code }));
+    } else {
+        println!("Give this reset key to three operators when they verify your identity:");
+        println!("    {reset_key}");
+        println!("Keep this code secret. After their approval, enter it in `splitpass reset`:");
+        println!("    {}", *code);
+    }
+    Ok(())
+}

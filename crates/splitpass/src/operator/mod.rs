@@ -1,0 +1,210 @@
+//! `splitpass operator`: commands that an administrator runs in the operator's directory.
+
+mod reshard;
+mod rotate;
+mod session;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use splitpass_client::Username;
+use splitpass_crypto::PublicSigningKey;
+use splitpass_protocol::THRESHOLD;
+use splitpass_server::AdminRequest;
+use splitpass_setup::{OperatorDirectory, Proposal};
+
+use self::session::AdminSession;
+use crate::settings::SettingsChanges;
+
+/// The options of `splitpass operator`.
+#[derive(clap::Args)]
+pub struct OperatorArguments {
+    /// The operator's private directory
+    #[arg(long, env = "SPLITPASS_OPERATOR_DIR", default_value = ".", global = true)]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: OperatorCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum OperatorCommand {
+    /// Show each node's partitions, records and key epochs
+    Status {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// List new nodes and write their directories. They own nothing until `reshard`
+    AddNode {
+        /// A node's address for clients. Its peer address defaults to the next port
+        #[arg(value_name = "HOST:PORT[,PEER_HOST:PORT]", required = true)]
+        addresses: Vec<String>,
+    },
+    /// Spread the partitions evenly over the nodes, or remove or replace nodes
+    Reshard(reshard::ReshardArguments),
+    /// Rotate the signing, 3DH, HPKE and TLS keys
+    #[command(subcommand)]
+    Rotate(rotate::RotateCommand),
+    /// Issue new certificates to the nodes and the administrator, under the same TLS root
+    RenewCertificates,
+    /// Approve one password reset. The user needs the approvals of three operators
+    ApproveReset {
+        /// The account's username
+        username: String,
+        /// The key that `splitpass request-reset` showed the user
+        #[arg(long, value_name = "KEY")]
+        reset_key: PublicSigningKey,
+        /// How long the approval is valid
+        #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+        lifetime: u64,
+    },
+    /// Write and sign a proposal to change the cluster's settings
+    ProposeSettings {
+        /// The proposal file to write
+        proposal: PathBuf,
+        #[command(flatten)]
+        changes: SettingsChanges,
+    },
+    /// Write and sign a proposal to replace the entry of an operator whose keys are lost or stolen
+    ProposeReplacement {
+        /// The proposal file to write
+        proposal: PathBuf,
+        /// The entry file from that operator's new `setup init`
+        #[arg(long, value_name = "FILE")]
+        entry: PathBuf,
+    },
+    /// Show what a proposal changes, and sign it
+    Sign {
+        /// The proposal file, which receives the signature
+        proposal: PathBuf,
+        /// Sign. Without this option the changes are only shown
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Publish a proposal that three operators have signed
+    Apply {
+        /// The proposal file
+        proposal: PathBuf,
+    },
+}
+
+/// Runs the command in `arguments`, and prints its result.
+pub async fn run(arguments: OperatorArguments) -> Result<()> {
+    let open_session = || AdminSession::open(&arguments.dir);
+    match arguments.command {
+        OperatorCommand::Status { json } => print_status(&open_session().await?, json).await,
+        OperatorCommand::AddNode { ref addresses } => {
+            reshard::add_nodes(open_session().await?, addresses).await
+        }
+        OperatorCommand::Reshard(options) => reshard::reshard(open_session().await?, options).await,
+        OperatorCommand::Rotate(command) => rotate::run(open_session().await?, command).await,
+        OperatorCommand::RenewCertificates => {
+            let directory = OperatorDirectory::open(&arguments.dir)?;
+            directory.write_derived_files()?;
+            print_copy_instructions(&directory);
+            Ok(())
+        }
+        OperatorCommand::ApproveReset { username, reset_key, lifetime } => {
+            let username = Username::parse(&username)?;
+            let session = open_session().await?;
+            let (cluster, operator) = (session.directory.get_cluster(), session.directory.get_operator());
+            let account = username.derive_account(cluster.get_id());
+            let owner = cluster.get_owner(operator, cluster.get_partition(&account));
+            let request = AdminRequest::ApproveReset { account, reset_key, lifetime_s: lifetime };
+            session.send_request(owner, &request).await?;
+            println!("Operator {operator} approves one reset of account {account} for {lifetime} s.");
+            Ok(())
+        }
+        OperatorCommand::ProposeSettings { proposal: path, changes } => {
+            let directory = open_session().await?.directory;
+            let settings = changes.apply(directory.get_cluster().get_settings().clone())?;
+            sign_proposal(&directory, Proposal::for_settings(directory.get_cluster(), settings)?, &path, true)
+        }
+        OperatorCommand::ProposeReplacement { proposal: path, entry } => {
+            let directory = open_session().await?.directory;
+            sign_proposal(&directory, Proposal::for_replacement(directory.get_cluster(), &entry)?, &path, true)
+        }
+        OperatorCommand::Sign { proposal: path, yes } => {
+            let proposal = Proposal::read(&path)?;
+            sign_proposal(&open_session().await?.directory, proposal, &path, yes)
+        }
+        OperatorCommand::Apply { proposal } => {
+            let proposal = Proposal::read(&proposal)?;
+            let mut session = open_session().await?;
+            let cluster = proposal.apply(session.directory.get_cluster())?;
+            session.directory.merge_document(cluster.get_document())?;
+            session.propagate_cluster().await?;
+            println!("Published revision {} of cluster.json.", cluster.get_revision());
+            Ok(())
+        }
+    }
+}
+
+fn sign_proposal(
+    directory: &OperatorDirectory,
+    mut proposal: Proposal,
+    path: &Path,
+    is_confirmed: bool,
+) -> Result<()> {
+    for change in proposal.describe_changes(directory.get_cluster())? {
+        println!("{change}");
+    }
+    ensure!(is_confirmed, "not signed; review the changes and repeat the command with --yes");
+    proposal.add_signature(directory)?;
+    proposal.write(path)?;
+    let count = proposal.get_signature_count();
+    let next_command = if count < THRESHOLD { "sign" } else { "apply" };
+    println!("{} has {count} of {THRESHOLD} signatures.", path.display());
+    println!("Next: `splitpass operator {next_command}`.");
+    Ok(())
+}
+
+async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
+    let (entry, nodes) = (session.directory.get_entry(), session.list_nodes());
+    let statuses = nodes.iter().zip(session.fetch_statuses(&nodes).await);
+    if is_json {
+        let nodes = statuses.map(|(node, status)| match status {
+            Ok(status) => json!({ "id": node.id, "status": status }),
+            Err(error) => json!({ "id": node.id, "error": format!("{error:#}") }),
+        });
+        let output = json!({
+            "operator": session.directory.get_operator(),
+            "key_epoch": entry.get_key_epoch(),
+            "newest_key_epoch": entry.get_newest_key_epoch(),
+            "oldest_active_key_epoch": entry.get_oldest_active_epoch(),
+            "nodes": nodes.collect::<Vec<_>>(),
+        });
+        println!("{output}");
+        return Ok(());
+    }
+    println!(
+        "Operator {} uses key epoch {}; epochs {} to {} are accepted.",
+        session.directory.get_operator(),
+        entry.get_key_epoch(),
+        entry.get_oldest_active_epoch(),
+        entry.get_newest_key_epoch()
+    );
+    for (node, status) in statuses {
+        match status {
+            Ok(status) => println!(
+                "  node {} ({}): {}, {}/{} partitions, {} records, accounts by key epoch {:?}",
+                node.id.0,
+                node.peer_address,
+                if status.is_ready { "ready" } else { "not ready" },
+                status.served_partition_count,
+                status.assigned_partition_count,
+                status.record_count,
+                status.account_counts_by_key_epoch
+            ),
+            Err(error) => println!("  {error:#}"),
+        }
+    }
+    Ok(())
+}
+
+fn print_copy_instructions(directory: &OperatorDirectory) {
+    println!("Replace the offline copy of {}.", directory.get_backup_path().display());
+    println!("Copy operator.key, node.pem and cluster.json to each node's machine, and reload the node:");
+    crate::setup::print_node_directories(directory, directory.get_entry().iter_nodes());
+}

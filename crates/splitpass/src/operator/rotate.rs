@@ -1,0 +1,121 @@
+//! Rotation of an operator's signing, 3DH, HPKE and TLS keys. Every step may be repeated.
+
+use anyhow::{Context, Result, ensure};
+use splitpass_protocol::cluster::OperatorChange;
+use splitpass_server::{AdminRequest, NodeStatus};
+
+use super::session::{AdminSession, report_failures};
+
+/// A step of a key rotation.
+#[derive(clap::Subcommand)]
+pub enum RotateCommand {
+    /// Step 1: generate and announce the next keys, and write them to the nodes' directories
+    Prepare,
+    /// Step 2: once every node has the new files, use the new keys
+    Activate,
+    /// Step 3: end the acceptance of the old signing, 3DH and TLS keys, and delete them
+    Retire,
+    /// Step 4: delete each retired HPKE key to which no account's share is sealed any more
+    Erase,
+}
+
+pub(super) async fn run(mut session: AdminSession, command: RotateCommand) -> Result<()> {
+    match command {
+        RotateCommand::Prepare => prepare_keys(&mut session).await,
+        RotateCommand::Activate => activate_keys(&mut session).await,
+        RotateCommand::Retire => retire_keys(&mut session).await,
+        RotateCommand::Erase => erase_sealing_keys(&mut session).await,
+    }
+}
+
+async fn prepare_keys(session: &mut AdminSession) -> Result<()> {
+    let key_epoch = session.directory.prepare_next_keys()?;
+    session.publish_cluster().await?;
+    println!("Announced key epoch {key_epoch}.");
+    super::print_copy_instructions(&session.directory);
+    println!("Then run `splitpass operator rotate activate`.");
+    Ok(())
+}
+
+async fn activate_keys(session: &mut AdminSession) -> Result<()> {
+    let entry = session.directory.get_entry();
+    let key_epoch = entry.get_newest_key_epoch();
+    ensure!(key_epoch > 0, "no keys are prepared; run `operator rotate prepare`");
+    if entry.get_key_epoch() < key_epoch {
+        // Nobody may see a signature by the new key before the key itself.
+        session.propagate_cluster().await?;
+        let nodes = session.list_nodes();
+        for response in session.broadcast_request(&nodes, &AdminRequest::Reload).await {
+            response.context("every node must load the new keys first")?;
+        }
+        for (node, status) in nodes.iter().zip(fetch_all_statuses(session).await?) {
+            ensure!(
+                status.newest_key_epoch >= key_epoch,
+                "node {} lacks key epoch {key_epoch}; copy the files in {} to its machine",
+                node.id.0,
+                session.directory.get_node_path(node.id).display()
+            );
+        }
+        session.directory.change_entry(OperatorChange::ActivateKeys(key_epoch))?;
+    }
+    session.propagate_cluster().await?;
+    println!("Key epoch {key_epoch} is in use. Accounts move to it at their next login.");
+    let lifetime_s = session.directory.get_cluster().get_settings().token_lifetime_s;
+    println!("Tokens signed with the old key expire within {lifetime_s} s.");
+    println!("After that, run `splitpass operator rotate retire`.");
+    Ok(())
+}
+
+async fn retire_keys(session: &mut AdminSession) -> Result<()> {
+    let entry = session.directory.get_entry();
+    let key_epoch = entry.get_key_epoch();
+    ensure!(key_epoch > 0, "key epoch 0 is still in use; run `operator rotate activate`");
+    if entry.get_oldest_active_epoch() < key_epoch {
+        session.propagate_cluster().await?;
+        let change = OperatorChange::RetireKeysBefore(key_epoch);
+        let directory = &session.directory;
+        let preview = directory.get_cluster().change_own_entry(directory.get_keys(), change.clone())?;
+        session.reconnect(&preview)?;
+        fetch_all_statuses(session).await.context("every node must serve its new node.pem first")?;
+        session.directory.change_entry(change)?;
+    }
+    session.propagate_cluster().await?;
+    session.directory.update_keys(|keys, cluster| Ok(keys.without_retired_keys(cluster)?))?;
+    report_failures(session.broadcast_request(&session.list_nodes(), &AdminRequest::Reload).await);
+    println!("The key epochs before {key_epoch} are retired. Only their HPKE keys are kept.");
+    super::print_copy_instructions(&session.directory);
+    Ok(())
+}
+
+async fn erase_sealing_keys(session: &mut AdminSession) -> Result<()> {
+    let statuses = fetch_all_statuses(session).await?;
+    let served_count: u64 = statuses.iter().map(|status| status.served_partition_count).sum();
+    let partition_count = session.directory.get_cluster().get_settings().partition_count;
+    ensure!(
+        served_count == u64::from(partition_count) && statuses.iter().all(|status| status.is_ready),
+        "the nodes serve {served_count} of {partition_count} partitions; all must be ready"
+    );
+    let count_accounts = |key_epoch: u32| -> u64 {
+        statuses.iter().filter_map(|status| status.account_counts_by_key_epoch.get(&key_epoch)).sum()
+    };
+    let mut erased_epochs = Vec::new();
+    session.directory.update_keys(|keys, _| {
+        let mut keys = keys.clone();
+        erased_epochs = keys.erase_retired_sealing_keys(|key_epoch| count_accounts(key_epoch) == 0);
+        Ok(keys)
+    })?;
+    report_failures(session.broadcast_request(&session.list_nodes(), &AdminRequest::Reload).await);
+    for key_epoch in 0..session.directory.get_entry().get_key_epoch() {
+        if erased_epochs.contains(&key_epoch) {
+            println!("Erased the HPKE key of epoch {key_epoch}.");
+        } else if session.directory.get_keys().get_sealing_key(key_epoch).is_some() {
+            println!("Kept epoch {key_epoch}: {} accounts use it.", count_accounts(key_epoch));
+        }
+    }
+    super::print_copy_instructions(&session.directory);
+    Ok(())
+}
+
+async fn fetch_all_statuses(session: &AdminSession) -> Result<Vec<NodeStatus>> {
+    session.fetch_statuses(&session.list_nodes()).await.into_iter().collect()
+}

@@ -1,0 +1,144 @@
+//! An administrator's connection to the operator's own nodes.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
+use splitpass_protocol::{OperatorIndex, THRESHOLD};
+use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
+use splitpass_setup::OperatorDirectory;
+
+use crate::probe::{fetch_documents, fetch_updates, list_targets};
+
+/// How long a command waits for all reachable nodes to learn of an update.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// An operator's directory and a client that holds its administrator's certificate.
+pub(super) struct AdminSession {
+    pub(super) directory: OperatorDirectory,
+    client: PeerClient,
+}
+
+impl AdminSession {
+    /// Opens the directory and merges the nodes' updates into it, so that no change forks a chain.
+    pub(super) async fn open(path: &Path) -> Result<Self> {
+        let mut directory = OperatorDirectory::open(path)?;
+        let (cluster, _) = fetch_updates(directory.get_cluster()).await;
+        directory.merge_document(cluster.get_document())?;
+        Ok(Self { client: create_client(&directory, directory.get_cluster())?, directory })
+    }
+
+    /// Trusts only the TLS roots in `cluster` from now on.
+    pub(super) fn reconnect(&mut self, cluster: &Cluster) -> Result<()> {
+        self.client = create_client(&self.directory, cluster)?;
+        Ok(())
+    }
+
+    /// Returns the operator's nodes.
+    pub(super) fn list_nodes(&self) -> Vec<NodeAddress> {
+        self.directory.get_entry().iter_nodes().cloned().collect()
+    }
+
+    /// Sends `request` to `node`. The error names the node.
+    pub(super) async fn send_request(
+        &self,
+        node: &NodeAddress,
+        request: &AdminRequest,
+    ) -> Result<AdminResponse> {
+        let response = self.client.administer(node, request).await;
+        response.with_context(|| format!("node {} ({})", node.id.0, node.peer_address))
+    }
+
+    /// Sends `request` to all `nodes` at once.
+    pub(super) async fn broadcast_request(
+        &self,
+        nodes: &[NodeAddress],
+        request: &AdminRequest,
+    ) -> Vec<Result<AdminResponse>> {
+        join_all(nodes.iter().map(|node| self.send_request(node, request))).await
+    }
+
+    /// Returns the status of each of `nodes`.
+    pub(super) async fn fetch_statuses(&self, nodes: &[NodeAddress]) -> Vec<Result<NodeStatus>> {
+        let get_status = |response: Result<_>| match response? {
+            AdminResponse::Status(status) => Ok(status),
+            _ => bail!("the response is not a status"),
+        };
+        let responses = self.broadcast_request(nodes, &AdminRequest::GetStatus).await;
+        responses.into_iter().map(get_status).collect()
+    }
+
+    /// Returns the request that gives a node the operator's `cluster.json`.
+    pub(super) fn build_update_request(&self) -> AdminRequest {
+        AdminRequest::UpdateCluster(Box::new(self.directory.get_cluster().get_document().clone()))
+    }
+
+    /// Gives `cluster.json` to the operator's nodes, which pass it on. One must accept it.
+    pub(super) async fn publish_cluster(&self) -> Result<()> {
+        let responses = self.broadcast_request(&self.list_nodes(), &self.build_update_request()).await;
+        ensure!(
+            report_failures(responses) > 0,
+            "no node accepted the operator's cluster.json; repeat the command when one is running"
+        );
+        Ok(())
+    }
+
+    /// Publishes `cluster.json`, and waits until every reachable node of every operator has it.
+    ///
+    /// After [`PROPAGATION_TIMEOUT`] three operators suffice, so that two cannot block the rest.
+    pub(super) async fn propagate_cluster(&self) -> Result<()> {
+        self.publish_cluster().await?;
+        let (cluster, start) = (self.directory.get_cluster(), Instant::now());
+        let mut targets = list_targets(cluster, usize::MAX);
+        let mut updated_operators = Vec::new();
+        loop {
+            let mut lagging_targets = Vec::new();
+            for (&target, document) in targets.iter().zip(fetch_documents(cluster, &targets).await) {
+                match document {
+                    Ok(document) if self.has_own_updates(&document) => updated_operators.push(target.0),
+                    Ok(_) => lagging_targets.push(target),
+                    Err(_) => {}
+                }
+            }
+            targets = lagging_targets;
+            if targets.is_empty() || start.elapsed() > PROPAGATION_TIMEOUT {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let is_updated = |operator: &OperatorIndex| {
+            updated_operators.contains(operator) && targets.iter().all(|target| target.0 != *operator)
+        };
+        let updated_count = OperatorIndex::ALL.into_iter().filter(is_updated).count();
+        ensure!(
+            updated_count >= THRESHOLD,
+            "only {updated_count} operators have the new cluster.json; repeat the command when \
+             {THRESHOLD} are running"
+        );
+        Ok(())
+    }
+
+    /// Returns whether `document` has every link of the operator's copy.
+    fn has_own_updates(&self, document: &ClusterDocument) -> bool {
+        let own = self.directory.get_cluster().get_document();
+        document.settings_updates.len() >= own.settings_updates.len()
+            && std::iter::zip(&document.operator_updates, &own.operator_updates).all(|(chain, own)| {
+                chain.iter().map(|signed| &signed.update).take(own.len()).eq(own.iter().map(|signed| &signed.update))
+            })
+    }
+}
+
+/// Prints a warning for each error, and returns the number of successes.
+pub(super) fn report_failures<T>(results: Vec<Result<T>>) -> usize {
+    let report = |error: &anyhow::Error| eprintln!("warning: {error:#}");
+    results.into_iter().filter_map(|result| result.inspect_err(report).ok()).count()
+}
+
+fn create_client(directory: &OperatorDirectory, cluster: &Cluster) -> Result<PeerClient> {
+    let path = directory.get_admin_identity_path();
+    PeerClient::new(directory.get_operator(), &path, &path, cluster)
+        .context("the administrator's certificate is unusable; run `operator renew-certificates`")
+}

@@ -1,0 +1,112 @@
+//! `splitpass status` and `splitpass update-cluster`.
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::message::{Reply, Request, Response};
+use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
+use splitpass_setup::files::write_cluster;
+
+use crate::arguments::ClusterFile;
+use crate::probe::{fetch_updates, list_targets, query_nodes};
+
+/// The options of `splitpass status`.
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct ClusterStatus {
+    cluster_id: ClusterId,
+    revision: u64,
+    /// Whether three operators are ready.
+    ready: bool,
+    operators: Vec<OperatorStatus>,
+}
+
+#[derive(Serialize)]
+struct OperatorStatus {
+    index: OperatorIndex,
+    /// Whether every node that owns a partition is ready.
+    ready: bool,
+    key_epoch: u32,
+    nodes: Vec<NodeStatus>,
+}
+
+#[derive(Serialize)]
+struct NodeStatus {
+    id: NodeId,
+    address: String,
+    ready: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+/// Asks every node whether it is ready.
+pub async fn print_status(arguments: StatusArguments) -> Result<()> {
+    let cluster = arguments.cluster.load()?;
+    let (mut status, newest_revision) = query_status(&cluster).await;
+    if newest_revision > cluster.get_revision() {
+        status = query_status(&fetch_updates(&cluster).await.0).await.0;
+    }
+    if arguments.json {
+        println!("{}", serde_json::to_string(&status)?);
+        return Ok(());
+    }
+    println!("Cluster {}, revision {}", status.cluster_id, status.revision);
+    for operator in &status.operators {
+        for node in &operator.nodes {
+            let state = node.error.as_deref().unwrap_or("ready").escape_debug();
+            println!("  operator {}  node {:<3} {:<24} {state}", operator.index, node.id.0, node.address);
+        }
+    }
+    let ready_count = status.operators.iter().filter(|operator| operator.ready).count();
+    println!("{ready_count} of 5 operators are ready; a login needs {THRESHOLD}.");
+    Ok(())
+}
+
+/// Rewrites `cluster.json` with the updates that the nodes hold.
+pub async fn update_cluster(file: ClusterFile) -> Result<()> {
+    let pinned = file.load()?;
+    let (cluster, reply_count) = fetch_updates(&pinned).await;
+    ensure!(reply_count > 0, "no node is reachable");
+    if cluster.get_digest() != pinned.get_digest() {
+        write_cluster(&file.get_path(), &cluster)?;
+    }
+    println!("{} is at revision {}.", file.get_path().display(), cluster.get_revision());
+    Ok(())
+}
+
+/// Also returns the highest revision of `cluster.json` that a node reported.
+async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
+    let replies = query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::Status).await;
+    let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
+    let mut errors = replies.into_iter().map(|reply| check_readiness(reply).err());
+    let operators = Vec::from(OperatorIndex::ALL.map(|index| {
+        let entry = cluster.get_operator(index);
+        let nodes: Vec<_> = std::iter::zip(entry.iter_nodes(), &mut errors)
+            .map(|(node, error)| NodeStatus {
+                id: node.id,
+                address: node.client_address.clone(),
+                ready: error.is_none(),
+                error: error.map(|error| format!("{error:#}")),
+            })
+            .collect();
+        let is_spare = |id| entry.get_shard_map().get_ranges().iter().all(|range| range.node != id);
+        let ready = nodes.iter().all(|node| node.ready || is_spare(node.id));
+        OperatorStatus { index, ready, key_epoch: entry.get_key_epoch(), nodes }
+    }));
+    let ready = operators.iter().filter(|operator| operator.ready).count() >= THRESHOLD;
+    let (cluster_id, revision) = (*cluster.get_id(), cluster.get_revision());
+    (ClusterStatus { cluster_id, revision, ready, operators }, newest_revision.unwrap_or(0))
+}
+
+fn check_readiness(reply: Result<Reply>) -> Result<()> {
+    ensure!(reply?.result? == Response::Status { is_ready: true }, "running, but not ready");
+    Ok(())
+}
