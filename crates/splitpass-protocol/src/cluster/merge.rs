@@ -68,19 +68,29 @@ impl Cluster {
         }
         let mut merged = self.document.clone();
         merged.format_version = document.format_version;
-        let mut forked_chain = None;
+        let mut refusal = Ok(None);
         for operator in OperatorIndex::ALL {
             let offset = operator.to_offset();
-            let chain = &mut merged.operator_updates[offset];
-            if !self.merge_chain(chain, &document.operator_updates[offset], needs_quorum)? {
-                forked_chain = Some(name_chain(operator));
-            }
+            let (chain, candidate) =
+                (&mut merged.operator_updates[offset], &document.operator_updates[offset]);
+            let result = merge_chain(name_chain(operator), chain, candidate, needs_quorum, |new| {
+                let mut replacements = new.iter().filter(|signed| needs_quorum(&signed.update));
+                replacements.try_for_each(|signed| self.reject_retired_keys(&signed.signatures))
+            });
+            refusal = result.and(refusal);
         }
-        if !self.merge_chain(&mut merged.settings_updates, &document.settings_updates, |_| true)? {
-            forked_chain = Some(SETTINGS_CHAIN.to_owned());
-        }
+        // The last update vouches for those before it. A node that saw a signer's retirement before
+        // an update therefore catches up at the next one.
+        let (chain, candidate) = (&mut merged.settings_updates, &document.settings_updates);
+        let result = merge_chain(
+            SETTINGS_CHAIN.to_owned(),
+            chain,
+            candidate,
+            |_| true,
+            |new| new.last().map_or(Ok(()), |signed| self.reject_retired_keys(&signed.signatures)),
+        );
         if merged == self.document {
-            return forked_chain.map_or(Ok(None), |chain| Err(ClusterError::Fork(chain)));
+            return result.and(refusal);
         }
         let merged = Self::verify(merged)?;
         self.settings.validate_successor(&merged.settings)?;
@@ -159,7 +169,11 @@ impl Cluster {
         validate_size("genesis", genesis)?;
         validate_size("settings_updates", &document.settings_updates)?;
         for chain in &document.operator_updates {
-            validate_size("a chain in operator_updates", chain)?;
+            // Separate limits, so that a stolen key cannot use up the room for its replacement.
+            let (replacements, own_updates): (Vec<_>, Vec<_>) =
+                chain.iter().partition(|signed| needs_quorum(&signed.update));
+            validate_size("an operator's replacements", &replacements)?;
+            validate_size("an operator's own updates", &own_updates)?;
         }
         genesis.settings.validate()?;
         let keys = genesis.operators.each_ref().map(|entry| &entry.keys);
@@ -247,33 +261,6 @@ impl Cluster {
         Ok(self.verify_distinct_signatures(update, signatures, KeyPolicy::Historical)?)
     }
 
-    /// Advances `pinned` to `candidate` where the rule allows it. Returns false for a refused fork.
-    fn merge_chain<T: Clone + PartialEq>(
-        &self,
-        pinned: &mut Vec<SignedUpdate<T>>,
-        candidate: &[SignedUpdate<T>],
-        needs_quorum: impl Fn(&T) -> bool,
-    ) -> Result<bool, ClusterError> {
-        let common_length =
-            pinned.iter().zip(candidate).take_while(|(old, new)| old.update == new.update).count();
-        let (old_branch, new_branch) = (&pinned[common_length..], &candidate[common_length..]);
-        if new_branch.is_empty() {
-            return Ok(true);
-        }
-        let count_quorums = |branch: &[SignedUpdate<T>]| {
-            branch.iter().filter(|signed| needs_quorum(&signed.update)).count()
-        };
-        if !old_branch.is_empty() && count_quorums(new_branch) <= count_quorums(old_branch) {
-            return Ok(false);
-        }
-        for signed in new_branch.iter().filter(|signed| needs_quorum(&signed.update)) {
-            self.reject_retired_keys(&signed.signatures)?;
-        }
-        pinned.truncate(common_length);
-        pinned.extend_from_slice(new_branch);
-        Ok(true)
-    }
-
     fn reject_retired_keys(&self, signatures: &[OperatorSignature]) -> Result<(), ClusterError> {
         for &OperatorSignature { operator, key_epoch, .. } in signatures {
             if key_epoch < self.get_operator(operator).get_oldest_active_epoch() {
@@ -282,6 +269,32 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Advances `pinned` to `candidate` if the fork rule and `check_signers` accept the new updates.
+fn merge_chain<T: Clone + PartialEq>(
+    name: String,
+    pinned: &mut Vec<SignedUpdate<T>>,
+    candidate: &[SignedUpdate<T>],
+    needs_quorum: impl Fn(&T) -> bool,
+    check_signers: impl FnOnce(&[SignedUpdate<T>]) -> Result<(), ClusterError>,
+) -> Result<(), ClusterError> {
+    let common_length =
+        pinned.iter().zip(candidate).take_while(|(old, new)| old.update == new.update).count();
+    let (old_branch, new_branch) = (&pinned[common_length..], &candidate[common_length..]);
+    if new_branch.is_empty() {
+        return Ok(());
+    }
+    let count_quorums = |branch: &[SignedUpdate<T>]| {
+        branch.iter().filter(|signed| needs_quorum(&signed.update)).count()
+    };
+    if !old_branch.is_empty() && count_quorums(new_branch) <= count_quorums(old_branch) {
+        return Err(ClusterError::Fork(name));
+    }
+    check_signers(new_branch)?;
+    pinned.truncate(common_length);
+    pinned.extend_from_slice(new_branch);
+    Ok(())
 }
 
 fn needs_quorum(update: &OperatorUpdate) -> bool {
@@ -296,7 +309,7 @@ fn validate_size(name: &str, part: &impl BorshSerialize) -> Result<(), ClusterEr
     let length = borsh::object_length(part).unwrap_or(usize::MAX);
     ensure_valid!(
         length <= MAX_PART_BYTES,
-        "{name} encodes to {length} bytes; the maximum is {MAX_PART_BYTES}"
+        "the encoding of {name} has {length} bytes; the maximum is {MAX_PART_BYTES}"
     );
     Ok(())
 }

@@ -14,6 +14,8 @@ mod keys;
 mod merge;
 mod settings;
 mod shard_map;
+#[cfg(test)]
+mod tests;
 
 pub use self::document::{
     ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
