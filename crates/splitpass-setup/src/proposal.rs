@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{SymmetricKey, seal};
 use splitpass_protocol::cluster::{
-    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings,
-    SettingsUpdate, SignedUpdate,
+    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings, SettingsUpdate,
+    SignedUpdate,
 };
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{THRESHOLD, implement_signable};

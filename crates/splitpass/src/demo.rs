@@ -3,7 +3,7 @@
 //! Every step checks its result, and the command fails if one is not as narrated.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use splitpass_client::{Client, ClientConfig, ClientError, Session, SessionRequest, create_client};
@@ -44,8 +44,14 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
         node_template: toml::Table::new(),
     })?);
     let mut nodes = crate::dev::start_nodes(directory)?;
-    for ((operator, address), node) in crate::probe::list_targets(&cluster, 1).into_iter().zip(&nodes) {
-        println!("   operator {operator}: https://{}, process {}", address.client_address, node.get_id());
+    for ((operator, address), node) in
+        crate::probe::list_targets(&cluster, 1).into_iter().zip(&nodes)
+    {
+        println!(
+            "   operator {operator}: https://{}, process {}",
+            address.client_address,
+            node.get_id()
+        );
     }
     let config = ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::default() };
     let client = create_client(Arc::clone(&cluster), config);
@@ -94,14 +100,19 @@ async fn log_in(client: &Client, password: &str) -> Result<Session, ClientError>
 async fn expect_login(client: &Client, password: &str) -> Result<Session> {
     let start = Instant::now();
     let session = log_in(client, password).await?;
-    let ([first, second, third], elapsed_ms) = (session.get_operators(), start.elapsed().as_millis());
-    println!("   logged in by operators {first}, {second} and {third} in {elapsed_ms} ms, with Argon2id");
+    let ([first, second, third], elapsed_ms) =
+        (session.get_operators(), start.elapsed().as_millis());
+    println!(
+        "   logged in by operators {first}, {second} and {third} in {elapsed_ms} ms, with Argon2id"
+    );
     Ok(session)
 }
 
 async fn expect_rejection(client: &Client, password: &str) -> Result<()> {
     match log_in(client, password).await {
-        Err(error @ ClientError::InvalidCredentials) => println!("   rejected: {}", error.get_code()),
+        Err(error @ ClientError::InvalidCredentials) => {
+            println!("   rejected: {}", error.get_code())
+        }
         result => bail!("expected `invalid_credentials`, but the result is {result:?}"),
     }
     Ok(())
@@ -112,10 +123,12 @@ fn compare_session_keys(
     cluster: Arc<Cluster>,
     session: &Session,
 ) -> Result<()> {
-    let key = parse_file(&directory.get_application_key_path(), Access::Private, parse_application_key)?;
-    let now = Timestamp(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+    let key =
+        parse_file(&directory.get_application_key_path(), Access::Private, parse_application_key)?;
+    let now = Timestamp::from(SystemTime::now());
     let verifier = Verifier::new(cluster, Settings::DEFAULT_AUDIENCE);
-    let verified = verifier.verify(&session.encode_token(), &session.compute_proof(), &key, None, now)?;
+    let verified =
+        verifier.verify(&session.encode_token(), &session.compute_proof(), &key, None, now)?;
     println!("   client's session key:      {}", hex::encode(session.session_key.expose_secret()));
     println!("   application's session key: {}", hex::encode(verified.session_key.expose_secret()));
     ensure!(session.session_key == verified.session_key, "the session keys differ");

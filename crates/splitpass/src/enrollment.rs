@@ -1,7 +1,7 @@
 //! `splitpass grant` and `splitpass request-reset`: inputs to a registration and to a reset.
 
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -49,7 +49,7 @@ pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
         arguments.cluster.get_path().display(),
         key.get_public_key()
     );
-    let now = Timestamp(UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+    let now = Timestamp::from(SystemTime::now());
     let expiry = now + Duration::from_secs(arguments.lifetime.into());
     let grant = Grant::issue(cluster.get_id(), &username, &key, expiry, &mut rand::rng());
     println!("{}", *grant.expose_text());

@@ -33,7 +33,8 @@ pub async fn query_nodes(
     targets: &[Target<'_>],
     request: &Request,
 ) -> Vec<Result<Reply>> {
-    let (platform, cluster) = (NativePlatform::new(NativeOptions::default()), Arc::new(cluster.clone()));
+    let (platform, cluster) =
+        (NativePlatform::new(NativeOptions::default()), Arc::new(cluster.clone()));
     let query_node = async |&(operator, node): &Target<'_>| {
         let channel = platform.open_channel(&cluster, operator, node, rand::random());
         let body = tokio::time::timeout(TIMEOUT, channel.send(encode(request))).await;
@@ -57,14 +58,19 @@ pub async fn fetch_documents(
         Response::Cluster(document) => Ok(document),
         _ => bail!("the reply is not a cluster.json"),
     };
-    query_nodes(cluster, targets, &Request::GetCluster).await.into_iter().map(get_document).collect()
+    query_nodes(cluster, targets, &Request::GetCluster)
+        .await
+        .into_iter()
+        .map(get_document)
+        .collect()
 }
 
 /// Returns `cluster` with the updates that chain from it, and how many nodes replied.
 pub async fn fetch_updates(cluster: &Cluster) -> (Cluster, usize) {
     let targets = list_targets(cluster, SAMPLED_NODE_COUNT);
     let (mut merged, mut reply_count) = (cluster.clone(), 0);
-    for ((operator, node), document) in targets.iter().zip(fetch_documents(cluster, &targets).await) {
+    for ((operator, node), document) in targets.iter().zip(fetch_documents(cluster, &targets).await)
+    {
         let Ok(document) = document else { continue };
         reply_count += 1;
         match merged.merge(&document) {

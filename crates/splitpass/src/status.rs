@@ -62,7 +62,10 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     for operator in &status.operators {
         for node in &operator.nodes {
             let state = node.error.as_deref().unwrap_or("ready").escape_debug();
-            println!("  operator {}  node {:<3} {:<24} {state}", operator.index, node.id.0, node.address);
+            println!(
+                "  operator {}  node {:<3} {:<24} {state}",
+                operator.index, node.id.0, node.address
+            );
         }
     }
     let ready_count = status.operators.iter().filter(|operator| operator.ready).count();
@@ -84,7 +87,7 @@ pub async fn update_cluster(file: ClusterFile) -> Result<()> {
 
 /// Also returns the highest revision of `cluster.json` that a node reported.
 async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
-    let replies = query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::Status).await;
+    let replies = query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::GetStatus).await;
     let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
     let mut errors = replies.into_iter().map(|reply| check_readiness(reply).err());
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {

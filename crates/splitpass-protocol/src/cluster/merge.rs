@@ -16,7 +16,12 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The largest encoding of the genesis and of each chain, so that no operator can make the document
 /// too large to transmit.
-const MAX_PART_BYTES: usize = 512 << 10;
+const MAX_PART_BYTES: usize = 448 << 10;
+const MAX_REPLACEMENT_BYTES: usize = 128 << 10;
+const _: () = assert!(
+    2 * MAX_PART_BYTES + OPERATOR_COUNT * (MAX_PART_BYTES + MAX_REPLACEMENT_BYTES) + 1024
+        < crate::message::MAX_REPLY_BYTES
+);
 const SETTINGS_CHAIN: &str = "the settings";
 
 impl Cluster {
@@ -166,14 +171,14 @@ impl Cluster {
             return Err(ClusterError::UnknownFormatVersion(document.format_version));
         }
         let genesis = &document.genesis;
-        validate_size("genesis", genesis)?;
-        validate_size("settings_updates", &document.settings_updates)?;
+        validate_size("genesis", genesis, MAX_PART_BYTES)?;
+        validate_size("settings_updates", &document.settings_updates, MAX_PART_BYTES)?;
         for chain in &document.operator_updates {
             // Separate limits, so that a stolen key cannot use up the room for its replacement.
             let (replacements, own_updates): (Vec<_>, Vec<_>) =
                 chain.iter().partition(|signed| needs_quorum(&signed.update));
-            validate_size("an operator's replacements", &replacements)?;
-            validate_size("an operator's own updates", &own_updates)?;
+            validate_size("an operator's replacements", &replacements, MAX_REPLACEMENT_BYTES)?;
+            validate_size("an operator's own updates", &own_updates, MAX_PART_BYTES)?;
         }
         genesis.settings.validate()?;
         let keys = genesis.operators.each_ref().map(|entry| &entry.keys);
@@ -305,11 +310,15 @@ fn name_chain(operator: OperatorIndex) -> String {
     format!("the entry of operator {operator}")
 }
 
-fn validate_size(name: &str, part: &impl BorshSerialize) -> Result<(), ClusterError> {
+fn validate_size(
+    name: &str,
+    part: &impl BorshSerialize,
+    max_bytes: usize,
+) -> Result<(), ClusterError> {
     let length = borsh::object_length(part).unwrap_or(usize::MAX);
     ensure_valid!(
-        length <= MAX_PART_BYTES,
-        "the encoding of {name} has {length} bytes; the maximum is {MAX_PART_BYTES}"
+        length <= max_bytes,
+        "the encoding of {name} has {length} bytes; the maximum is {max_bytes}"
     );
     Ok(())
 }

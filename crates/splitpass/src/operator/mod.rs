@@ -108,22 +108,35 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         OperatorCommand::ApproveReset { username, reset_key, lifetime } => {
             let username = Username::parse(&username)?;
             let session = open_session().await?;
-            let (cluster, operator) = (session.directory.get_cluster(), session.directory.get_operator());
+            let (cluster, operator) =
+                (session.directory.get_cluster(), session.directory.get_operator());
             let account = username.derive_account(cluster.get_id());
             let owner = cluster.get_owner(operator, cluster.get_partition(&account));
             let request = AdminRequest::ApproveReset { account, reset_key, lifetime_s: lifetime };
             session.send_request(owner, &request).await?;
-            println!("Operator {operator} approves one reset of account {account} for {lifetime} s.");
+            println!(
+                "Operator {operator} approves one reset of account {account} for {lifetime} s."
+            );
             Ok(())
         }
         OperatorCommand::ProposeSettings { proposal: path, changes } => {
             let directory = open_session().await?.directory;
             let settings = changes.apply(directory.get_cluster().get_settings().clone())?;
-            sign_proposal(&directory, Proposal::for_settings(directory.get_cluster(), settings)?, &path, true)
+            sign_proposal(
+                &directory,
+                Proposal::for_settings(directory.get_cluster(), settings)?,
+                &path,
+                true,
+            )
         }
         OperatorCommand::ProposeReplacement { proposal: path, entry } => {
             let directory = open_session().await?.directory;
-            sign_proposal(&directory, Proposal::for_replacement(directory.get_cluster(), &entry)?, &path, true)
+            sign_proposal(
+                &directory,
+                Proposal::for_replacement(directory.get_cluster(), &entry)?,
+                &path,
+                true,
+            )
         }
         OperatorCommand::Sign { proposal: path, yes } => {
             let proposal = Proposal::read(&path)?;
@@ -205,6 +218,8 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
 
 fn print_copy_instructions(directory: &OperatorDirectory) {
     println!("Replace the offline copy of {}.", directory.get_backup_path().display());
-    println!("Copy operator.key, node.pem and cluster.json to each node's machine, and reload the node:");
+    println!(
+        "Copy operator.key, node.pem and cluster.json to each node's machine, and reload the node:"
+    );
     crate::setup::print_node_directories(directory, directory.get_entry().iter_nodes());
 }

@@ -60,7 +60,9 @@ pub(super) async fn add_nodes(mut session: AdminSession, addresses: &[String]) -
     session.directory.write_node_directories(&requested_nodes)?;
     // The new nodes' own cluster.json has the update, so it spreads even if no other node runs.
     session.broadcast_request(&known_nodes, &session.build_update_request()).await;
-    println!("Copy each directory to its machine and run `splitpass serve` there, without `node init`:");
+    println!(
+        "Copy each directory to its machine and run `splitpass serve` there, without `node init`:"
+    );
     crate::setup::print_node_directories(&session.directory, &requested_nodes);
     println!("Then run `splitpass operator reshard`.");
     Ok(())
@@ -68,7 +70,8 @@ pub(super) async fn add_nodes(mut session: AdminSession, addresses: &[String]) -
 
 pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArguments) -> Result<()> {
     let old_ids = arguments.replace.iter().map(|&(old_id, _)| old_id);
-    let leaving_ids: BTreeSet<_> = old_ids.chain(arguments.remove.iter().copied()).map(NodeId).collect();
+    let leaving_ids: BTreeSet<_> =
+        old_ids.chain(arguments.remove.iter().copied()).map(NodeId).collect();
     let shard_map = plan_shard_map(&session.directory, &arguments, &leaving_ids)?;
     let mut owners = session.list_nodes();
     owners.retain(|node| shard_map.get_ranges().iter().any(|range| range.node == node.id));
@@ -139,7 +142,8 @@ async fn wait_for_takeovers(
             let assigned_count = cluster.list_partitions(operator, node.id).len() as u64;
             match status {
                 Ok(status) if status.cluster_revision < cluster.get_revision() => {
-                    let response = session.send_request(node, &session.build_update_request()).await;
+                    let response =
+                        session.send_request(node, &session.build_update_request()).await;
                     errors.push(response.map_or_else(
                         |error| format!("{error:#}"),
                         |_| format!("node {} had an old shard map", node.id.0),

@@ -74,9 +74,12 @@ async fn retire_keys(session: &mut AdminSession) -> Result<()> {
         session.propagate_cluster().await?;
         let change = OperatorChange::RetireKeysBefore(key_epoch);
         let directory = &session.directory;
-        let preview = directory.get_cluster().change_own_entry(directory.get_keys(), change.clone())?;
+        let preview =
+            directory.get_cluster().change_own_entry(directory.get_keys(), change.clone())?;
         session.reconnect(&preview)?;
-        fetch_all_statuses(session).await.context("every node must serve its new node.pem first")?;
+        fetch_all_statuses(session)
+            .await
+            .context("every node must serve its new node.pem first")?;
         session.directory.change_entry(change)?;
     }
     session.propagate_cluster().await?;
@@ -96,7 +99,10 @@ async fn erase_sealing_keys(session: &mut AdminSession) -> Result<()> {
         "the nodes serve {served_count} of {partition_count} partitions; all must be ready"
     );
     let count_accounts = |key_epoch: u32| -> u64 {
-        statuses.iter().filter_map(|status| status.account_counts_by_key_epoch.get(&key_epoch)).sum()
+        statuses
+            .iter()
+            .filter_map(|status| status.account_counts_by_key_epoch.get(&key_epoch))
+            .sum()
     };
     let mut erased_epochs = Vec::new();
     session.directory.update_keys(|keys, _| {

@@ -78,7 +78,8 @@ impl AdminSession {
 
     /// Gives `cluster.json` to the operator's nodes, which pass it on. One must accept it.
     pub(super) async fn publish_cluster(&self) -> Result<()> {
-        let responses = self.broadcast_request(&self.list_nodes(), &self.build_update_request()).await;
+        let responses =
+            self.broadcast_request(&self.list_nodes(), &self.build_update_request()).await;
         ensure!(
             report_failures(responses) > 0,
             "no node accepted the operator's cluster.json; repeat the command when one is running"
@@ -96,9 +97,12 @@ impl AdminSession {
         let mut updated_operators = Vec::new();
         loop {
             let mut lagging_targets = Vec::new();
-            for (&target, document) in targets.iter().zip(fetch_documents(cluster, &targets).await) {
+            for (&target, document) in targets.iter().zip(fetch_documents(cluster, &targets).await)
+            {
                 match document {
-                    Ok(document) if self.has_own_updates(&document) => updated_operators.push(target.0),
+                    Ok(document) if self.has_own_updates(&document) => {
+                        updated_operators.push(target.0)
+                    }
                     Ok(_) => lagging_targets.push(target),
                     Err(_) => {}
                 }
@@ -110,7 +114,8 @@ impl AdminSession {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         let is_updated = |operator: &OperatorIndex| {
-            updated_operators.contains(operator) && targets.iter().all(|target| target.0 != *operator)
+            updated_operators.contains(operator)
+                && targets.iter().all(|target| target.0 != *operator)
         };
         let updated_count = OperatorIndex::ALL.into_iter().filter(is_updated).count();
         ensure!(
@@ -125,9 +130,15 @@ impl AdminSession {
     fn has_own_updates(&self, document: &ClusterDocument) -> bool {
         let own = self.directory.get_cluster().get_document();
         document.settings_updates.len() >= own.settings_updates.len()
-            && std::iter::zip(&document.operator_updates, &own.operator_updates).all(|(chain, own)| {
-                chain.iter().map(|signed| &signed.update).take(own.len()).eq(own.iter().map(|signed| &signed.update))
-            })
+            && std::iter::zip(&document.operator_updates, &own.operator_updates).all(
+                |(chain, own)| {
+                    chain
+                        .iter()
+                        .map(|signed| &signed.update)
+                        .take(own.len())
+                        .eq(own.iter().map(|signed| &signed.update))
+                },
+            )
     }
 }
 
