@@ -63,8 +63,8 @@ pub enum InputError {
     /// The password is too long.
     #[error("the password has more than {MAX_PASSWORD_BYTES} bytes")]
     PasswordTooLong,
-    /// The password is outside RFC 8265's OpaqueString profile.
-    #[error("the password contains a control or unassigned character that RFC 8265 disallows")]
+    /// The password has a character that cannot be typed or normalized reliably.
+    #[error("the password contains a control, private-use or unassigned character")]
     PasswordCharacters,
     /// A new password is below the policy's minimum.
     #[error("the new password has fewer than {minimum_length} characters")]

@@ -1,7 +1,9 @@
 //! Normalization of usernames and passwords (RFC 8265), and the policy for new passwords.
 
+use precis_profiles::UsernameCaseMapped;
 use precis_profiles::precis_core::profile::PrecisFastInvocation;
-use precis_profiles::{OpaqueString, UsernameCaseMapped};
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_public_assigned;
 use zeroize::Zeroizing;
 
 use super::InputError;
@@ -13,20 +15,26 @@ pub const MAX_USERNAME_BYTES: usize = 1024;
 /// The longest password, in UTF-8 before normalization: at least 1024 characters of any script.
 pub const MAX_PASSWORD_BYTES: usize = 4096;
 
+/// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`.
+const COMMON_PASSWORDS: &str = include_str!("../../data/common-passwords.txt");
+
 /// A username in UsernameCaseMapped form.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Username(String);
 
-/// A password in OpaqueString form: NFC, never trimmed or truncated.
+/// A password under the mappings of OpaqueString: one kind of space, NFC, never trimmed or truncated.
+///
+/// It may hold characters that the profile disallows, because common emoji contain them.
 #[derive(Clone)]
 pub struct Password(Zeroizing<String>);
 
 /// The rules for a new password. A login never applies them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PasswordPolicy {
-    /// The fewest Unicode scalar values, after normalization. Default: 8.
+    /// The fewest Unicode scalar values, after normalization. Default: 8. A client applies the
+    /// cluster's `min_password_length` if that is higher, except under [`Self::UNRESTRICTED`].
     pub minimum_length: usize,
-    /// Whether to reject commonly used passwords. Default: `true`.
+    /// Whether to reject 3,200 commonly used passwords, in any case. Default: `true`.
     pub reject_common: bool,
 }
 
@@ -61,8 +69,16 @@ impl Password {
         if text.len() > MAX_PASSWORD_BYTES {
             return Err(InputError::PasswordTooLong);
         }
-        let normalized = OpaqueString::enforce(text).map_err(|_| InputError::PasswordCharacters)?;
-        Ok(Self(Zeroizing::new(normalized.into_owned())))
+        // The normal form of an unassigned character may change with the next Unicode version.
+        if text.chars().any(|character| character.is_control() || !is_public_assigned(character)) {
+            return Err(InputError::PasswordCharacters);
+        }
+        let is_space_separator =
+            |c: char| c.is_whitespace() && !matches!(c, '\u{2028}' | '\u{2029}');
+        // NFC at most triples the length, so no reallocation leaves a copy behind.
+        let mut normalized = Zeroizing::new(String::with_capacity(3 * text.len()));
+        normalized.extend(text.chars().map(|c| if is_space_separator(c) { ' ' } else { c }).nfc());
+        Ok(Self(normalized))
     }
 
     /// Returns the OPRF input, which binds the cluster and the username.
@@ -86,6 +102,10 @@ impl PasswordPolicy {
         if password.0.chars().count() < self.minimum_length {
             return Err(InputError::PasswordTooShort { minimum_length: self.minimum_length });
         }
+        let mut common_passwords = COMMON_PASSWORDS.lines();
+        if self.reject_common && common_passwords.any(|it| it.eq_ignore_ascii_case(&password.0)) {
+            return Err(InputError::CommonPassword);
+        }
         Ok(password)
     }
 }
@@ -99,5 +119,72 @@ impl Default for PasswordPolicy {
 impl std::fmt::Debug for Password {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("Password(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn normalize_password(text: &str) -> String {
+        Password::parse(text).unwrap().0.to_string()
+    }
+
+    #[test]
+    fn passwords_are_composed_but_not_trimmed_folded_or_narrowed() {
+        assert_eq!(normalize_password("cafe\u{301}"), "caf\u{e9}");
+        assert_eq!(normalize_password("a\u{a0}b"), "a b");
+        for text in [" Aa ", "\u{ff41}\u{ff42}", "\"'\\\u{1f600} "] {
+            assert_eq!(normalize_password(text), text);
+        }
+    }
+
+    #[test]
+    fn emoji_sequences_are_valid_passwords() {
+        for text in ["\u{2764}\u{fe0f}", "\u{1f468}\u{200d}\u{1f373}", "\u{1f9e0}\u{1fae0}"] {
+            assert_eq!(normalize_password(text), text);
+        }
+    }
+
+    #[test]
+    fn control_and_unassigned_characters_are_rejected() {
+        for text in ["a\0", "a\n", "a\u{85}", "a\u{378}", "a\u{e000}"] {
+            assert_eq!(Password::parse(text).err(), Some(InputError::PasswordCharacters));
+        }
+    }
+
+    #[test]
+    fn every_character_that_opaque_string_allows_has_its_normal_form() {
+        for text in ('\0'..'\u{20000}').map(|character| format!("a{character}")) {
+            if let Ok(expected) = precis_profiles::OpaqueString::enforce(&text) {
+                assert_eq!(normalize_password(&text), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn usernames_are_case_mapped_and_narrowed() {
+        for text in ["Alice", "ALICE", "\u{ff21}lice"] {
+            assert_eq!(Username::parse(text).unwrap().as_str(), "alice");
+        }
+        for text in ["a@example.com", "<b>x</b>", "\u{5f20}\u{4f1f}"] {
+            assert_eq!(Username::parse(text).unwrap().as_str(), text);
+        }
+        assert_eq!(Username::parse("a\tb"), Err(InputError::UsernameCharacters));
+        assert_eq!(Username::parse(""), Err(InputError::UsernameLength(0)));
+    }
+
+    #[test]
+    fn policy_counts_characters_and_rejects_common_passwords_in_any_case() {
+        let check = |text: &str| PasswordPolicy::default().parse_new_password(text).err();
+        let too_short = Some(InputError::PasswordTooShort { minimum_length: 8 });
+        assert_eq!(check(&"e\u{301}".repeat(7)), too_short);
+        assert_eq!(check(&"e\u{301}".repeat(8)), None);
+        assert_eq!(check(&"\u{1f600}".repeat(1024)), None);
+        assert_eq!(check(&"\u{1f600}".repeat(1025)), Some(InputError::PasswordTooLong));
+        for text in ["password", "Password1", "12345678", "QWERTYUIOP"] {
+            assert_eq!(check(text), Some(InputError::CommonPassword));
+            assert!(PasswordPolicy::UNRESTRICTED.parse_new_password(text).is_ok());
+        }
     }
 }
