@@ -1,10 +1,9 @@
 //! `splitpass setup`: the steps by which five operators create a cluster.
 
-use std::io::BufRead;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey, Zeroizing};
+use anyhow::Result;
+use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey};
 use splitpass_protocol::cluster::{
     Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key,
 };
@@ -15,6 +14,7 @@ use splitpass_setup::{
     parse_node_template, restore_keys,
 };
 
+use crate::client_commands::SecretReader;
 use crate::settings::InitialSettings;
 
 /// A backup is decrypted rarely, so each guess at its passphrase may cost more than a login.
@@ -120,7 +120,7 @@ pub struct NodeTemplate {
 pub struct PassphraseSource {
     /// Read the backup's passphrase from a line of standard input instead of a hidden prompt
     #[arg(long)]
-    passphrase_stdin: bool,
+    password_stdin: bool,
 }
 
 /// Runs `command`, and prints what to do next.
@@ -169,7 +169,8 @@ pub fn run(command: SetupCommand) -> Result<()> {
             );
         }
         SetupCommand::RestoreKeys { directory, backup, passphrase } => {
-            let passphrase = passphrase.read_passphrase("Backup passphrase: ")?;
+            let passphrase =
+                SecretReader::new(passphrase.password_stdin).read_secret("backup passphrase")?;
             print_next_steps(&restore_keys(&backup, &passphrase, &directory.path)?);
         }
         SetupCommand::ApplicationKey { output } => {
@@ -196,22 +197,8 @@ impl NodeTemplate {
 
 impl PassphraseSource {
     fn read_new_passphrase(&self) -> Result<BackupPassphrase> {
-        let text = self.read_passphrase("New backup passphrase: ")?;
-        let passphrase = BackupPassphrase::parse(&text, BACKUP_PROFILE)?;
-        ensure!(
-            self.passphrase_stdin || text == self.read_passphrase("Repeat it: ")?,
-            "the passphrases differ"
-        );
-        Ok(passphrase)
-    }
-
-    fn read_passphrase(&self, prompt: &str) -> Result<Zeroizing<String>> {
-        if !self.passphrase_stdin {
-            let text = rpassword::prompt_password(prompt).map(Zeroizing::new);
-            return text.context("cannot prompt for the passphrase; use --passphrase-stdin");
-        }
-        let line = std::io::stdin().lock().lines().next().context("standard input is empty")?;
-        Ok(Zeroizing::new(Zeroizing::new(line?).trim_start_matches('\u{feff}').to_owned()))
+        let text = SecretReader::new(self.password_stdin).read_new_secret("backup passphrase")?;
+        BackupPassphrase::parse(&text, BACKUP_PROFILE)
     }
 }
 

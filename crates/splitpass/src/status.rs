@@ -87,7 +87,8 @@ pub async fn update_cluster(file: ClusterFile) -> Result<()> {
 
 /// Also returns the highest revision of `cluster.json` that a node reported.
 async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
-    let replies = query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::GetStatus).await;
+    let replies =
+        query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::GetStatus).await;
     let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
     let mut errors = replies.into_iter().map(|reply| check_readiness(reply).err());
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {

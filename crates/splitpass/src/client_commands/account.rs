@@ -66,7 +66,7 @@ pub(super) async fn register(
     };
     let grant = grant.as_ref().map(read_grant).transpose()?;
     let mut device = state.open_device(&account.username)?;
-    let password = account.create_reader().read_new_password()?;
+    let password = account.create_reader().read_new_secret("new password")?;
     let device = Some(&mut device.state);
     let receipt = client.register(&account.username, &password, grant.as_ref(), device).await?;
     Ok(report_write("Registered the account.", &receipt))
@@ -113,7 +113,8 @@ pub(super) async fn change_password(
     state: &StateDirectory,
 ) -> anyhow::Result<Report> {
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
-    let (old, new) = (reader.read_secret("current password")?, reader.read_new_password()?);
+    let (old, new) =
+        (reader.read_secret("current password")?, reader.read_new_secret("new password")?);
     let device = Some(&mut device.state);
     let receipt = client.change_password(&account.username, &old, &new, device).await?;
     Ok(report_write("Changed the password.", &receipt))
@@ -126,7 +127,7 @@ pub(super) async fn reset_password(
 ) -> anyhow::Result<Report> {
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     let code = RecoveryCode::parse(&reader.read_secret("recovery code")?)?;
-    let password = reader.read_new_password()?;
+    let password = reader.read_new_secret("new password")?;
     let receipt =
         client.reset(&account.username, &code, &password, Some(&mut device.state)).await?;
     Ok(report_write("Reset the password.", &receipt))

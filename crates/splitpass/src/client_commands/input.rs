@@ -10,7 +10,7 @@ const MAX_TEXT_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// Reads passwords and recovery codes.
-pub(super) struct SecretReader {
+pub struct SecretReader {
     is_stdin: bool,
     line_count: usize,
 }
@@ -42,14 +42,14 @@ impl SecretReader {
             .with_context(|| format!("cannot prompt for the {name}; use --password-stdin"))
     }
 
-    /// Reads a new password: twice, if the user types it.
-    pub fn read_new_password(&mut self) -> anyhow::Result<Zeroizing<String>> {
-        let password = self.read_secret("new password")?;
+    /// Reads a secret that is being set: twice, if the user types it.
+    pub fn read_new_secret(&mut self, name: &str) -> anyhow::Result<Zeroizing<String>> {
+        let secret = self.read_secret(name)?;
         ensure!(
-            self.is_stdin || password == self.read_secret("new password again")?,
-            "the two new passwords differ"
+            self.is_stdin || secret == self.read_secret(&format!("{name} again"))?,
+            "the two entries of the {name} differ"
         );
-        Ok(password)
+        Ok(secret)
     }
 }
 

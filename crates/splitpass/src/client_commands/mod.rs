@@ -15,6 +15,7 @@ use splitpass_client::{Client, ClientConfig, create_client};
 use splitpass_protocol::OperatorIndex;
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
+pub use self::input::SecretReader;
 use self::output::Report;
 use self::state::StateDirectory;
 use self::verify::VerifyArguments;
