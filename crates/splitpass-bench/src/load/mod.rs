@@ -1,0 +1,163 @@
+//! The `load` command and its engine.
+
+mod changes;
+mod driver;
+mod generator;
+mod platform;
+mod schedule;
+mod selection;
+mod worker;
+mod workload;
+
+use std::fs::File;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+
+pub use self::generator::Generator;
+pub(crate) use self::platform::create_platform;
+pub use self::workload::{Botnet, Connections, Hedging, Mix, Popularity, Step, Workload};
+use crate::report::Summary;
+use crate::{ClusterFile, Shard};
+
+/// The arguments of `load`.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// Run only this part of the workload, counting from 0.
+    #[arg(long, value_name = "INDEX/COUNT", default_value_t = Shard::WHOLE)]
+    shard: Shard,
+    /// Begin at this time, in seconds since the Unix epoch [default: when ready]
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u32>,
+    /// Threads that run clients [default: by the rate, at most one per core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroU32>,
+    /// Write the result file for `merge`.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Write every operation, for `check`.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Print JSON instead of a table.
+    #[arg(long)]
+    json: bool,
+}
+
+/// The options that define a [`Workload`].
+#[derive(Debug, clap::Args)]
+pub struct WorkloadArguments {
+    /// A TOML workload. It is scaled first; the other options then replace its values.
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// Multiply the workload's rates and numbers of accounts.
+    #[arg(long, value_name = "FACTOR", requires = "workload")]
+    scale: Option<f64>,
+    /// The number of preloaded accounts.
+    #[arg(long, value_name = "N", required_unless_present = "workload")]
+    accounts: Option<u64>,
+    /// The seed of the preload.
+    #[arg(long, value_name = "S", required_unless_present = "workload")]
+    seed: Option<u64>,
+    /// The login rate, or a comma-separated rate for each step.
+    #[arg(long, value_name = "LOGINS_PER_S", value_delimiter = ',')]
+    #[arg(required_unless_present = "workload")]
+    rate: Vec<f64>,
+    /// The duration of every step, or a comma-separated duration for each.
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
+    #[arg(required_unless_present = "workload")]
+    duration: Vec<u32>,
+    /// [default: fresh]
+    #[arg(long)]
+    connections: Option<Connections>,
+    /// Password changes per second [default: 0]
+    #[arg(long, value_name = "PER_S")]
+    change_rate: Option<f64>,
+    /// Hold each handshake open for this long, as a real Argon2id run does [default: 0]
+    #[arg(long, value_name = "MILLISECONDS")]
+    hold_ms: Option<u32>,
+    /// The client's timeout for one operation [default: 10000]
+    #[arg(long, value_name = "MILLISECONDS")]
+    timeout_ms: Option<u32>,
+    /// Contact this many operators first, and the others after --hedge-delay-ms [default: all]
+    #[arg(long, value_name = "N", requires = "hedge_delay_ms")]
+    hedge_operators: Option<u8>,
+    /// See --hedge-operators.
+    #[arg(long, value_name = "MILLISECONDS", requires = "hedge_operators")]
+    hedge_delay_ms: Option<u32>,
+}
+
+/// Runs one generator and prints its summary.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let workload = arguments.workload.build_workload()?;
+    let cluster = arguments.cluster.load()?;
+    let generator = Generator::prepare(cluster, workload, arguments.shard, arguments.threads)?;
+    let output_file = arguments.output.as_deref().map(create_file).transpose()?;
+    let history_file = arguments.history.as_deref().map(create_file).transpose()?;
+
+    let now = SystemTime::now();
+    let start_time = (arguments.start_at)
+        .map_or(now, |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()));
+    let delay_s = now.duration_since(start_time).unwrap_or_default().as_secs_f64();
+    ensure!(now <= start_time, "the generator was ready {delay_s:.1} s after --start-at");
+    let (mut report, history) = generator.run(start_time)?;
+
+    if let Some(file) = history_file {
+        history.write_to(file).context("cannot write the --history file")?;
+    }
+    report.check_history(history);
+    if let Some(file) = output_file {
+        report.save(file).context("cannot write the --output file")?;
+    }
+    Summary::compute(&report).print(arguments.json)
+}
+
+impl WorkloadArguments {
+    /// Reads the workload's file and applies the options.
+    pub fn build_workload(&self) -> Result<Workload> {
+        let mut workload =
+            self.workload.as_deref().map(Workload::load).transpose()?.unwrap_or_default();
+        if let Some(factor) = self.scale {
+            ensure!(factor > 0.0, "--scale is {factor}; it must be above 0");
+            workload.apply_scale(factor);
+        }
+        let (mut rates, mut durations): (Vec<_>, Vec<_>) =
+            workload.steps.iter().map(|step| (step.login_rate, step.duration_s)).unzip();
+        if !self.rate.is_empty() {
+            rates.clone_from(&self.rate);
+        }
+        if !self.duration.is_empty() {
+            durations.clone_from(&self.duration);
+        }
+        ensure!(
+            durations.len() == 1 || durations.len() == rates.len(),
+            "there are {} durations for {} rates; give one --duration, or one for each --rate",
+            durations.len(),
+            rates.len()
+        );
+        let steps = std::iter::zip(rates, durations.into_iter().cycle());
+        Ok(Workload {
+            account_count: self.accounts.unwrap_or(workload.account_count),
+            seed: self.seed.unwrap_or(workload.seed),
+            connections: self.connections.unwrap_or(workload.connections),
+            timeout_ms: self.timeout_ms.unwrap_or(workload.timeout_ms),
+            hold_ms: self.hold_ms.unwrap_or(workload.hold_ms),
+            hedging: (self.hedge_operators.zip(self.hedge_delay_ms))
+                .map(|(operator_count, delay_ms)| Hedging { operator_count, delay_ms })
+                .or(workload.hedging),
+            steps: steps.map(|(login_rate, duration_s)| Step { duration_s, login_rate }).collect(),
+            change_rate: self.change_rate.unwrap_or(workload.change_rate),
+            ..workload
+        })
+    }
+}
+
+fn create_file(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,104 @@
+//! The native client's platform, with a choice of what happens between a handshake's two rounds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_client::{ConnectionMode, NativeOptions, NativePlatform};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_protocol::client::{Channel, Platform, PlatformFuture};
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+
+use super::Connections;
+
+/// The error with which [`Stretching::Abandoned`] ends a login.
+pub(super) const ABANDONMENT: CryptoError = CryptoError::InvalidArgon2Profile(Argon2Profile {
+    memory_kib: 0,
+    iterations: 0,
+    parallelism: 0,
+});
+
+/// What a client does where it runs Argon2id.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Stretching {
+    /// It runs the credential's profile, and waits for the workload's hold time.
+    Held,
+    /// It runs the credential's profile, and also the default one, whose output it discards.
+    DefaultProfile,
+    /// It stops, and never sends the second round.
+    Abandoned,
+}
+
+/// Delegates everything but [`Platform::stretch`].
+pub(super) struct LoadPlatform {
+    pub(super) native: Arc<dyn Platform>,
+    pub(super) stretching: Stretching,
+    pub(super) hold_time: Duration,
+}
+
+/// Returns the client library's platform.
+pub(crate) fn create_platform(
+    connections: Connections,
+    max_connections_per_operator: usize,
+) -> Arc<dyn Platform> {
+    let connections = match connections {
+        Connections::Fresh => ConnectionMode::Fresh,
+        Connections::Reused => ConnectionMode::Reused,
+    };
+    Arc::new(NativePlatform::new(NativeOptions { connections, max_connections_per_operator }))
+}
+
+impl Platform for LoadPlatform {
+    fn get_monotonic_time(&self) -> Duration {
+        self.native.get_monotonic_time()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        self.native.get_wall_time()
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.native.fill_random(bytes);
+    }
+
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
+        self.native.sleep(duration)
+    }
+
+    fn spawn(&self, task: PlatformFuture<()>) {
+        self.native.spawn(task);
+    }
+
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+        let delay: PlatformFuture<()> = match self.stretching {
+            Stretching::Held if self.hold_time.is_zero() => {
+                return self.native.stretch(oprf_output, profile);
+            }
+            Stretching::Held => self.native.sleep(self.hold_time),
+            Stretching::DefaultProfile => {
+                let run = self.native.stretch(oprf_output.clone(), Argon2Profile::DEFAULT);
+                Box::pin(async move { drop(run.await) })
+            }
+            Stretching::Abandoned => return Box::pin(std::future::ready(Err(ABANDONMENT))),
+        };
+        let output = self.native.stretch(oprf_output, profile);
+        Box::pin(async move {
+            delay.await;
+            output.await
+        })
+    }
+
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        operation_id: u32,
+    ) -> Box<dyn Channel> {
+        self.native.open_channel(cluster, operator, node, operation_id)
+    }
+}

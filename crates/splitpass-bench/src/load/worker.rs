@@ -1,0 +1,312 @@
+//! One thread of a generator: it starts each operation when it is due and records how it ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::RngExt;
+use splitpass_history::{Operation, Outcome};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::message::MAX_AUTHORIZATION_LIFETIME;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+
+use super::changes::ChangePool;
+use super::driver::{Clock, Completion, Driver, User};
+use super::platform::Stretching;
+use super::schedule::Schedule;
+use super::selection::{AccountSelector, has_device_key};
+use super::workload::Workload;
+use crate::preload::register_accounts;
+use crate::report::{Kind, Report, Sample};
+use crate::{AccountSet, Shard};
+
+/// An operation that finds the thread at its concurrency limit for this long is dropped and counts
+/// as failed. A longer queue would keep the load up after an overload has ended.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+/// An account of the [`ChangePool`] is changed at most about this often.
+const CHANGE_PERIOD_S: f64 = 20.0;
+/// Registrations in progress per thread.
+const REGISTRATION_CONCURRENCY: usize = 4;
+/// No account has this password.
+const WRONG_PASSWORD: u64 = u64::MAX;
+/// In a history, the accounts of preloads are below 2^40, and these ranges follow.
+const FIRST_CHANGING_ID: u64 = 1 << 62;
+const FIRST_UNKNOWN_ID: u64 = 1 << 63;
+
+/// A thread's part of the workload.
+#[derive(Clone, Copy)]
+pub(super) struct Assignment {
+    pub(super) generator: Shard,
+    pub(super) thread: Shard,
+    /// The most operations in progress, and the most sockets per operator.
+    pub(super) max_concurrency: usize,
+}
+
+/// A thread's state before the run.
+pub(super) struct Worker {
+    runtime: Runtime,
+    schedule: Schedule,
+    operations: Operations,
+    max_concurrency: usize,
+}
+
+/// Performs the operations of a workload.
+struct Operations {
+    driver: Driver,
+    selector: AccountSelector,
+    preloaded_accounts: AccountSet,
+    unknown_accounts: AccountSet,
+    pool: Mutex<ChangePool>,
+    try_revoked_passwords: bool,
+}
+
+/// What a running thread's tasks share.
+struct Run {
+    operations: Operations,
+    clock: Clock,
+    permits: Semaphore,
+    history: Mutex<Vec<Operation>>,
+    report: Arc<Mutex<Report>>,
+}
+
+/// When an operation was due and when it began.
+#[derive(Clone, Copy)]
+struct Timing {
+    due: Instant,
+    start: Instant,
+}
+
+impl Worker {
+    pub(super) fn prepare(
+        cluster: &Arc<Cluster>,
+        workload: &Workload,
+        Assignment { generator, thread, max_concurrency }: Assignment,
+    ) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let schedule = Schedule::new(workload, generator, thread);
+        let driver = Driver::new(cluster, workload, max_concurrency);
+
+        let change_count = schedule.count_arrivals(Kind::Change);
+        let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
+        let pool_size = ((change_count as f64 * fraction) as u64 + 2).min(change_count);
+        let accounts = AccountSet::generate();
+        let (client, concurrency) = (driver.get_client(), REGISTRATION_CONCURRENCY);
+        runtime.block_on(register_accounts(
+            client,
+            &accounts,
+            0..pool_size,
+            concurrency,
+            |_| (),
+        ))?;
+        let ids = thread.split_range(generator.split_range(FIRST_CHANGING_ID..FIRST_UNKNOWN_ID));
+        let mut pool = ChangePool::default();
+        for (index, id) in std::iter::zip(0..pool_size, ids) {
+            pool.add_idle(User::new(id, &accounts, index).with_device_key());
+        }
+
+        let operations = Operations {
+            driver,
+            selector: AccountSelector::new(workload, generator),
+            preloaded_accounts: AccountSet::from_seed(workload.seed),
+            unknown_accounts: AccountSet::generate(),
+            pool: Mutex::new(pool),
+            try_revoked_passwords: workload.mix.try_revoked_passwords,
+        };
+        Ok(Self { runtime, schedule, operations, max_concurrency })
+    }
+
+    /// Runs the schedule, adds the samples to `report` and returns the history.
+    pub(super) fn run(self, clock: Clock, report: &Arc<Mutex<Report>>) -> Vec<Operation> {
+        let run = Arc::new(Run {
+            operations: self.operations,
+            clock,
+            permits: Semaphore::new(self.max_concurrency),
+            history: Mutex::default(),
+            report: Arc::clone(report),
+        });
+        self.runtime.block_on(async {
+            let tasks = TaskTracker::new();
+            for (time, kind) in self.schedule {
+                let due = Instant::from_std(clock.start + time);
+                if due > Instant::now() {
+                    tokio::time::sleep_until(due).await;
+                }
+                tasks.spawn(Arc::clone(&run).run_operation(kind, due));
+            }
+            tasks.close();
+            tasks.wait().await;
+            run.operations.driver.wait_until_idle().await;
+        });
+        std::mem::take(&mut run.history.lock())
+    }
+}
+
+impl Run {
+    async fn run_operation(self: Arc<Self>, kind: Kind, due: Instant) {
+        let permit =
+            tokio::time::timeout_at(due + MAX_QUEUEING_DELAY, self.permits.acquire()).await;
+        let timing = Timing { due, start: Instant::now() };
+        if permit.is_err() {
+            return self.record_sample(kind, timing, None, "dropped");
+        }
+        let Operations { driver, selector, pool, unknown_accounts, .. } = &self.operations;
+        let get_owner = |index| {
+            let user = self.get_stranger(index);
+            if has_device_key(index) { user.with_device_key() } else { user }
+        };
+        let changed_user = (kind == Kind::Login).then(|| pool.lock().take_for_login()).flatten();
+        let is_from_pool = changed_user.is_some();
+        let mut user = match kind {
+            Kind::Change => return Box::pin(self.run_change(timing)).await,
+            Kind::Login | Kind::DefaultProfileLogin => {
+                changed_user.unwrap_or_else(|| get_owner(selector.choose_popular(&mut rand::rng())))
+            }
+            Kind::AttackedOwnerLogin => get_owner(selector.choose_attacked(&mut rand::rng())),
+            Kind::Guess => self.get_stranger(selector.choose_attacked(&mut rand::rng())),
+            Kind::UnknownUsername => {
+                let id = rand::rng().random_range(FIRST_UNKNOWN_ID..=u64::MAX);
+                User::new(id, unknown_accounts, id)
+            }
+            Kind::Typo | Kind::AbandonedLogin | Kind::RevokedPasswordLogin => {
+                self.get_stranger(selector.choose_uniform(&mut rand::rng()))
+            }
+        };
+        let (password, stretching) = match kind {
+            Kind::Typo | Kind::UnknownUsername => (WRONG_PASSWORD, Stretching::Held),
+            Kind::AbandonedLogin => (user.password, Stretching::Abandoned),
+            Kind::DefaultProfileLogin => (user.password, Stretching::DefaultProfile),
+            _ => (user.password, Stretching::Held),
+        };
+        let completion = match kind {
+            Kind::Guess => driver.guess_password(self.clock, &user).await,
+            _ => driver.log_in(self.clock, &mut user, password, stretching).await,
+        };
+        self.record_completion(kind, timing, &user, completion);
+        if is_from_pool {
+            pool.lock().add_idle(user);
+        }
+    }
+
+    async fn run_change(&self, timing: Timing) {
+        let Operations { driver, pool, try_revoked_passwords, .. } = &self.operations;
+        let Some(mut user) = pool.lock().take_for_change() else {
+            return self.record_sample(Kind::Change, timing, None, "dropped");
+        };
+        let (old_password, new_password) = (user.password, user.draw_password());
+        let completion = driver.change_password(self.clock, &mut user, new_password).await;
+        match self.record_completion(Kind::Change, timing, &user, completion) {
+            Outcome::Ok { .. } => {
+                // Once per account, so that these failures never reach the guess limit.
+                if *try_revoked_passwords && old_password == 0 {
+                    let timing = Timing { start: Instant::now(), ..timing };
+                    let login =
+                        driver.log_in(self.clock, &mut user, old_password, Stretching::Held);
+                    let completion = login.await;
+                    self.record_completion(Kind::RevokedPasswordLogin, timing, &user, completion);
+                }
+                user.password = new_password;
+                pool.lock().add_changed(user);
+            }
+            Outcome::Unknown => self.resolve_change(user, new_password).await,
+            _ => pool.lock().add_idle(user),
+        }
+    }
+
+    /// Finds out whether an unacknowledged change took effect. The account is used again only if the
+    /// new password works: otherwise the change might still be decided later.
+    async fn resolve_change(&self, mut user: User, new_password: u64) {
+        tokio::time::sleep(MAX_AUTHORIZATION_LIFETIME).await;
+        let Operations { driver, pool, .. } = &self.operations;
+        let login = driver.log_in(self.clock, &mut user, new_password, Stretching::Held);
+        let Completion { operation, .. } = login.await;
+        self.history.lock().push(operation);
+        if let Outcome::Ok { .. } = operation.outcome {
+            user.password = new_password;
+            pool.lock().add_idle(user);
+        }
+    }
+
+    /// Returns a client of preloaded account `index` that has no device key.
+    fn get_stranger(&self, index: u64) -> User {
+        User::new(index, &self.operations.preloaded_accounts, index)
+    }
+
+    fn record_completion(
+        &self,
+        kind: Kind,
+        timing: Timing,
+        user: &User,
+        Completion { operation, detail }: Completion,
+    ) -> Outcome {
+        let verdict = judge_outcome(kind, operation.outcome);
+        let latency = (verdict == Verdict::Expected).then(|| timing.due.elapsed());
+        self.record_sample(kind, timing, latency, get_result_name(operation.outcome));
+        self.history.lock().push(operation);
+        if verdict != Verdict::Expected {
+            let time_s = (timing.due.into_std() - self.clock.start).as_secs_f64();
+            let message = format!("{time_s:.1} s: {kind:?} of {}: {detail}", user.get_username());
+            let mut report = self.report.lock();
+            if verdict == Verdict::Wrong {
+                report.record_wrong_result(message);
+            } else {
+                report.record_failure(message);
+            }
+        }
+        operation.outcome
+    }
+
+    fn record_sample(
+        &self,
+        kind: Kind,
+        timing: Timing,
+        latency: Option<Duration>,
+        result: &'static str,
+    ) {
+        let scheduled_time = timing.due.into_std() - self.clock.start;
+        let lag = (kind != Kind::RevokedPasswordLogin).then(|| timing.start - timing.due);
+        self.report.lock().record_sample(Sample { kind, scheduled_time, lag, latency, result });
+    }
+}
+
+/// How an outcome relates to what the generator knows about the password.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Expected,
+    /// The cluster gave no result, as it may during a fault.
+    Failed,
+    /// No fault excuses the result.
+    Wrong,
+}
+
+fn judge_outcome(kind: Kind, outcome: Outcome) -> Verdict {
+    let must_succeed = matches!(
+        kind,
+        Kind::Login | Kind::DefaultProfileLogin | Kind::AttackedOwnerLogin | Kind::Change
+    );
+    match outcome {
+        Outcome::Ok { .. } if must_succeed => Verdict::Expected,
+        Outcome::Rejected | Outcome::Throttled | Outcome::Abandoned if !must_succeed => {
+            Verdict::Expected
+        }
+        Outcome::Unavailable if kind == Kind::Guess => Verdict::Expected,
+        Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown => Verdict::Failed,
+        _ => Verdict::Wrong,
+    }
+}
+
+fn get_result_name(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::Ok { .. } => "ok",
+        Outcome::Rejected => "invalid_credentials",
+        Outcome::Taken | Outcome::Conflict => "conflict",
+        Outcome::Throttled => "throttled",
+        Outcome::Unavailable => "unavailable",
+        Outcome::Unknown => "outcome_unknown",
+        Outcome::Abandoned => "abandoned",
+        Outcome::Invalid => "invalid_result",
+    }
+}

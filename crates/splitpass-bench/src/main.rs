@@ -1,0 +1,44 @@
+//! The `splitpass-bench` command.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use splitpass_bench::{check, load, preload, report};
+
+/// Load generator and benchmarks for Splitpass.
+///
+/// The exit status is 1 for a wrong result or a violated promise, and 2 for any other error.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Register test accounts, skipping those that exist.
+    Preload(preload::Arguments),
+    /// Send open-loop load to preloaded accounts and verify every result.
+    Load(load::Arguments),
+    /// Combine the result files of the generators of one run.
+    Merge(report::merge::Arguments),
+    /// Check recorded histories against the promises.
+    Check(check::Arguments),
+    /// Time the login cryptography against opaque-ke.
+    Compare(splitpass_compare::Arguments),
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Load(arguments) => load::run(arguments),
+        Command::Merge(arguments) => report::merge::run(arguments),
+        Command::Check(arguments) => check::run(arguments),
+        Command::Compare(arguments) => {
+            splitpass_compare::run(arguments).map(|()| ExitCode::SUCCESS)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

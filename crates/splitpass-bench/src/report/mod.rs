@@ -1,0 +1,237 @@
+//! The result file of a load run, its summary and its plot.
+
+mod histogram;
+pub mod merge;
+mod plot;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde::{Deserialize, Serialize};
+use splitpass_history::{History, Outage};
+use splitpass_protocol::OperatorIndex;
+
+pub use self::histogram::Histogram;
+pub use self::summary::{Latencies, Summary};
+use crate::Shard;
+use crate::load::Workload;
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_JSON_BYTES: u64 = 1 << 30;
+/// The most messages that a report keeps of each sort.
+const MAX_EXAMPLE_COUNT: usize = 20;
+
+/// What one generator, or several merged ones, measured.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    format_version: u32,
+    /// The whole workload, of which each generator ran a part.
+    pub workload: Workload,
+    /// The processes that took part.
+    pub generators: Vec<GeneratorUsage>,
+    /// The operations by kind.
+    pub series: BTreeMap<Kind, Series>,
+    /// For each second, how long after their scheduled times its operations began.
+    pub scheduling_lag: Vec<Histogram>,
+    /// Results that contradict the password, or whose token, proof or session key does not verify.
+    pub wrong_result_count: u64,
+    /// The first of those.
+    pub wrong_results: Vec<String>,
+    /// The history checker's findings.
+    pub history: splitpass_history::Report,
+    /// The first failed operations.
+    pub failures: Vec<String>,
+}
+
+/// One generator's part and its cost.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GeneratorUsage {
+    /// Its part of the workload.
+    pub shard: Shard,
+    /// The start of its schedule, in milliseconds since the Unix epoch.
+    pub start_time_ms: u64,
+    /// The number of its threads that ran clients.
+    pub thread_count: u32,
+    /// Its user and system time during the schedule.
+    pub cpu_time_s: f64,
+}
+
+/// The purpose of an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// A login with the correct password.
+    Login,
+    /// The same, by a client that runs Argon2id with the default profile.
+    DefaultProfileLogin,
+    /// The same, with a device key, to an account that the botnet attacks.
+    AttackedOwnerLogin,
+    /// A change to a new password.
+    Change,
+    /// A login with a wrong password.
+    Typo,
+    /// A login with a username that is not registered.
+    UnknownUsername,
+    /// A login whose client leaves after the first round.
+    AbandonedLogin,
+    /// A wrong password from the botnet, sent to three operators.
+    Guess,
+    /// A login with the old password, right after a change was acknowledged.
+    RevokedPasswordLogin,
+}
+
+/// All operations of one [`Kind`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    /// For each second, the latencies of the operations scheduled in it. A failure is infinite.
+    pub latencies: Vec<Histogram>,
+    /// The number of operations by result.
+    pub results: BTreeMap<String, u64>,
+}
+
+/// One finished operation.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// Its purpose.
+    pub kind: Kind,
+    /// The scheduled time, from the start of the run.
+    pub scheduled_time: Duration,
+    /// From the scheduled time to the start, or `None` for one that follows another operation.
+    pub lag: Option<Duration>,
+    /// From the scheduled time to the expected result, or `None` for any other result.
+    pub latency: Option<Duration>,
+    /// The name of the result.
+    pub result: &'static str,
+}
+
+impl Report {
+    /// Returns a report with no operations.
+    pub fn new(workload: Workload) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            workload,
+            generators: Vec::new(),
+            series: BTreeMap::new(),
+            scheduling_lag: Vec::new(),
+            wrong_result_count: 0,
+            wrong_results: Vec::new(),
+            history: splitpass_history::Report::default(),
+            failures: Vec::new(),
+        }
+    }
+
+    /// Reads the output of [`Self::save`].
+    pub fn load(path: &Path) -> Result<Self> {
+        let parse_file = || {
+            let json = GzDecoder::new(File::open(path)?).take(MAX_JSON_BYTES);
+            let report: Self = serde_json::from_reader(BufReader::new(json))?;
+            let version = report.format_version;
+            ensure!(version == FORMAT_VERSION, "unknown format version {version}");
+            report.workload.validate(1)?;
+            Ok(report)
+        };
+        parse_file().with_context(|| format!("cannot read the result file {}", path.display()))
+    }
+
+    /// Writes the report as gzip-compressed JSON.
+    pub fn save(&self, file: File) -> Result<()> {
+        let mut encoder = GzEncoder::new(file, Compression::default());
+        encoder.write_all(&serde_json::to_vec(self)?)?;
+        Ok(encoder.try_finish()?)
+    }
+
+    /// Adds one operation.
+    pub fn record_sample(&mut self, sample: Sample) {
+        let second = sample.scheduled_time.as_secs() as usize;
+        if sample.lag.is_some() {
+            get_or_extend(&mut self.scheduling_lag, second).record(sample.lag);
+        }
+        let series = self.series.entry(sample.kind).or_default();
+        get_or_extend(&mut series.latencies, second).record(sample.latency);
+        *series.results.entry(sample.result.to_owned()).or_default() += 1;
+    }
+
+    /// Counts a wrong result and keeps the first descriptions.
+    pub fn record_wrong_result(&mut self, message: String) {
+        self.wrong_result_count += 1;
+        append_examples(&mut self.wrong_results, [message]);
+    }
+
+    /// Keeps the first descriptions of failed operations.
+    pub fn record_failure(&mut self, message: String) {
+        append_examples(&mut self.failures, [message]);
+    }
+
+    /// Checks `history` against every promise but availability.
+    ///
+    /// A generator does not know which faults were injected, so it excuses every refusal here. The
+    /// refusals appear as failed operations with infinite latency.
+    pub fn check_history(&mut self, mut history: History) {
+        let build_outage = |operator| Outage { operator, start_us: 0, end_us: u64::MAX };
+        history.outages = OperatorIndex::ALL.map(build_outage).to_vec();
+        self.history.merge(splitpass_history::check(&mut history));
+    }
+
+    /// Adds the report of other generators of the same run.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        ensure!(self.workload == other.workload, "the workloads differ");
+        for GeneratorUsage { shard, start_time_ms, .. } in &other.generators {
+            for held in &self.generators {
+                ensure!(
+                    held.shard.count == shard.count && held.shard.index != shard.index,
+                    "shard {shard} overlaps shard {}",
+                    held.shard
+                );
+                ensure!(
+                    held.start_time_ms == *start_time_ms,
+                    "shards {shard} and {} started at different times; give all generators the \
+                     same --start-at",
+                    held.shard
+                );
+            }
+        }
+        self.generators.extend(other.generators);
+        for (kind, other_series) in other.series {
+            let series = self.series.entry(kind).or_default();
+            merge_histograms(&mut series.latencies, &other_series.latencies);
+            for (result, count) in other_series.results {
+                *series.results.entry(result).or_default() += count;
+            }
+        }
+        merge_histograms(&mut self.scheduling_lag, &other.scheduling_lag);
+        self.wrong_result_count += other.wrong_result_count;
+        self.history.merge(other.history);
+        append_examples(&mut self.wrong_results, other.wrong_results);
+        append_examples(&mut self.failures, other.failures);
+        Ok(())
+    }
+
+    /// Returns the latencies of `kind` for each second.
+    pub fn get_latencies(&self, kind: Kind) -> &[Histogram] {
+        self.series.get(&kind).map_or(&[], |series| &series.latencies)
+    }
+}
+
+fn get_or_extend(histograms: &mut Vec<Histogram>, index: usize) -> &mut Histogram {
+    histograms.resize_with(histograms.len().max(index + 1), Histogram::default);
+    &mut histograms[index]
+}
+
+fn merge_histograms(histograms: &mut Vec<Histogram>, others: &[Histogram]) {
+    for (index, other) in others.iter().enumerate() {
+        get_or_extend(histograms, index).merge(other);
+    }
+}
+
+fn append_examples(examples: &mut Vec<String>, messages: impl IntoIterator<Item = String>) {
+    let free_count = MAX_EXAMPLE_COUNT.saturating_sub(examples.len());
+    examples.extend(messages.into_iter().take(free_count));
+}
