@@ -399,7 +399,11 @@ impl Login {
         let (account, attempt) = (self.exchange.operation.account, self.attempt);
         let request = certified.map_or(Request::Release { account, attempt }, Request::Confirm);
         loop {
-            if std::mem::take(&mut self.has_new_evaluation) {
+            if self.has_new_evaluation && self.opened.is_none() && self.rejection.is_none() {
+                // The login timed out. Without a `KE3`, a correct password would count as a guess.
+                self.process_evaluations().await.ok();
+                self.exchange.begin_linger();
+            } else if std::mem::take(&mut self.has_new_evaluation) {
                 self.finish_late_evaluations();
             }
             let mut holders = OperatorSet::from_fn(|it| self.may_hold_room[it.to_offset()]);

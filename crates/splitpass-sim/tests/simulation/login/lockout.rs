@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::{join, join_all};
-use splitpass_protocol::client::{Client, ClientError};
+use splitpass_protocol::client::{Client, ClientConfig, ClientError};
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::node::Table;
 use splitpass_sim::{NetworkConditions, Simulation};
 
-use super::{ALL, CONTEXT_LIFETIME, Fixture, OPEN_LIMIT, PASSWORD, SECOND, USERNAME, WINDOW};
+use super::{
+    ALL, CONTEXT_LIFETIME, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME, WINDOW,
+};
 
 /// Starts logins at random times, `rate` per second on average, and panics if one fails.
 async fn run_logins(fixture: &Fixture, rate: u32, duration: Duration) {
@@ -52,6 +54,28 @@ fn hundreds_of_logins_per_second_succeed() {
     let fixture = Fixture::new(4);
     fixture.block_on(run_logins(&fixture, 400, 3 * SECOND));
     assert_no_entries(&fixture);
+}
+
+#[test]
+fn logins_that_time_out_in_an_overload_leave_the_account_usable() {
+    let fixture = Fixture::new(12);
+    let simulation = &fixture.simulation;
+    // At this round trip, one account carries about 80 logins per second.
+    set_one_way_delay(&fixture, 24, 26);
+    let config = ClientConfig { timeout: SECOND, ..Simulation::build_client_config(&ALL) };
+    let client = fixture.client.with_config(config);
+    let run_login = |_| async {
+        simulation.sleep(simulation.scheduler.draw_duration(Duration::ZERO, 4 * SECOND)).await;
+        client.login(USERNAME, PASSWORD, &Default::default(), None).await.is_ok()
+    };
+    let success_count =
+        fixture.block_on(join_all((0..960).map(run_login))).into_iter().filter(|it| *it).count();
+    assert!((1..960).contains(&success_count), "{success_count} logins succeeded");
+    fixture.sleep(10 * SECOND);
+    // Only starts that were evaluated without a reservation can remain.
+    let counts = fixture.count_attempts();
+    assert!(counts.iter().all(|count| *count <= LIMIT / 4), "{counts:?}");
+    fixture.block_on(fixture.login(PASSWORD)).expect("the account has room");
 }
 
 #[test]
