@@ -2,6 +2,7 @@
 //!
 //! Every timed login is complete and verified. Argon2id, the network and the disk are excluded.
 
+pub mod node;
 mod peer;
 mod threshold;
 

@@ -33,10 +33,7 @@ impl Peer {
     pub(crate) fn new() -> Result<Self> {
         let mut rng = ChaCha20Rng::seed_from_u64(0);
         let setup = ServerSetup::new(&mut rng);
-        let client = ClientRegistration::<PeerSuite>::start(&mut rng, PASSWORD)?;
-        let response = ServerRegistration::start(&setup, client.message, USERNAME)?.message;
-        let upload = client.state.finish(&mut rng, PASSWORD, response, Default::default())?.message;
-        Ok(Self { setup, record: ServerRegistration::finish(upload).serialize().to_vec(), rng })
+        Ok(Self { record: register_account(&setup, USERNAME, PASSWORD)?, setup, rng })
     }
 
     /// Runs one login and adds each side's time to its total.
@@ -65,4 +62,21 @@ impl Peer {
         ensure!(client_key == server_key, "opaque-ke's client and server session keys differ");
         Ok(())
     }
+}
+
+/// Returns the server's record.
+pub(crate) fn register_account(
+    setup: &ServerSetup<PeerSuite>,
+    username: &[u8],
+    password: &[u8],
+) -> Result<Vec<u8>> {
+    let rng = &mut create_rng();
+    let client = ClientRegistration::<PeerSuite>::start(rng, password)?;
+    let response = ServerRegistration::start(setup, client.message, username)?.message;
+    let upload = client.state.finish(rng, password, response, Default::default())?.message;
+    Ok(ServerRegistration::finish(upload).serialize().to_vec())
+}
+
+pub(crate) fn create_rng() -> ChaCha20Rng {
+    ChaCha20Rng::from_seed(rand::random())
 }
