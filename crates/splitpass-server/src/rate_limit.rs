@@ -4,13 +4,12 @@
 //! refused only if both are exhausted. A flood of sources evicts nothing and allocates nothing.
 
 use std::hash::{BuildHasher, RandomState};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use http::HeaderMap;
 use ipnet::IpNet;
 
 use crate::RateLimitConfig;
@@ -33,7 +32,7 @@ pub(crate) struct RateLimiter {
 
 /// The slots of one address: for IPv6, those of its /64 and of its /48.
 #[derive(Clone, Copy)]
-pub(crate) struct Source {
+struct Source {
     host: Slots,
     site: Option<Slots>,
 }
@@ -77,16 +76,18 @@ impl RateLimiter {
     /// Returns the source of a request that arrived from `address`.
     ///
     /// A client can write anything at the start of `X-Forwarded-For`, so the source is the last
-    /// entry that is not itself a trusted proxy.
-    pub(crate) fn identify_source(&self, mut address: IpAddr, headers: &HeaderMap) -> Source {
-        let mut entries = (headers.get_all("x-forwarded-for").iter().rev())
-            .flat_map(|value| value.as_bytes().rsplit(|byte| *byte == b','));
+    /// entry that is not itself a trusted proxy. `forwarded_addresses` begins with the last.
+    pub(crate) fn identify_source(
+        &self,
+        mut address: IpAddr,
+        mut forwarded_addresses: impl Iterator<Item = IpAddr>,
+    ) -> IpAddr {
         while self.is_trusted_proxy(address)
-            && let Some(forwarded_address) = entries.next().and_then(parse_forwarded_address)
+            && let Some(forwarded_address) = forwarded_addresses.next()
         {
             address = forwarded_address;
         }
-        self.hash_address(address)
+        address
     }
 
     /// Returns `None` if `address` opens connections too fast or has too many open.
@@ -102,8 +103,8 @@ impl RateLimiter {
         is_admitted.then_some(permit)
     }
 
-    pub(crate) fn admit_request(&self, source: Source, is_start: bool) -> bool {
-        let now = self.start_time.elapsed();
+    pub(crate) fn admit_request(&self, address: IpAddr, is_start: bool) -> bool {
+        let (source, now) = (self.hash_address(address), self.start_time.elapsed());
         // A refused start uses none of the budget that finishes the admitted ones.
         (!is_start || self.starts.admit(source, now)) && self.requests.admit(source, now)
     }
@@ -164,11 +165,6 @@ impl RateTable {
     }
 }
 
-fn parse_forwarded_address(entry: &[u8]) -> Option<IpAddr> {
-    let entry = str::from_utf8(entry).ok()?.trim();
-    entry.parse().or_else(|_| entry.parse().map(|address: SocketAddr| address.ip())).ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -217,19 +213,15 @@ mod tests {
     #[test]
     fn believes_only_entries_that_a_trusted_proxy_added() {
         let limiter = build_limiter();
-        for (address, header, expected_address) in [
+        let parse_address = |text: &str| text.parse().unwrap();
+        for (address, entries, expected_address) in [
             ("192.0.2.1", "192.0.2.9", "192.0.2.1"),
-            ("10.0.0.1", "192.0.2.9, 192.0.2.2", "192.0.2.2"),
-            ("10.0.0.1", "192.0.2.9, [2001:db8::1]:80, 10.0.0.2", "2001:db8::1"),
-            ("10.0.0.1", "192.0.2.9, unknown", "10.0.0.1"),
+            ("10.0.0.1", "192.0.2.9,192.0.2.2", "192.0.2.2"),
+            ("10.0.0.1", "192.0.2.9,2001:db8::1,10.0.0.2", "2001:db8::1"),
         ] {
-            let mut headers = HeaderMap::new();
-            headers.insert("x-forwarded-for", header.parse().unwrap());
-            assert_eq!(
-                limiter.identify_source(address.parse().unwrap(), &headers).host,
-                limiter.hash_address(expected_address.parse().unwrap()).host,
-                "{header}"
-            );
+            let forwarded_addresses = entries.rsplit(',').map(parse_address);
+            let source = limiter.identify_source(parse_address(address), forwarded_addresses);
+            assert_eq!(source, parse_address(expected_address), "{entries}");
         }
     }
 }

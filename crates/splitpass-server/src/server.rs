@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
-use crate::https::{CorsPolicy, serve_clients};
+use crate::https::serve_clients;
 use crate::monitoring::{Metrics, serve_monitoring};
 use crate::overload::OverloadControl;
 use crate::peer::serve_peers;
@@ -34,7 +34,6 @@ pub(crate) struct Server {
     pub(crate) node: Arc<Node>,
     pub(crate) store: Arc<DiskStore>,
     pub(crate) tls: watch::Sender<Arc<TlsContext>>,
-    pub(crate) cors: CorsPolicy,
     pub(crate) client_connections: Arc<ConnectionLimit>,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
     pub(crate) overload: Arc<OverloadControl>,
@@ -113,7 +112,6 @@ impl Server {
         tls.send_replace(Arc::new(credentials.verify(&config, &node.get_cluster())?));
 
         let server = Arc::new(Self {
-            cors: CorsPolicy::new(&config.cors_origins),
             client_connections: ConnectionLimit::new(max_connections),
             rate_limiter: RateLimiter::new(&config.rate_limit),
             overload: OverloadControl::new(worker_count, config.limits.get_target_queueing_delay()),

@@ -1,195 +1,221 @@
-//! One client connection: its handshake, its timeouts and the detection of a departed client.
+//! The requests of one client connection, one at a time.
 
+use std::future::pending;
 use std::io;
 use std::net::IpAddr;
-use std::pin::{Pin, pin};
-use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::pin::Pin;
 use std::time::Duration;
 
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use http::StatusCode;
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::{MAX_REQUEST_BYTES, Refusal, Reply, Request};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
-use tokio_rustls::LazyConfigAcceptor;
+use tokio::time::{Instant, Sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
-use super::{reset_connection, service};
-use crate::monitoring::ConnectionResult;
+use super::request::{Head, Headers, HttpError, MAX_HEAD_BYTES, parse_head};
+use super::response::{ResponseHead, find_allowed_origin, select_status};
+use crate::monitoring::RequestKind;
 use crate::server::Server;
 
-/// Bounds the head of a request.
-const MAX_BUFFER_BYTES: usize = 16 << 10;
-/// Starts the ALPN entry that a native client sends on its connections to all five operators.
-const GROUP_PROTOCOL_PREFIX: &[u8] = b"splitpass/";
+/// How long input is discarded after the last response. Closing a socket with unread input resets
+/// it, and the client may then lose that response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What the transport, the request handler and the timer of one connection share.
-pub(super) struct Connection {
-    pub(super) server: Arc<Server>,
-    pub(super) address: IpAddr,
-    pub(super) progress: Mutex<Progress>,
+/// An established TLS connection.
+pub(super) struct Connection<'a> {
+    server: &'a Server,
+    stream: &'a mut TlsStream<TcpStream>,
+    address: IpAddr,
+    /// Plaintext that no response has consumed.
+    input: Vec<u8>,
+    has_served_start: bool,
 }
 
-pub(super) struct Progress {
-    pub(super) phase: Phase,
-    /// The client has closed or reset the connection.
-    pub(super) is_closed: bool,
-    pub(super) has_served_start: bool,
+/// A request whose last byte has arrived, or the reason why there is none.
+struct Received<'a> {
+    head: Result<Head, HttpError>,
+    allowed_origin: Option<&'a str>,
+    /// The client's address, as far as trusted proxies report it.
+    source: IpAddr,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Phase {
-    Idle {
-        since: Instant,
-    },
-    ReceivingHead {
-        since: Instant,
-    },
-    /// A request handler exists. It applies its own timeout to the body.
-    Handling,
-}
+impl<'a> Connection<'a> {
+    pub(super) fn new(
+        server: &'a Server,
+        stream: &'a mut TlsStream<TcpStream>,
+        address: IpAddr,
+    ) -> Self {
+        Self { server, stream, address, input: Vec::new(), has_served_start: false }
+    }
 
-/// Reports reads to [`Progress`], and hides the end of the stream from hyper while a handler exists.
-///
-/// hyper would drop the handler, perhaps before its first poll. But a client may send `KE3` and exit,
-/// so the handler decides: hyper polls it after every read, and it then sees `is_closed`.
-struct ObservedStream {
-    stream: TlsStream<TcpStream>,
-    connection: Arc<Connection>,
-}
-
-pub(super) async fn serve_connection(server: Arc<Server>, stream: TcpStream, address: IpAddr) {
-    let request_timeout = server.config.limits.get_request_timeout();
-    let mut timer = pin!(tokio::time::sleep(request_timeout));
-    let stream = tokio::select! {
-        biased;
-        stream = accept_tls(&server, stream, address) => stream,
-        () = &mut timer => {
-            server.metrics.record_connection(ConnectionResult::HandshakeTimeout);
-            None
+    /// Returns when the connection ends, for any reason.
+    pub(super) async fn serve_requests(&mut self, mut timer: Pin<&mut Sleep>) -> io::Result<()> {
+        loop {
+            self.wait_for_input(timer.as_mut()).await?;
+            if self.serve_request().await? {
+                break;
+            }
         }
-    };
-    let Some(stream) = stream else { return };
+        timeout(LINGER_TIMEOUT, async {
+            self.stream.shutdown().await?;
+            tokio::io::copy_buf(self.stream, &mut tokio::io::sink()).await.map(drop)
+        })
+        .await?
+    }
 
-    let phase = Phase::Idle { since: Instant::now() };
-    let progress = Mutex::new(Progress { phase, is_closed: false, has_served_start: false });
-    let connection = Arc::new(Connection { server, address, progress });
-    let stream = TokioIo::new(ObservedStream { stream, connection: Arc::clone(&connection) });
-    let service = service_fn(|request| service::begin_request(&connection, request));
-    let mut http = pin!(
-        http1::Builder::new()
-            .header_read_timeout(None)
-            .auto_date_header(false)
-            .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(stream, service)
-    );
-    // One timer per connection, not per request: it fires at most `request_timeout` apart.
-    loop {
+    /// Postponing a timer is cheaper than creating one, so `timer` serves the whole connection.
+    async fn wait_for_input(&mut self, mut timer: Pin<&mut Sleep>) -> io::Result<()> {
+        let Server { config, client_connections, .. } = self.server;
+        let idle_timeout = config.limits.get_idle_timeout();
+        let interval = idle_timeout.min(config.limits.get_request_timeout());
+        let mut idle_time = Duration::ZERO;
+        while self.input.is_empty() {
+            timer.as_mut().reset(Instant::now() + interval.min(idle_timeout - idle_time));
+            tokio::select! {
+                biased;
+                result = self.read_input() => return result,
+                () = &mut timer => idle_time += interval,
+            }
+            if idle_time >= idle_timeout || client_connections.is_nearly_full() {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the response was the last.
+    async fn serve_request(&mut self) -> io::Result<bool> {
+        let (server, start_time) = (self.server, Instant::now());
+        let request_timeout = server.config.limits.get_request_timeout();
+        let Received { head, allowed_origin, source } =
+            self.receive_request(start_time + request_timeout).await?;
+        let is_last = head.as_ref().map_or(true, |head| head.is_last);
+        let mut error_status = None;
+        let request = match head {
+            Ok(head) => {
+                let body = &self.input[head.head_length..head.get_request_length()];
+                let request = (!head.is_preflight).then(|| decode(body).map_err(Refusal::from));
+                self.input.drain(..head.get_request_length());
+                request
+            }
+            Err(HttpError { status, reason }) => {
+                error_status = Some(status);
+                Some(Err(Refusal::InvalidRequest(reason)))
+            }
+        };
+        let kind = match &request {
+            Some(Ok(request)) => RequestKind::from(request),
+            _ => RequestKind::Invalid,
+        };
+        let is_admitted = (server.rate_limiter.as_ref())
+            .is_none_or(|limiter| limiter.admit_request(source, kind.is_first_round()));
+        let reply = match request {
+            _ if !is_admitted && error_status.is_none() => {
+                Some(server.node.build_reply(Err(Refusal::RateLimited)))
+            }
+            Some(Ok(request)) => Some(self.call_node(request, kind).await?),
+            Some(Err(refusal)) => Some(server.node.build_reply(Err(refusal))),
+            None => None,
+        };
+        if let Some(reply) = &reply {
+            server.metrics.record_request(kind, reply, start_time.elapsed());
+        }
+        let status = error_status.or(reply.as_ref().map(select_status));
+        let status = status.unwrap_or(StatusCode::NO_CONTENT);
+        let bytes =
+            ResponseHead { status, allowed_origin, is_last }.encode_response(reply.as_ref());
+        let write = async {
+            self.stream.write_all(&bytes).await?;
+            self.stream.flush().await
+        };
+        timeout(request_timeout, write).await??;
+        Ok(is_last)
+    }
+
+    async fn receive_request(&mut self, deadline: Instant) -> io::Result<Received<'a>> {
+        let mut has_timed_out = false;
+        loop {
+            if let Some(received) = self.parse_input(has_timed_out) {
+                return Ok(received);
+            }
+            match timeout_at(deadline, self.read_input()).await {
+                Ok(result) => result?,
+                Err(_) => has_timed_out = true,
+            }
+        }
+    }
+
+    /// Returns `None` if more input is needed.
+    fn parse_input(&self, has_timed_out: bool) -> Option<Received<'a>> {
+        let Server { config, rate_limiter, .. } = self.server;
+        let mut headers = Headers::new();
+        let head = match parse_head(&self.input, &mut headers) {
+            Ok(Some(head)) if head.get_request_length() <= self.input.len() => Ok(head),
+            Ok(_) if has_timed_out => {
+                let timeout = config.limits.get_request_timeout();
+                let reason = format!("the request did not arrive within {timeout:?}");
+                Err(HttpError::new(StatusCode::REQUEST_TIMEOUT, reason))
+            }
+            Ok(_) => return None,
+            Err(error) => Err(error),
+        };
+        let source = rate_limiter.as_ref().map_or(self.address, |limiter| {
+            limiter.identify_source(self.address, headers.iter_forwarded_addresses())
+        });
+        let allowed_origin = find_allowed_origin(&config.cors_origins, headers.get_origin());
+        Some(Received { head, allowed_origin, source })
+    }
+
+    /// Fails if the client leaves before a reply that only it needs.
+    async fn call_node(&mut self, request: Request, kind: RequestKind) -> io::Result<Reply> {
+        let server = self.server;
+        if kind.is_first_round() && !server.shutdown.admit_start() {
+            let refusal = Refusal::NotReady("the node is shutting down".to_owned());
+            return Ok(server.node.build_reply(Err(refusal)));
+        }
+        if kind == RequestKind::Start {
+            server.overload.record_start(!std::mem::replace(&mut self.has_served_start, true));
+        }
+        let _in_flight = server.shutdown.track_request();
         tokio::select! {
             biased;
-            _ = &mut http => return,
-            () = &mut timer => {}
-        }
-        let now = Instant::now();
-        match connection.get_deadline(request_timeout) {
-            Some(deadline) if deadline <= now => return,
-            Some(deadline) => timer.as_mut().reset(deadline.min(now + request_timeout)),
-            None => timer.as_mut().reset(now + request_timeout),
-        }
-    }
-}
-
-async fn accept_tls(
-    server: &Server,
-    stream: TcpStream,
-    address: IpAddr,
-) -> Option<TlsStream<TcpStream>> {
-    let record_failure = |error: io::Error| {
-        tracing::debug!(%address, %error, "TLS handshake failed");
-        server.metrics.record_connection(ConnectionResult::HandshakeFailed);
-    };
-    // After a pause, the backlog holds mostly connections whose clients have left.
-    if stream.ready(Interest::READABLE).await.map_err(record_failure).ok()?.is_read_closed() {
-        server.metrics.record_connection(ConnectionResult::Abandoned);
-        return None;
-    }
-    let acceptor = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream);
-    let handshake = acceptor.await.map_err(record_failure).ok()?;
-    let group = (handshake.client_hello().alpn())
-        .and_then(|mut protocols| protocols.find(|name| name.starts_with(GROUP_PROTOCOL_PREFIX)));
-    let should_shed = match (group, address.to_canonical()) {
-        (Some(group), _) => server.overload.should_shed_connection(group),
-        (None, IpAddr::V4(address)) => server.overload.should_shed_connection(&address.octets()),
-        (None, IpAddr::V6(address)) => {
-            server.overload.should_shed_connection(&address.octets()[..8])
-        }
-    };
-    if should_shed {
-        reset_connection(server, handshake.io, ConnectionResult::Shed);
-        return None;
-    }
-    let config = {
-        let tls = server.tls.borrow();
-        Arc::clone(if group.is_some() { &tls.pinned_config } else { &tls.public_config })
-    };
-    let stream = handshake.into_stream(config).await.map_err(record_failure).ok()?;
-    server.metrics.record_connection(ConnectionResult::Established);
-    Some(stream)
-}
-
-impl Connection {
-    fn get_deadline(&self, request_timeout: Duration) -> Option<Instant> {
-        let idle_timeout = self.server.config.limits.get_idle_timeout();
-        match self.progress.lock().phase {
-            Phase::Idle { since } if self.server.client_connections.is_nearly_full() => {
-                Some(since + idle_timeout.min(request_timeout))
+            error = self.wait_for_close(), if !kind.outlives_client() => {
+                server.metrics.record_abandoned_request(kind);
+                Err(error)
             }
-            Phase::Idle { since } => Some(since + idle_timeout),
-            Phase::ReceivingHead { since } => Some(since + request_timeout),
-            Phase::Handling => None,
+            reply = server.node.handle_request(request) => Ok(reply),
         }
+    }
+
+    async fn wait_for_close(&mut self) -> io::Error {
+        while self.input.len() < MAX_HEAD_BYTES + MAX_REQUEST_BYTES {
+            if let Err(error) = self.read_input().await {
+                return error;
+            }
+        }
+        pending().await
+    }
+
+    /// Appends at most one TLS record to `input`. Cancellation loses nothing.
+    async fn read_input(&mut self) -> io::Result<()> {
+        let bytes = self.stream.fill_buf().await?;
+        let length = bytes.len();
+        self.input.extend_from_slice(bytes);
+        self.stream.consume(length);
+        if length == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 }
 
-impl AsyncRead for ObservedStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let previous_length = buffer.filled().len();
-        let result = ready!(Pin::new(&mut self.stream).poll_read(context, buffer));
-        let mut progress = self.connection.progress.lock();
-        progress.is_closed |= result.is_err() || buffer.filled().len() == previous_length;
-        match progress.phase {
-            Phase::Handling if progress.is_closed => return Poll::Pending,
-            Phase::Idle { .. } => progress.phase = Phase::ReceivingHead { since: Instant::now() },
-            _ => {}
-        }
-        Poll::Ready(result)
-    }
-}
-
-impl AsyncWrite for ObservedStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+impl RequestKind {
+    /// Returns whether the request begins a login, a registration or a reset.
+    fn is_first_round(self) -> bool {
+        matches!(self, Self::Start | Self::Authorize)
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.connection.progress.lock().is_closed {
-            return Poll::Ready(Ok(()));
-        }
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    /// These free guess budget or complete a write, which matters even if nobody reads the reply.
+    fn outlives_client(self) -> bool {
+        matches!(self, Self::Finish | Self::Release | Self::Confirm | Self::Write)
     }
 }

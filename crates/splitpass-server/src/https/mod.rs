@@ -1,15 +1,16 @@
 //! HTTPS for clients.
 
 mod connection;
+mod handshake;
+mod request;
 mod response;
-mod service;
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use tokio::net::{TcpListener, TcpStream};
 
-pub(crate) use self::response::CorsPolicy;
+use self::connection::Connection;
 use crate::monitoring::ConnectionResult;
 use crate::overload::requeue_task;
 use crate::server::Server;
@@ -50,10 +51,22 @@ fn admit_connection(
     };
     let server = Arc::clone(server);
     tokio::spawn(async move {
-        connection::serve_connection(server, stream, address).await;
+        serve_connection(&server, stream, address).await;
         drop((permit, source_permit));
     });
     Ok(())
+}
+
+async fn serve_connection(server: &Server, stream: TcpStream, address: IpAddr) {
+    let mut timer = std::pin::pin!(tokio::time::sleep(server.config.limits.get_request_timeout()));
+    let mut stream = tokio::select! {
+        biased;
+        stream = handshake::accept_tls(server, stream, address) => stream,
+        () = &mut timer => return server.metrics.record_connection(ConnectionResult::HandshakeTimeout),
+    };
+    if let Some(stream) = &mut stream {
+        let _ = Connection::new(server, stream, address).serve_requests(timer).await;
+    }
 }
 
 /// A reset costs one packet and leaves no state in the kernel.
