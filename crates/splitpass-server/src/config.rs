@@ -98,6 +98,8 @@ pub struct LimitConfig {
     pub idle_timeout_ms: NonZeroU32,
     /// The sustained queueing delay above which the node sheds load.
     pub target_queueing_delay_ms: NonZeroU32,
+    /// How long after its last start request a stopping node waits for the finish request.
+    pub shutdown_grace_period_ms: u32,
 }
 
 /// Bounds on each IPv4 address or IPv6 /64 prefix.
@@ -238,6 +240,10 @@ impl LimitConfig {
         Duration::from_millis(self.idle_timeout_ms.get().into())
     }
 
+    pub(crate) fn get_shutdown_grace_period(&self) -> Duration {
+        Duration::from_millis(self.shutdown_grace_period_ms.into())
+    }
+
     pub(crate) fn get_target_queueing_delay(&self) -> Duration {
         Duration::from_millis(self.target_queueing_delay_ms.get().into())
     }
@@ -262,6 +268,7 @@ impl Default for LimitConfig {
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
             target_queueing_delay_ms: require_nonzero::<20>(),
+            shutdown_grace_period_ms: 1_000,
         }
     }
 }

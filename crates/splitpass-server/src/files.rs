@@ -4,6 +4,7 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
@@ -93,7 +94,8 @@ impl Credentials {
     ) -> Result<TlsContext, ServerError> {
         self.verify_keys(config, cluster)?;
         let tls = TlsContext::new(self.identity.clone(), cluster);
-        tls.verify_own_chain().map_err(ServerError::for_file(&config.files.certificate))?;
+        tls.verify_own_chain(Duration::ZERO)
+            .map_err(ServerError::for_file(&config.files.certificate))?;
         Ok(tls)
     }
 

@@ -115,7 +115,7 @@ impl Server {
             client_connections: ConnectionLimit::new(max_connections),
             rate_limiter: RateLimiter::new(&config.rate_limit),
             overload: OverloadControl::new(worker_count, config.limits.get_target_queueing_delay()),
-            shutdown: Shutdown::new(),
+            shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
             metrics: Metrics::default(),
             config,
             node,

@@ -3,13 +3,14 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// How long after its start request a client may still be running Argon2id.
-const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long requests in progress may outlast the grace period.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Shutdown {
     start_time: Instant,
+    /// How long after its start request a client may still be running Argon2id.
+    grace_period: Duration,
     is_draining: AtomicBool,
     /// Milliseconds after `start_time`.
     grace_period_end_ms: AtomicU64,
@@ -20,9 +21,10 @@ pub(crate) struct Shutdown {
 pub(crate) struct InFlightRequest<'a>(&'a Shutdown);
 
 impl Shutdown {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(grace_period: Duration) -> Self {
         Self {
             start_time: Instant::now(),
+            grace_period,
             is_draining: AtomicBool::new(false),
             grace_period_end_ms: AtomicU64::new(0),
             in_flight_count: AtomicUsize::new(0),
@@ -37,7 +39,7 @@ impl Shutdown {
     pub(crate) fn admit_start(&self) -> bool {
         let is_admitted = !self.is_draining();
         if is_admitted {
-            let end_ms = (self.start_time.elapsed() + HANDSHAKE_GRACE_PERIOD).as_millis() as u64;
+            let end_ms = (self.start_time.elapsed() + self.grace_period).as_millis() as u64;
             self.grace_period_end_ms.store(end_ms, Relaxed);
         }
         is_admitted
@@ -63,7 +65,7 @@ impl Shutdown {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, wait_until_idle).await;
+        let _ = tokio::time::timeout(self.grace_period + DRAIN_TIMEOUT, wait_until_idle).await;
     }
 }
 

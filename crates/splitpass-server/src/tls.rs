@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -83,15 +84,17 @@ impl TlsContext {
             .ok_or_else(|| format!("operator {operator} has no valid TLS root in cluster.json"))
     }
 
-    /// Checks that `chain` is valid now under a current root of `operator`.
+    /// Checks that `chain` is valid under a current root of `operator`, `delay` from now.
     pub(crate) fn verify_chain(
         &self,
         operator: OperatorIndex,
         chain: &[CertificateDer<'_>],
+        delay: Duration,
     ) -> Result<(), String> {
         let (leaf, intermediates) = chain.split_first().ok_or("the certificate chain is empty")?;
         let verifier = &self.get_operator(operator)?.verifier;
-        match verifier.verify_client_cert(leaf, intermediates, UnixTime::now()) {
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + delay;
+        match verifier.verify_client_cert(leaf, intermediates, UnixTime::since_unix_epoch(time)) {
             Ok(_) => Ok(()),
             Err(error) => Err(format!(
                 "not valid under the TLS roots of operator {operator} in cluster.json: {error}"
@@ -99,9 +102,9 @@ impl TlsContext {
         }
     }
 
-    /// Checks that other nodes will accept this node's certificate.
-    pub(crate) fn verify_own_chain(&self) -> Result<(), String> {
-        self.verify_chain(self.identity.operator, &self.identity.node_key.cert)
+    /// Checks that other nodes will accept this node's certificate, `delay` from now.
+    pub(crate) fn verify_own_chain(&self, delay: Duration) -> Result<(), String> {
+        self.verify_chain(self.identity.operator, &self.identity.node_key.cert, delay)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The metrics that are read from the node and its store at each scrape.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -11,6 +12,8 @@ use splitpass_protocol::OperatorIndex;
 use super::metrics::Label;
 use crate::server::Server;
 
+const CERTIFICATE_WARNING_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+
 #[rustfmt::skip]
 pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     let login = server.node.get_login_statistics();
@@ -18,6 +21,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     let repair = server.node.get_repair_statistics();
     let recovery = server.node.get_recovery_statistics();
     let store = server.store.get_statistics();
+    let is_expiring = server.tls.borrow().verify_own_chain(CERTIFICATE_WARNING_PERIOD).is_err();
     let connections = &server.client_connections;
 
     for (name, help, value) in [
@@ -50,6 +54,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     for (name, help, value) in [
         ("ready", "Whether the node answers for all its partitions", server.is_ready().into()),
         ("cluster_revision", "The revision of cluster.json", server.node.get_cluster().get_revision()),
+        ("certificate_expires_soon", "Whether the node's certificate is invalid in 30 days", is_expiring.into()),
         ("clock_trusted", "Whether the node trusts its wall clock", recovery.is_time_trusted.into()),
         ("open_connections", "Open client connections", connections.get_open_count() as u64),
         ("max_connections", "The bound on open client connections", connections.get_max_count() as u64),
@@ -79,6 +84,12 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
 
     let account_counts = repair.account_counts_by_key_epoch.into_iter();
     registry.register("accounts", "Registered accounts", build_gauges("key_epoch", account_counts));
+    let lags = repair.feed_lags.into_iter().map(|(peer, lag)| (peer.get().into(), lag.as_secs()));
+    registry.register(
+        "peer_lag_seconds",
+        "Time since the node last reached the end of the operator's commit feeds",
+        build_gauges("peer", lags),
+    );
     let peers = server.config.operator.iter_peers().map(|operator: OperatorIndex| {
         (u32::from(operator.get()), recovery.liveness[operator.to_offset()])
     });

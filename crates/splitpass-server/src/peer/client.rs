@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
@@ -59,7 +60,7 @@ impl PeerClient {
     ) -> Result<Self, ServerError> {
         let identity = TlsIdentity::load_pair(operator, certificate_path, key_path)?;
         let tls = Arc::new(TlsContext::new(identity, cluster));
-        tls.verify_own_chain().map_err(ServerError::for_file(certificate_path))?;
+        tls.verify_own_chain(Duration::ZERO).map_err(ServerError::for_file(certificate_path))?;
         Ok(Self::with_executors(watch::channel(tls).1, Executors::from_current_runtime()))
     }
 

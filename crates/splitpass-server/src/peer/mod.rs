@@ -10,6 +10,7 @@ mod server;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 use splitpass_protocol::OperatorIndex;
@@ -70,7 +71,8 @@ async fn wait_for_revocation(
     chain: Vec<CertificateDer<'static>>,
 ) -> io::Error {
     while tls.changed().await.is_ok() {
-        if let Err(reason) = tls.borrow_and_update().verify_chain(operator, &chain) {
+        if let Err(reason) = tls.borrow_and_update().verify_chain(operator, &chain, Duration::ZERO)
+        {
             return io::Error::other(format!("the peer's certificate is {reason}"));
         }
     }

@@ -2,3 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod dev;
+mod https;
+mod monitoring;
+mod raw_http;
+mod server;

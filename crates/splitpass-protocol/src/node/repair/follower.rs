@@ -38,8 +38,11 @@ pub(super) async fn follow_peers(node: Arc<Node>) {
     loop {
         let assignments = list_assignments(&node);
         followers.retain(|key, (assignment, _)| assignments.get(key) == Some(assignment));
+        node.repair.feed_end_times.lock().retain(|key, _| assignments.contains_key(key));
         for (key, assignment) in assignments {
             followers.entry(key).or_insert_with(|| {
+                let now = node.environment.get_monotonic_time();
+                node.repair.feed_end_times.lock().entry(key).or_insert(now);
                 let (address, ranges) = assignment.clone();
                 let peer = Peer { node: Arc::clone(&node), operator: key.0, address };
                 let (task, handle) = follow_peer(peer, ranges).remote_handle();
@@ -82,6 +85,7 @@ async fn follow_peer(peer: Peer, ranges: Vec<BucketRange>) {
             // During a preload the offers bring the records, and a comparison would duplicate them.
             let last_offer_time = *node.repair.last_offer_time.lock();
             let now = node.environment.get_monotonic_time();
+            node.repair.feed_end_times.lock().insert((peer.operator, peer.address.id), now);
             let is_due = last_comparison_time
                 .max(last_offer_time)
                 .is_none_or(|time| now >= time + COMPARISON_INTERVAL);

@@ -27,7 +27,7 @@ pub use self::summary::{BucketRange, Summary};
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};
 use super::write::{Record, RecordVersion};
 use super::{Node, NodeParameters, StoreError};
-use crate::AccountId;
+use crate::{AccountId, NodeId, OperatorIndex};
 
 /// The most records in one message: about 1.3 MB.
 pub const MAX_RECORDS_PER_MESSAGE: usize = 1024;
@@ -122,6 +122,8 @@ pub struct RepairStatistics {
     pub sync_count: u64,
     /// Pulls that the rate limit turned away.
     pub limited_sync_count: u64,
+    /// By peer operator: the longest time since a follower reached the end of one of its feeds.
+    pub feed_lags: BTreeMap<OperatorIndex, Duration>,
 }
 
 pub(super) struct State {
@@ -131,6 +133,8 @@ pub(super) struct State {
     fetch_lock: futures::lock::Mutex<()>,
     /// The monotonic time of the last [`PeerRequest::Offer`] that brought a record.
     last_offer_time: Mutex<Option<Duration>>,
+    /// The monotonic time at which each follower started or last reached the end of its feed.
+    feed_end_times: Mutex<BTreeMap<(OperatorIndex, NodeId), Duration>>,
     counters: Counters,
 }
 
@@ -159,6 +163,7 @@ impl State {
             sync_limiter: Mutex::default(),
             fetch_lock: futures::lock::Mutex::new(()),
             last_offer_time: Mutex::default(),
+            feed_end_times: Mutex::default(),
             counters: Counters::default(),
         })
     }
@@ -183,6 +188,11 @@ impl Node {
             limited_sync_count: counters.limited_sync_count.load(Ordering::Relaxed),
             ..RepairStatistics::default()
         };
+        let now = self.environment.get_monotonic_time();
+        for (&(operator, _), &time) in self.repair.feed_end_times.lock().iter() {
+            let lag = statistics.feed_lags.entry(operator).or_default();
+            *lag = now.saturating_sub(time).max(*lag);
+        }
         for (status, count) in index.count_shares(&ranges) {
             match status {
                 ShareStatus::Opened { key_epoch } => {

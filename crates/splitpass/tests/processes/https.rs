@@ -1,0 +1,223 @@
+//! The client port: bad input, slow senders, CORS, TLS and limits.
+
+use std::io::{Read, Write};
+use std::num::{NonZeroU32, NonZeroUsize};
+
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use splitpass_crypto::{Ke1, Ke3};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{FinishRequest, Request, Response, StartRequest};
+use splitpass_protocol::{HandshakeId, Timestamp};
+use splitpass_testkit::wait_until;
+
+use crate::raw_http::{
+    ORIGIN, RawConnection, build_post, build_start, connect_tcp, read_metric, start_single_node,
+};
+
+#[test]
+fn bad_http_gets_a_typed_error_with_cors_headers() {
+    let cluster = start_single_node(|_| {});
+    let build_head = |line: &str| format!("{line} HTTP/1.1\r\nOrigin: {ORIGIN}\r\n\r\n").into();
+    for (bytes, expected_status, expected_text) in [
+        (build_head("POST /other"), 404, "/v1/request"),
+        (build_head("GET /v1/request"), 405, "POST"),
+        (build_post("no colon\r\n", b""), 400, "not HTTP/1.1"),
+        (build_post("Content-Length: 1\r\n", b"ab"), 400, "Content-Length"),
+        (build_post("Transfer-Encoding: chunked\r\n", b""), 411, "Content-Length"),
+        (build_post("", &[0; 1 << 20]), 413, "4096 bytes"),
+        (build_post(&format!("Cookie: {}\r\n", "a".repeat(20_000)), b""), 431, "16384 bytes"),
+        (build_post(&"A: b\r\n".repeat(100), b""), 431, "64 headers"),
+    ] {
+        let mut connection = RawConnection::open(&cluster).unwrap();
+        connection
+            .send_bytes(&bytes)
+            .read_response()
+            .assert_refusal(expected_status, expected_text);
+        connection.wait_until_closed();
+    }
+}
+
+#[test]
+fn bad_messages_get_typed_errors_and_keep_the_connection() {
+    let cluster = start_single_node(|_| {});
+    let mut connection = RawConnection::open(&cluster).unwrap();
+    let encode_start = |start| encode(&Request::Start(start));
+    let valid_bytes = encode_start(build_start());
+    let finish = FinishRequest {
+        account: build_start().account,
+        handshake: HandshakeId(rand::random()),
+        ke3: Ke3([0; 64]),
+        expiry: None,
+    };
+    for (body, expected_status, expected_text) in [
+        (vec![], 400, "empty"),
+        (vec![9, 8], 400, "unknown format version 9"),
+        (vec![1, 200], 400, "malformed"),
+        (valid_bytes[..50].to_vec(), 400, "malformed"),
+        ([&valid_bytes[..], &[0]].concat(), 400, "malformed"),
+        (encode_start(StartRequest { ke1: Ke1([0; 96]), ..build_start() }), 400, "element"),
+        (encode_start(StartRequest { ke1: Ke1([255; 96]), ..build_start() }), 400, "element"),
+        (encode_start(StartRequest { timestamp: Timestamp(0), ..build_start() }), 409, "time"),
+        (encode(&Request::Finish(finish.clone())), 409, "handshake"),
+    ] {
+        let response = connection.send_bytes(&build_post("", &body)).read_response();
+        response.assert_refusal(expected_status, expected_text);
+    }
+    assert_eq!(read_metric(&cluster, "splitpass_evaluations_total"), 0.0);
+
+    let start = StartRequest { account: finish.account, ..build_start() };
+    let result = connection.post_request(&Request::Start(start)).decode_result();
+    let Ok(Response::Start(response)) = result else { panic!("{result:?}") };
+    let finish = FinishRequest { handshake: response.evaluation.unwrap().handshake, ..finish };
+    connection.post_request(&Request::Finish(finish)).assert_refusal(403, "proof");
+}
+
+#[test]
+fn only_listed_origins_can_read_responses() {
+    let cluster = start_single_node(|_| {});
+    let mut connection = RawConnection::open(&cluster).unwrap();
+    for (origin, is_allowed) in
+        [(ORIGIN, true), ("https://app.example.com", false), ("null", false)]
+    {
+        let head = format!("OPTIONS /v1/request HTTP/1.1\r\nOrigin: {origin}\r\n\r\n");
+        let response = connection.send_bytes(head.as_bytes()).read_response();
+        assert_eq!(response.status, 204);
+        let allowed_origin = response.headers.get("access-control-allow-origin");
+        assert_eq!(allowed_origin.map(String::as_str), is_allowed.then_some(origin));
+    }
+}
+
+#[test]
+fn requests_may_be_split_or_pipelined() {
+    let cluster = start_single_node(|_| {});
+    let mut connection = RawConnection::open(&cluster).unwrap();
+    let status_bytes = build_post("", &encode(&Request::GetStatus));
+    status_bytes.chunks(7).for_each(|chunk| _ = connection.send_bytes(chunk));
+    assert_eq!(connection.read_response().status, 200);
+
+    let start_bytes = build_post("", &encode(&Request::Start(build_start())));
+    let last_bytes = build_post("Connection: close\r\n", &encode(&Request::GetCluster));
+    connection.send_bytes(&[start_bytes, status_bytes].concat()).send_bytes(&last_bytes);
+    let results = [(); 3].map(|()| connection.read_response().decode_result().unwrap());
+    assert!(matches!(results, [Response::Start(_), Response::Status { .. }, Response::Cluster(_)]));
+    connection.wait_until_closed();
+}
+
+#[test]
+fn slow_and_idle_clients_are_disconnected() {
+    let cluster = start_single_node(|config| {
+        config.limits.request_timeout_ms = NonZeroU32::new(3_000).unwrap();
+        config.limits.idle_timeout_ms = NonZeroU32::new(4_000).unwrap();
+    });
+    let bytes = build_post("", &encode(&Request::GetStatus));
+    let mut slow_connections = [bytes.len() - 1, bytes.len() - 10].map(|length| {
+        let mut connection = RawConnection::open(&cluster).unwrap();
+        connection.send_bytes(&bytes[..length]);
+        connection
+    });
+    let mut idle_connection = RawConnection::open(&cluster).unwrap();
+    let mut slow_handshake = connect_tcp(&cluster).unwrap();
+    slow_handshake.write_all(&[22, 3, 1]).unwrap();
+
+    for connection in &mut slow_connections {
+        connection.read_response().assert_refusal(408, "3s");
+        connection.wait_until_closed();
+    }
+    idle_connection.wait_until_closed();
+    assert_eq!(slow_handshake.read(&mut [0]).unwrap(), 0);
+    assert_eq!(
+        read_metric(&cluster, r#"splitpass_connections_total{result="handshake_timeout"}"#),
+        1.0
+    );
+}
+
+#[test]
+fn every_key_exchange_and_cipher_suite_connects() {
+    let cluster = start_single_node(|_| {});
+    let default_provider = aws_lc_rs::default_provider();
+    let suites = default_provider.cipher_suites.iter().filter(|suite| suite.tls13().is_some());
+    for (&suite, &group) in suites.cycle().zip(&default_provider.kx_groups) {
+        // Simultaneous handshakes share one batch of key exchanges.
+        let connect = || {
+            let (cipher_suites, kx_groups) = (vec![suite], vec![group]);
+            let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider.clone() };
+            let mut connection = RawConnection::open_with(&cluster, provider, &[]).unwrap();
+            assert_eq!(connection.post_request(&Request::GetStatus).status, 200);
+        };
+        std::thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(connect)));
+    }
+
+    let mut socket = connect_tcp(&cluster).unwrap();
+    socket.write_all(&build_post("", b"")).unwrap();
+    let mut record_type = [0];
+    socket.read_exact(&mut record_type).unwrap();
+    assert_eq!(record_type, [21], "plain HTTP gets a TLS alert");
+}
+
+#[test]
+fn browsers_get_the_public_certificate_and_native_clients_the_pinned_one() {
+    let cluster = start_single_node(|_| {});
+    let node_certificate = RawConnection::open(&cluster).unwrap().get_certificate();
+    // Another operator's certificate stands in for one from a public authority.
+    let files = cluster.read_config(2, 1).files;
+    cluster.stop_node(1, 1);
+    cluster.edit_config(1, 1, |config| {
+        config.public_certificate = Some(splitpass_server::PublicCertificateConfig {
+            certificate: files.certificate,
+            certificate_key: files.certificate_key,
+        });
+    });
+    cluster.start_node(1, 1);
+    assert_ne!(RawConnection::open(&cluster).unwrap().get_certificate(), node_certificate);
+    let protocols = ["http/1.1", "splitpass/0123abcd"];
+    let connection = RawConnection::open_with(&cluster, aws_lc_rs::default_provider(), &protocols);
+    assert_eq!(connection.unwrap().get_certificate(), node_certificate);
+}
+
+#[test]
+fn open_connections_are_bounded_in_total_and_per_source() {
+    for result in ["too_many", "rate_limited"] {
+        let cluster = start_single_node(|config| {
+            config.limits.request_timeout_ms = NonZeroU32::new(60_000).unwrap();
+            if result == "too_many" {
+                config.limits.max_connections = NonZeroUsize::new(3).unwrap();
+            } else {
+                config.rate_limit.enabled = true;
+                config.rate_limit.max_open_connections = NonZeroU32::new(3).unwrap();
+            }
+        });
+        let connections = [(); 3].map(|()| RawConnection::open(&cluster).unwrap());
+        assert!(RawConnection::open(&cluster).is_err());
+        let series = format!("splitpass_connections_total{{result=\"{result}\"}}");
+        assert_eq!(read_metric(&cluster, &series), 1.0);
+        drop(connections);
+        wait_until("a connection is accepted", || RawConnection::open(&cluster).is_ok());
+    }
+}
+
+#[test]
+fn starts_are_limited_per_source_and_only_a_trusted_proxy_names_the_source() {
+    for (trusted_network, is_trusted) in [("127.0.0.0/8", true), ("10.0.0.0/8", false)] {
+        let cluster = start_single_node(|config| {
+            config.rate_limit.enabled = true;
+            config.rate_limit.starts_per_second = NonZeroU32::MIN;
+            config.rate_limit.trusted_proxies = vec![trusted_network.parse().unwrap()];
+        });
+        let mut connection = RawConnection::open(&cluster).unwrap();
+        let mut post = |source: &str, request: &Request| {
+            let header = format!("X-Forwarded-For: 198.51.100.7, {source}\r\n");
+            connection.send_bytes(&build_post(&header, &encode(request))).read_response()
+        };
+        let mut post_starts = |get_source: &dyn Fn(u8) -> String| -> Vec<_> {
+            (0..200).map(|index| post(&get_source(index), &Request::Start(build_start()))).collect()
+        };
+        let responses = post_starts(&|_| "192.0.2.1".to_owned());
+        assert!(responses[..10].iter().all(|response| response.status == 200), "the burst");
+        let refused = responses.iter().find(|response| response.status != 200).unwrap();
+        refused.assert_refusal(429, "this address");
+
+        let responses = post_starts(&|index| format!("203.0.113.{index}"));
+        assert_eq!(responses.iter().all(|response| response.status == 200), is_trusted);
+        assert_eq!(post("192.0.2.1", &Request::GetStatus).status, 200);
+    }
+}

@@ -1,0 +1,98 @@
+# Prometheus alerting rules for one operator's nodes, scraped under the job name "splitpass".
+groups:
+  - name: splitpass
+    rules:
+      - alert: SplitpassNodeDown
+        expr: up{job="splitpass"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node does not answer scrapes. Its accounts depend on the other four operators."
+      - alert: SplitpassNodeNotReady
+        expr: splitpass_ready == 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node does not answer for all its partitions. Check its log and the progress of its rebuild."
+      - alert: SplitpassStorageFailing
+        expr: splitpass_storage_healthy == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node cannot write and refuses logins. Free disk space or replace the disk."
+      - alert: SplitpassStoreRolledBack
+        expr: increase(splitpass_rollbacks_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A peer proved that the data directory is an old copy. Find out who restored it."
+      - alert: SplitpassRecordConflict
+        expr: increase(splitpass_record_conflicts_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Two certified records have one version. An operator is faulty or compromised."
+      - alert: SplitpassNoSpareOperator
+        expr: count without (peer) (splitpass_unreachable_peer_nodes > 0) >= 2
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes of two peer operators are unreachable. One more failure may stop logins."
+      - alert: SplitpassPeerUnreachable
+        expr: splitpass_unreachable_peer_nodes > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node of operator {{ $labels.peer }} does not answer heartbeats."
+      - alert: SplitpassPeerLag
+        expr: splitpass_peer_lag_seconds > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node is behind the commit feed of operator {{ $labels.peer }}."
+      - alert: SplitpassClockUntrusted
+        expr: splitpass_clock_trusted == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The wall clock stepped and two peers have not confirmed the time. The node evaluates nothing."
+      - alert: SplitpassOverloaded
+        expr: avg_over_time(splitpass_shed_fraction[5m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node sheds logins. Add cores or nodes."
+      - alert: SplitpassSlowLogins
+        expr: histogram_quantile(0.99, rate(splitpass_request_duration_seconds_bucket{kind="start"}[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The 99th percentile of start requests exceeds 100 ms."
+      - alert: SplitpassSlowDisk
+        expr: rate(splitpass_fsync_seconds_total[5m]) / rate(splitpass_fsyncs_total[5m]) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A group commit takes more than 20 ms on average."
+      - alert: SplitpassConnectionsNearLimit
+        expr: splitpass_open_connections / splitpass_max_connections > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Raise the descriptor limit and limits.max_connections, or add nodes."
+      - alert: SplitpassManyThrottledAccounts
+        expr: splitpass_throttled_accounts > 100 + splitpass_records / 100
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1% of accounts are at their guess limit. Someone is guessing passwords."
+      - alert: SplitpassCertificateExpiresSoon
+        expr: splitpass_certificate_expires_soon == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The node's certificate expires within 30 days. Issue a new one and reload."
+      - alert: SplitpassReloadFailed
+        expr: splitpass_reload_failed == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node still uses its previous keys and certificates, and a restart would fail."
