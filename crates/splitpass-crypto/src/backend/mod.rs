@@ -18,14 +18,10 @@ use zeroize::Zeroizing;
 
 use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
 
-/// Whether the SIMD back end is the default where the processor supports it. It gains a factor of
-/// six, and is off until the baseline is measured: see `journal/simd-backend.md`.
-const IS_SIMD_DEFAULT: bool = false;
-
 static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
     let is_forced = std::env::var_os("SPLITPASS_FORCE_PORTABLE")
         .is_some_and(|value| !value.is_empty() && value != "0");
-    if IS_SIMD_DEFAULT && !is_forced { Backend::get_fastest() } else { Backend::PORTABLE }
+    if is_forced { Backend::PORTABLE } else { Backend::get_fastest() }
 });
 
 thread_local! {
