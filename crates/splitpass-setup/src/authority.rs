@@ -36,7 +36,7 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn generate() -> Result<Self> {
-        let key = Zeroizing::new(KeyPair::generate()?);
+        let key = Zeroizing::new(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
         Ok(Self {
             format_version: FORMAT_VERSION,
             private_key: Zeroizing::new(key.serialize_pem()),
@@ -62,7 +62,7 @@ impl Authority {
         common_name: &str,
         names: Vec<String>,
     ) -> Result<Zeroizing<String>> {
-        let key = Zeroizing::new(KeyPair::generate()?);
+        let key = Zeroizing::new(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
         let mut parameters = build_parameters(common_name, LEAF_LIFETIME);
         parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         parameters.extended_key_usages =
