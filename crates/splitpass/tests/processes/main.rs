@@ -1,8 +1,15 @@
 //! Tests against real node processes, one module per topic.
 #![allow(clippy::unwrap_used)]
 
+mod administration;
+mod background_load;
 mod dev;
 mod https;
+mod maintenance;
 mod monitoring;
+mod operations;
 mod raw_http;
+mod resharding;
+mod rotation;
+mod runbook;
 mod server;

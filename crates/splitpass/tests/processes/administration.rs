@@ -1,0 +1,141 @@
+//! What three operators do together: settings, reset approvals and the replacement of lost keys.
+
+use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, wait_until};
+
+use crate::operations::{NEW_PASSWORD, PASSWORD, administer, run_with_crashes, sign_and_apply};
+
+fn run_program(cluster: &TestCluster, arguments: &[&str]) -> CommandOutput {
+    run_command(&mut cluster.build_command(arguments), "")
+}
+
+#[test]
+fn three_operators_change_the_settings_and_two_cannot() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    cluster.kill_operator(5);
+    let path = cluster.build_path("proposal.json");
+    let changes = ["--min-password-length", "18", "--argon2", "64,2,1"];
+    administer(&cluster, 1, &[&["propose-settings", &path][..], &changes].concat());
+    let preview = cluster.run_operator(2, &["sign", &path]).assert_error("--yes");
+    assert!(preview.stdout.contains("min_password_length: 8 -> 18"), "{preview:?}");
+    for _ in 0..2 {
+        assert!(administer(&cluster, 2, &["sign", &path, "--yes"]).contains("2 of 3"));
+    }
+    cluster.run_operator(2, &["apply", &path]).assert_error("signatures of three operators");
+
+    administer(&cluster, 3, &["sign", &path, "--yes"]);
+    let tampered_path = cluster.build_path("tampered.json");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&tampered_path, text.replace("\"guess_limit\": 12", "\"guess_limit\": 99"))
+        .unwrap();
+    cluster.run_operator(3, &["apply", &tampered_path]).assert_error("not validly signed");
+    assert!(run_with_crashes(&cluster, 4, &["apply", &path]) > 0);
+    cluster.run_operator(1, &["sign", &tampered_path, "--yes"]).assert_error("does not follow");
+
+    cluster.start_node(5, 1);
+    run_program(&cluster, &["update-cluster"]).assert_success();
+    assert_eq!(cluster.read_cluster().get_settings().current_argon2_profile, 1);
+    cluster.register("bob", PASSWORD).assert_result("invalid_input");
+    cluster.register("bob", NEW_PASSWORD).assert_result("ok");
+    cluster.login_through("3,4,5", "bob", NEW_PASSWORD).assert_result("ok");
+    cluster.login("alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn closed_sign_up_needs_the_grant_of_a_listed_registrar() {
+    let cluster = TestCluster::start();
+    cluster.kill_operator(5);
+    let [key_path, grant_path, path] =
+        ["registrar.key", "grant", "proposal.json"].map(|name| cluster.build_path(name));
+    let output = run_program(&cluster, &["setup", "registrar-key", &key_path]).assert_success();
+    let public_key = output.stdout.trim();
+    run_program(&cluster, &["setup", "registrar-key", &key_path]).assert_error("exists");
+    let issue_grant = |name| run_program(&cluster, &["grant", name, "--registrar-key", &key_path]);
+    issue_grant("alice").assert_error("does not list the registrar");
+    let arguments =
+        ["propose-settings", &path, "--sign-up", "grant", "--add-registrar", public_key];
+    administer(&cluster, 1, &arguments);
+    sign_and_apply(&cluster, &path, [2, 3]);
+    cluster.register("alice", PASSWORD).assert_result("invalid_credentials");
+
+    run_program(&cluster, &["update-cluster"]).assert_success();
+    let register =
+        |name| cluster.run_client(&["register", name, "--grant", &grant_path], &[PASSWORD]);
+    std::fs::write(&grant_path, issue_grant("Alice").assert_success().stdout).unwrap();
+    register("bob").assert_result("invalid_credentials");
+    register("alice").assert_result("ok");
+    register("alice").assert_result("conflict");
+
+    std::fs::write(&grant_path, issue_grant("bob").assert_success().stdout).unwrap();
+    administer(&cluster, 1, &["propose-settings", &path, "--remove-registrar", public_key]);
+    sign_and_apply(&cluster, &path, [2, 3]);
+    register("bob").assert_result("invalid_credentials");
+}
+
+#[test]
+fn three_approvals_reset_a_password_once_and_two_do_not() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let request = run_program(&cluster, &["request-reset", "alice", "--json"]).assert_result("ok");
+    let (reset_key, code) = (request.get_string("reset_key"), request.get_string("recovery_code"));
+    let approve = |operator, username| {
+        cluster.run_operator(operator, &["approve-reset", username, "--reset-key", &reset_key])
+    };
+    let reset = |password| cluster.run_client(&["reset", "alice"], &[&code, password]);
+    approve(1, "nobody").assert_error("not registered");
+    approve(1, "alice").assert_success();
+    approve(2, "ALICE").assert_success();
+    reset(NEW_PASSWORD).assert_result("invalid_credentials");
+
+    cluster.kill_all();
+    cluster.start_operators(&[1, 2, 3, 4]);
+    approve(5, "alice").assert_error("unreachable");
+    approve(3, "alice").assert_success();
+    reset(NEW_PASSWORD).assert_result("ok");
+    reset("a third password").assert_result("invalid_credentials");
+    cluster.login("alice", PASSWORD).assert_result("invalid_credentials");
+    cluster.login("alice", NEW_PASSWORD).assert_result("ok");
+    let audit_path = cluster.read_config(3, 1).files.audit_log;
+    wait_until("the audit log has the approval", || {
+        std::fs::read_to_string(&audit_path).unwrap().contains("approve_reset")
+    });
+}
+
+#[test]
+fn three_operators_replace_the_keys_that_one_has_lost() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    cluster.kill_operator(5);
+    let old_path = cluster.build_path("old-operator-5");
+    std::fs::rename(cluster.get_operator_path(5), &old_path).unwrap();
+    let run_setup = |arguments: &[&str]| {
+        let mut command = build_command(&["setup"]);
+        command.args(arguments).arg("--dir").arg(cluster.get_operator_path(5));
+        run_command(&mut command, "a long backup passphrase\n")
+    };
+    let output = run_setup(&["init", "--operator", "5", "--node", &cluster.reserve_address()]);
+    let fingerprint = output.stdout.split_whitespace().nth(1).unwrap();
+
+    let path = cluster.build_path("proposal.json");
+    let entry_path = cluster.get_operator_path(5).join("entry-5.json").display().to_string();
+    let summary = administer(&cluster, 1, &["propose-replacement", &path, "--entry", &entry_path]);
+    assert!(summary.contains(fingerprint), "{summary}");
+    administer(&cluster, 2, &["sign", &path, "--yes"]);
+    cluster.run_operator(2, &["apply", &path]).assert_error("signatures of three operators");
+    let cluster_path = cluster.get_operator_path(3).join("cluster.json").display().to_string();
+    let rejoin = || run_setup(&["rejoin", &path, "--cluster", &cluster_path, "--password-stdin"]);
+    rejoin().assert_error("differs");
+    cluster.kill_operator(4);
+    administer(&cluster, 3, &["sign", &path, "--yes"]);
+    assert!(run_with_crashes(&cluster, 3, &["apply", &path]) > 0);
+    rejoin().assert_success();
+    cluster.run_node_command(5, 1, &["init"]).assert_error("has run before");
+    cluster.start_operators(&[4, 5]);
+
+    // The first login deals a share to the new keys.
+    cluster.login("alice", PASSWORD).assert_result("ok");
+    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+    cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
+    let mut old_command = build_command(&["operator", "--dir", &old_path, "rotate", "prepare"]);
+    run_command(&mut old_command, "").assert_error("certificate is unusable");
+}

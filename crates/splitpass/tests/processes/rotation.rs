@@ -1,0 +1,132 @@
+//! Key rotation, certificate renewal and rolling restarts.
+
+use splitpass_protocol::OperatorIndex;
+use splitpass_testkit::{TestCluster, wait_until};
+
+use crate::background_load::BackgroundLoad;
+use crate::operations::{
+    PASSWORD, administer, fetch_node_status, run_with_crashes, wait_for_records,
+};
+
+fn rotate_keys(cluster: &TestCluster, operator: u8) {
+    for step in ["prepare", "activate", "retire"] {
+        administer(cluster, operator, &["rotate", step]);
+    }
+}
+
+#[test]
+fn rolling_restart_and_rotation_of_all_operators_fail_no_login() {
+    let cluster = TestCluster::start();
+    cluster.register("dormant", PASSWORD).assert_result("ok");
+    let mut load = BackgroundLoad::start(&cluster);
+    for operator in 1..=5 {
+        rotate_keys(&cluster, operator);
+        load = load.wait_for_progress();
+    }
+    for operator in 1..=5 {
+        assert!(cluster.stop_node(operator, 1).success());
+        load = load.wait_for_progress();
+        cluster.start_node(operator, 1);
+    }
+    load.finish();
+
+    // The client's cluster.json lists no key or TLS root that is still in use.
+    assert_eq!(cluster.read_cluster().get_revision(), 0);
+    cluster.login("dormant", PASSWORD).assert_result("ok");
+    let genesis = cluster.read_cluster();
+    let updated = cluster.open_operator(5).get_cluster().clone();
+    for operator in OperatorIndex::ALL {
+        let (old, new) = (genesis.get_operator(operator), updated.get_operator(operator));
+        assert_eq!(new.get_oldest_active_epoch(), 1);
+        let (old, new) = (old.get_current_keys(), new.get_current_keys());
+        assert!(old.signing_key != new.signing_key && old.exchange_key != new.exchange_key);
+        assert!(old.sealing_key != new.sealing_key && old.tls_root != new.tls_root);
+    }
+}
+
+#[test]
+fn rotation_resumes_after_crashes_while_another_operator_is_down() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    cluster.kill_operator(5);
+    for step in ["prepare", "activate", "retire"] {
+        assert!(run_with_crashes(&cluster, 1, &["rotate", step]) > 0);
+        cluster.kill_operator(1);
+        cluster.start_node(1, 1);
+        cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
+    }
+    let entry = cluster.open_operator(1).get_entry().clone();
+    assert_eq!((entry.get_revision(), entry.get_oldest_active_epoch()), (3, 1));
+    cluster.start_node(5, 1);
+    cluster.login_through("1,4,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn steps_wait_for_the_nodes_to_have_the_new_files() {
+    let cluster = TestCluster::start();
+    cluster.run_operator(1, &["rotate", "activate"]).assert_error("rotate prepare");
+    cluster.run_operator(1, &["rotate", "retire"]).assert_error("rotate activate");
+    let files = cluster.read_config(1, 1).files;
+    let paths = [files.operator_keys, files.certificate];
+    let read_files = || paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    let old_files = read_files();
+    administer(&cluster, 1, &["rotate", "prepare"]);
+    let new_files = read_files();
+    for (path, bytes) in paths.iter().zip(old_files) {
+        std::fs::write(path, bytes).unwrap();
+    }
+
+    cluster.run_operator(1, &["rotate", "activate"]).assert_error("node 1 lacks key epoch 1");
+    std::fs::write(&paths[0], &new_files[0]).unwrap();
+    administer(&cluster, 1, &["rotate", "activate"]);
+    cluster.run_operator(1, &["rotate", "retire"]).assert_error("node.pem");
+    assert_eq!(cluster.open_operator(1).get_entry().get_oldest_active_epoch(), 0);
+    std::fs::write(&paths[1], &new_files[1]).unwrap();
+    cluster.run_node_command(1, 1, &["reload"]).assert_success();
+    administer(&cluster, 1, &["rotate", "retire"]);
+}
+
+#[test]
+fn a_sealing_key_is_kept_until_the_last_dormant_account_has_logged_in() {
+    let cluster = TestCluster::start();
+    cluster.register("dormant", PASSWORD).assert_result("ok");
+    wait_for_records(&cluster, 1, 1);
+    rotate_keys(&cluster, 1);
+    assert!(administer(&cluster, 1, &["rotate", "erase"]).contains("Kept epoch 0: 1 accounts"));
+
+    // The rebuilt node opens the share with the retired key.
+    cluster.wipe_node(1, 1);
+    cluster.start_node(1, 1);
+    cluster.login_through("1,2,3", "dormant", PASSWORD).assert_result("ok");
+    wait_until("the login has refreshed the credential", || {
+        fetch_node_status(&cluster, 1)["account_counts_by_key_epoch"]["1"] == 1
+    });
+    assert!(
+        administer(&cluster, 1, &["rotate", "erase"]).contains("Erased the HPKE key of epoch 0")
+    );
+    assert!(cluster.open_operator(1).get_keys().get_sealing_key(0).is_none());
+    cluster.login_through("1,2,3", "dormant", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn a_client_that_missed_four_rotations_still_connects() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    for _ in 0..4 {
+        (1..=3).for_each(|operator| rotate_keys(&cluster, operator));
+    }
+    cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn renewed_certificates_load_without_a_restart() {
+    let cluster = TestCluster::start();
+    let path = cluster.read_config(1, 1).files.certificate;
+    let old_certificate = std::fs::read(&path).unwrap();
+    administer(&cluster, 1, &["renew-certificates"]);
+    assert_ne!(std::fs::read(&path).unwrap(), old_certificate);
+    cluster.run_node_command(1, 1, &["reload"]).assert_success();
+    cluster
+        .run_client(&["register", "alice", "--operators", "1,2,3"], &[PASSWORD])
+        .assert_result("ok");
+}
