@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use splitpass_bench::{check, load, preload, report};
+use splitpass_compare::node;
 
 /// Load generator and benchmarks for Splitpass.
 ///
@@ -20,8 +21,16 @@ enum Command {
     Merge(report::merge::Arguments),
     /// Check recorded histories against the promises.
     Check(check::Arguments),
-    /// Time the login cryptography against opaque-ke.
-    Compare(splitpass_compare::Arguments),
+    /// Time the login cryptography, or whole nodes, against opaque-ke.
+    Compare {
+        #[command(flatten)]
+        cryptography: splitpass_compare::Arguments,
+        #[command(flatten)]
+        node: node::NodeArguments,
+    },
+    /// Run the opaque-ke server of `compare --whole-node`.
+    #[command(hide = true)]
+    PeerServer(node::PeerServerArguments),
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
@@ -30,8 +39,14 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Load(arguments) => load::run(arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
         Command::Check(arguments) => check::run(arguments),
-        Command::Compare(arguments) => {
-            splitpass_compare::run(arguments).map(|()| ExitCode::SUCCESS)
+        Command::Compare { cryptography, node } if node.whole_node => {
+            node::run(&node, cryptography.json).map(|()| ExitCode::SUCCESS)
+        }
+        Command::Compare { cryptography, .. } => {
+            splitpass_compare::run(cryptography).map(|()| ExitCode::SUCCESS)
+        }
+        Command::PeerServer(arguments) => {
+            node::run_peer_server(arguments).map(|()| ExitCode::SUCCESS)
         }
     }
 }
