@@ -1,4 +1,4 @@
-//! Refusals that neither an outage nor the guess limit explains.
+//! Whether an outage or the guess limit explains the refusal of an operation.
 
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -6,6 +6,15 @@ use crate::{Action, Operation, Outage, Outcome, Parameters};
 
 /// Each operator's outages.
 pub(crate) struct Outages([Vec<Outage>; OPERATOR_COUNT]);
+
+/// Tells which operations on one account the cluster had to serve.
+pub(crate) struct Obligations<'a> {
+    outages: &'a Outages,
+    /// The earliest time at which enough attempts had failed to fill the open part of the limit.
+    open_full_us: u64,
+    /// The same for the part that is reserved for the owner's devices.
+    reserve_full_us: u64,
+}
 
 impl Outages {
     pub(crate) fn new(outages: &[Outage]) -> Self {
@@ -27,50 +36,48 @@ impl Outages {
     }
 }
 
-/// Returns the refused operations of one account that the cluster had to serve.
-pub(crate) fn list_wrong_refusals<'a>(
-    parameters: &Parameters,
-    outages: &Outages,
-    operations: &'a [Operation],
-) -> Vec<&'a Operation> {
-    let is_refused = |operation: &&Operation| {
-        operation.action != Action::Guess
-            && matches!(
-                operation.outcome,
-                Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
-            )
-            && outages.has_quorum(operation)
-    };
-    let mut refused: Vec<_> = operations.iter().filter(is_refused).collect();
-    if refused.is_empty() {
-        return refused;
+impl<'a> Obligations<'a> {
+    /// `operations` are sorted by their start.
+    pub(crate) fn new(
+        parameters: &Parameters,
+        outages: &'a Outages,
+        operations: &[Operation],
+    ) -> Self {
+        // A refusal that is itself a violation does not excuse the next one.
+        let may_leave_entry = |operation: &&Operation| {
+            operation.action.is_attempt()
+                && match operation.outcome {
+                    Outcome::Rejected | Outcome::Abandoned => true,
+                    Outcome::Unavailable if !outages.has_quorum(operation) => true,
+                    _ => operation.action == Action::Guess,
+                }
+        };
+        let find_nth_start = |count: usize, includes_guesses: bool| {
+            let attempts = operations.iter().filter(may_leave_entry);
+            let mut attempts =
+                attempts.filter(|attempt| includes_guesses || attempt.action != Action::Guess);
+            attempts.nth(count.saturating_sub(1)).map_or(u64::MAX, |attempt| attempt.start_us)
+        };
+        let guess_limit = parameters.guess_limit as usize;
+        let reserve_count = guess_limit / 3;
+        // Throttled logins may leave entries at an operator that still evaluates at once.
+        let immediate_count = (guess_limit / 4).max(1);
+        Self {
+            outages,
+            open_full_us: find_nth_start(
+                (guess_limit - reserve_count).saturating_sub(immediate_count),
+                true,
+            ),
+            reserve_full_us: find_nth_start(reserve_count, reserve_count == 0),
+        }
     }
-    // A refusal that is itself a violation does not excuse the next one.
-    let may_leave_entry = |operation: &&Operation| {
-        operation.action.is_attempt()
-            && match operation.outcome {
-                Outcome::Rejected | Outcome::Abandoned => true,
-                Outcome::Unavailable => !is_refused(operation),
-                _ => operation.action == Action::Guess,
-            }
-    };
-    let reserve_count = parameters.guess_limit as usize / 3;
-    let open_count = parameters.guess_limit as usize - reserve_count;
-    // Throttled logins may leave entries at an operator that still evaluates at once.
-    let immediate_count = (parameters.guess_limit as usize / 4).max(1);
-    let find_nth_start = |count: usize, needs_device_key: bool| {
-        let attempts = operations.iter().filter(may_leave_entry);
-        let mut attempts = attempts.filter(|attempt| attempt.has_device_key || !needs_device_key);
-        attempts.nth(count.saturating_sub(1)).map(|attempt| attempt.start_us)
-    };
-    let open_full_us = find_nth_start(open_count.saturating_sub(immediate_count), false);
-    let reserve_full_us = find_nth_start(reserve_count, reserve_count > 0);
-    refused.retain(|operation| {
-        let has_begun =
-            |time_us: Option<u64>| time_us.is_some_and(|time_us| time_us <= operation.end_us);
-        let may_be_at_limit =
-            has_begun(open_full_us) && (!operation.has_device_key || has_begun(reserve_full_us));
-        !(operation.action.is_attempt() && operation.outcome != Outcome::Unknown && may_be_at_limit)
-    });
-    refused
+
+    /// Returns whether three operators worked and the account was certainly under its limit.
+    pub(crate) fn must_serve(&self, operation: &Operation) -> bool {
+        let may_be_at_limit = operation.action.is_attempt()
+            && operation.outcome != Outcome::Unknown
+            && self.open_full_us <= operation.end_us
+            && (!operation.has_device_key || self.reserve_full_us <= operation.end_us);
+        operation.action != Action::Guess && !may_be_at_limit && self.outages.has_quorum(operation)
+    }
 }

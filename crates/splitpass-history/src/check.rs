@@ -63,8 +63,9 @@ pub fn check(history: &mut History) -> Report {
         let guess_count = guesses::count_busiest_window(parameters, operations);
         report.account_count += 1;
         report.max_window_guess_count = report.max_window_guess_count.max(guess_count);
+        let account = operations[0].account;
         let mut add_violation = |promise, detail| {
-            report.add_violation(Violation { promise, account: operations[0].account, detail });
+            report.add_violation(Violation { promise, account, detail });
         };
         let guess_bound = guesses::compute_bound(parameters);
         if guess_count > guess_bound {
@@ -77,13 +78,27 @@ pub fn check(history: &mut History) -> Report {
         {
             add_violation(Promise::Validity, format!("{operation:?}"));
         }
-        for operation in availability::list_wrong_refusals(parameters, &outages, operations) {
-            add_violation(Promise::Availability, format!("{operation:?}"));
+        let obligations = availability::Obligations::new(parameters, &outages, operations);
+        for operation in operations.iter() {
+            let is_refused = matches!(
+                operation.outcome,
+                Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
+            );
+            if is_refused && obligations.must_serve(operation) {
+                add_violation(Promise::Availability, format!("{operation:?}"));
+            }
         }
         for (write, operation) in list_revoked_successes(operations) {
             add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
         }
-        if let Err(detail) = linearizability::check_account(parameters, operations) {
+        // Without three honest answers, a wrong evaluation looks like a wrong password.
+        let is_conclusive = |operation: &Operation| {
+            parameters.malicious_count == 0
+                || !(operation.action.is_attempt() && operation.outcome == Outcome::Rejected)
+                || obligations.must_serve(operation)
+        };
+        let operations: Vec<_> = operations.iter().copied().filter(is_conclusive).collect();
+        if let Err(detail) = linearizability::check_account(parameters, &operations) {
             add_violation(Promise::Linearizability, detail);
         }
     }

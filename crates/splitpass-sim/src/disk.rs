@@ -39,13 +39,16 @@ struct State {
 }
 
 impl Disk {
+    /// The longest time that a sync takes on a healthy disk.
+    pub const DEFAULT_SYNC_LATENCY: Duration = Duration::from_millis(2);
+
     /// Returns a disk that durably holds `image`.
     pub fn new(scheduler: &Arc<Scheduler>, image: DiskImage) -> Arc<Self> {
         let initial_position = image.get_position();
         let state = State {
             image,
             unsynced_batches: VecDeque::new(),
-            sync_latency: Duration::from_millis(2),
+            sync_latency: Self::DEFAULT_SYNC_LATENCY,
             is_failing: false,
             is_detached: false,
         };

@@ -9,8 +9,10 @@ mod driver;
 pub mod guesser;
 pub mod malicious;
 mod network;
+pub mod scenario;
 mod scheduler;
 mod simulation;
+pub mod workload;
 
 pub use clock::Clock;
 pub use disk::{Disk, DiskImage};

@@ -1,6 +1,6 @@
 //! The simulated network: delay, loss, duplication, partitions and tampering.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,7 +73,7 @@ pub struct Network {
 struct State {
     conditions: NetworkConditions,
     listeners: BTreeMap<NodeName, (ProcessId, Arc<Node>)>,
-    blocked_links: BTreeSet<(Host, Host)>,
+    blocked_links: BTreeMap<(Host, Host), usize>,
     interceptor: Option<Interceptor>,
 }
 
@@ -131,7 +131,16 @@ impl Network {
 
     /// Silently drops every message from `source` to `destination`, in that direction only.
     pub fn block_link(&self, source: Host, destination: Host) {
-        self.state.lock().blocked_links.insert((source, destination));
+        *self.state.lock().blocked_links.entry((source, destination)).or_default() += 1;
+    }
+
+    /// Undoes one call of [`Self::block_link`].
+    pub fn unblock_link(&self, source: Host, destination: Host) {
+        self.state
+            .lock()
+            .blocked_links
+            .entry((source, destination))
+            .and_modify(|count| *count -= 1);
     }
 
     /// Unblocks all links.
@@ -217,7 +226,7 @@ impl Network {
         self.wait_for_delay().await;
         let is_lost = {
             let state = self.state.lock();
-            state.blocked_links.contains(&(source, destination))
+            state.blocked_links.get(&(source, destination)).is_some_and(|count| *count > 0)
                 || self.scheduler.draw_bool(state.conditions.loss_probability)
         };
         if is_lost {

@@ -1,0 +1,66 @@
+//! Runs the scenarios of a range of seeds on all cores.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use splitpass_history::Outcome;
+use splitpass_sim::scenario::run_scenario;
+
+/// Runs random fault scenarios and checks each history against the promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Prints each scenario's faults and operations.
+    #[arg(long)]
+    verbose: bool,
+}
+
+type Counts = BTreeMap<String, u64>;
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, verbose } = Arguments::parse();
+    let seeds = (seed..seed.saturating_add(count)).into_par_iter();
+    let counts =
+        seeds.map(|seed| run_seed(seed, verbose)).reduce(Counts::new, |mut total, counts| {
+            counts.into_iter().for_each(|(name, count)| *total.entry(name).or_default() += count);
+            total
+        });
+    let failure_count = counts.get("failed seeds").copied().unwrap_or_default();
+    println!("{counts:#?}\n{} passed, {failure_count} failed", count - failure_count);
+    ExitCode::from(u8::from(failure_count > 0))
+}
+
+fn run_seed(seed: u64, verbose: bool) -> Counts {
+    // The panic's message and the seed are already on standard error.
+    let Ok(result) = std::panic::catch_unwind(|| run_scenario(seed)) else {
+        return Counts::from([("failed seeds".to_owned(), 1)]);
+    };
+    let mut counts = Counts::new();
+    if verbose {
+        println!("{}", result.events.join("\n"));
+    }
+    for operation in &result.history.operations {
+        if verbose {
+            println!("{operation:?}");
+        }
+        let outcome = match operation.outcome {
+            Outcome::Ok { .. } => "Ok".to_owned(),
+            outcome => format!("{outcome:?}"),
+        };
+        let action = format!("{:?}", operation.action);
+        let action = action.split(' ').next().unwrap_or_default();
+        *counts.entry(format!("{action} {outcome}")).or_default() += 1;
+    }
+    if let Some(violation) = result.report.examples.first() {
+        println!("seed {seed} violates {:?}: {}", violation.promise, violation.detail);
+        counts.insert("failed seeds".to_owned(), 1);
+    }
+    counts
+}

@@ -1,0 +1,98 @@
+//! The owners and guessers of a scenario.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all, select};
+use splitpass_history::{Action, Outcome};
+use splitpass_protocol::OperatorIndex;
+
+use super::Scenario;
+use crate::Driver;
+use crate::guesser::SUBSETS;
+use crate::workload::Caller;
+
+impl Scenario {
+    pub(super) async fn run_clients(&self) {
+        let owners = join_all((0..self.draw_range(2..=6)).map(|_| self.run_owner()));
+        let guessers = join_all((0..self.draw_range(0..=3)).map(|_| self.run_guesser()));
+        join(owners, guessers).await;
+    }
+
+    /// Finds each account's password, then uses it on each subset of three honest operators.
+    pub(super) async fn log_in_on_all_subsets(&self) {
+        let is_honest = |subset: &&[OperatorIndex; 3]| {
+            !self.malicious_operators.iter().any(|operator| subset.contains(operator))
+        };
+        for account in 0..self.workload.count_accounts() {
+            let mut candidates =
+                self.workload.list_candidate_passwords(account).into_iter().peekable();
+            for subset in SUBSETS.iter().filter(is_honest) {
+                while let Some(&password) = candidates.peek() {
+                    let caller = self.build_caller(self.simulation.create_client_driver(), subset);
+                    match self
+                        .workload
+                        .run_action(caller, account, Action::Login { password })
+                        .await
+                    {
+                        Outcome::Ok { .. } => break,
+                        _ => candidates.next(),
+                    };
+                }
+            }
+        }
+    }
+
+    async fn run_owner(&self) {
+        // A client keeps its `cluster.json` through the scenario's updates.
+        let first_cluster = self.simulation.get_cluster();
+        while self.is_active() {
+            let driver = self.simulation.create_client_driver();
+            if self.draw_bool(0.05) {
+                driver.clock.set_wall_offset(self.draw_range(-100_000_000..100_000_000));
+            }
+            let operators = match self.draw_bool(0.25) {
+                true => &SUBSETS[self.draw_range(0..SUBSETS.len())][..],
+                false => &OperatorIndex::ALL,
+            };
+            let mut caller = self.build_caller(Arc::clone(&driver), operators);
+            if self.draw_bool(0.3) {
+                caller.cluster = Arc::clone(&first_cluster);
+            }
+            caller.stretch_delay = self.draw_duration(0.001, 0.5);
+            caller.has_device_state = self.draw_bool(0.7);
+            let lifetime =
+                if self.draw_bool(0.12) { self.draw_duration(0.001, 0.6) } else { Duration::MAX };
+            let account = self.draw_range(0..self.workload.count_accounts());
+            let action = self.workload.draw_action(account, &*driver);
+            let operation = self.workload.run_action(caller, account, action);
+            select(pin!(operation), pin!(self.simulation.sleep(lifetime))).await;
+            if lifetime != Duration::MAX || self.draw_bool(0.3) {
+                self.simulation.scheduler.kill(driver.process);
+            }
+            self.sleep_randomly(0.01, 8.0).await;
+        }
+    }
+
+    /// Guesses at the first account only, so that the others' refusals have no excuse.
+    async fn run_guesser(&self) {
+        let driver = self.simulation.create_client_driver();
+        while self.is_active() {
+            self.workload
+                .run_guess(self.simulation.get_cluster(), Arc::clone(&driver) as _, 0)
+                .await;
+            self.sleep_randomly(0.02, 1.0).await;
+        }
+    }
+
+    fn build_caller(&self, driver: Arc<Driver>, operators: &[OperatorIndex]) -> Caller {
+        Caller {
+            cluster: self.simulation.get_cluster(),
+            platform: driver,
+            operators: operators.to_vec(),
+            stretch_delay: Duration::ZERO,
+            has_device_state: true,
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! One random run: clients and guessers under random faults, checked against the promises.
+
+mod clients;
+mod faults;
+mod reconfiguration;
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rand::RngExt as _;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::seq::{IndexedRandom as _, SliceRandom as _};
+use splitpass_crypto::Backend;
+use splitpass_history::{History, Outage, Report, check};
+use splitpass_protocol::node::Table;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Timestamp};
+
+use crate::malicious::{Behavior, Coalition};
+use crate::workload::Workload;
+use crate::{Clock, Simulation, SimulationConfig};
+
+/// How long clients and faults run. Guess windows are shorter, so they slide within it.
+const ACTIVE_DURATION: Duration = Duration::from_secs(45);
+/// How long after the last fault every write must be decided and stored at every operator.
+const SETTLING_DURATION: Duration = Duration::from_secs(10);
+const ACCOUNT_COUNT: usize = 3;
+
+/// What [`run_scenario`] recorded and found.
+pub struct ScenarioResult {
+    /// The clients' operations and the outages.
+    pub history: History,
+    /// The checker's result.
+    pub report: Report,
+    /// The configuration and each fault, in words.
+    pub events: Vec<String>,
+}
+
+struct Scenario {
+    simulation: Simulation,
+    workload: Workload,
+    malicious_operators: Vec<OperatorIndex>,
+    /// Operators under a fault, which get no second one.
+    is_faulty: [Cell<bool>; OPERATOR_COUNT],
+    lost_disk_count: Cell<usize>,
+    clock_fault_count: Cell<usize>,
+    outages: RefCell<Vec<Outage>>,
+    events: RefCell<Vec<String>>,
+}
+
+/// Runs the scenario that `seed` determines.
+///
+/// # Panics
+///
+/// If a node panics, does not recover from a fault, or leaves a write undecided.
+pub fn run_scenario(seed: u64) -> ScenarioResult {
+    Backend::get_fastest().run_with(|| {
+        let scenario = Scenario::new(seed);
+        scenario.simulation.block_on(scenario.run());
+        let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
+        history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
+        history.operations = scenario.workload.take_operations();
+        history.outages = scenario.outages.take();
+        ScenarioResult { report: check(&mut history), history, events: scenario.events.take() }
+    })
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let scheduler = crate::Scheduler::new(!seed);
+        let mut config = SimulationConfig::default();
+        let (operators, behavior) = scheduler.draw(|rng| {
+            config.settings.guess_limit = *[6, 12, 12, 90, 90].choose(rng).expect("not empty");
+            config.settings.guess_window_s = *[36, 60].choose(rng).expect("not empty");
+            config.node_counts =
+                [(); OPERATOR_COUNT].map(|()| if rng.random_bool(0.15) { 2 } else { 1 });
+            let mut operators = OperatorIndex::ALL.to_vec();
+            operators.shuffle(rng);
+            operators.truncate(*[0, 0, 0, 0, 0, 0, 1, 2].choose(rng).expect("not empty"));
+            // Together with one stale operator, old versions are a stated limit of the protocol.
+            let mut behaviors = Behavior::list_all();
+            behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
+            (operators, behaviors.choose(rng).expect("not empty").clone())
+        });
+        let mut events = vec![format!(
+            "L = {}, window = {} s, node_counts = {:?}",
+            config.settings.guess_limit, config.settings.guess_window_s, config.node_counts
+        )];
+        let simulation = Simulation::with_config(seed, config);
+        if !operators.is_empty() {
+            events.push(format!("{operators:?} are malicious: {behavior:?}"));
+            Coalition::new(&simulation, &operators, behavior).install();
+        }
+        let outages =
+            operators.iter().map(|&operator| Outage { operator, start_us: 0, end_us: u64::MAX });
+        let clock = Clock::new(&simulation.scheduler);
+        let get_time = move || clock.get_wall_time().saturating_duration_since(Timestamp(0));
+        Self {
+            workload: Workload::new(
+                "user".to_owned(),
+                ACCOUNT_COUNT,
+                get_time,
+                simulation.application_key.clone(),
+            ),
+            simulation,
+            is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
+            lost_disk_count: Cell::new(0),
+            clock_fault_count: Cell::new(0),
+            outages: RefCell::new(outages.collect()),
+            malicious_operators: operators,
+            events: RefCell::new(events),
+        }
+    }
+
+    async fn run(&self) {
+        let fault_loops = join_all((0..self.draw_range(1..=4)).map(|_| self.run_faults()));
+        join(fault_loops, self.run_clients()).await;
+        self.simulation.sleep(SETTLING_DURATION).await;
+        let names = self.simulation.list_nodes();
+        for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {
+            let instances = self.simulation.get_disk(*name).list_rows(Table::Instances);
+            assert!(instances.is_empty(), "{name:?} has {} undecided instances", instances.len());
+        }
+        // With no links between nodes, a stale operator cannot catch up during the last logins.
+        self.log_event("all nodes are isolated".to_owned());
+        for name in &names {
+            self.simulation.partition(&[*name]);
+        }
+        let settings = self.simulation.get_cluster().get_settings().clone();
+        self.simulation
+            .sleep(settings.get_guess_window() + 4 * settings.get_context_lifetime())
+            .await;
+        self.log_in_on_all_subsets().await;
+    }
+
+    fn is_active(&self) -> bool {
+        self.simulation.scheduler.get_elapsed_time() < ACTIVE_DURATION
+    }
+
+    fn draw_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.simulation.scheduler.draw(|rng| rng.random_range(range))
+    }
+
+    fn draw_bool(&self, probability: f64) -> bool {
+        self.simulation.scheduler.draw_bool(probability)
+    }
+
+    /// Draws a duration whose logarithm is uniform, so that short and long ones both occur.
+    fn draw_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
+        Duration::from_secs_f64(self.draw_range(minimum_s.ln()..maximum_s.ln()).exp())
+    }
+
+    async fn sleep_randomly(&self, minimum_s: f64, maximum_s: f64) {
+        self.simulation.sleep(self.draw_duration(minimum_s, maximum_s)).await;
+    }
+
+    fn log_event(&self, event: String) {
+        self.events.borrow_mut().push(format!("{} us: {event}", self.workload.get_time_us()));
+    }
+}
+
+impl Drop for Scenario {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.events.borrow().join("\n"));
+        }
+    }
+}

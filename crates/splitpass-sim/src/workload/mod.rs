@@ -1,0 +1,234 @@
+//! Random operations of every kind on a few accounts, recorded for the history checker.
+//!
+//! The code uses only [`Platform`], so it runs in the simulator and against real test clusters.
+
+mod account;
+mod platform;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::RngExt as _;
+use rand::seq::IndexedRandom as _;
+use splitpass_history::{Action, Operation, Outcome, PasswordId};
+use splitpass_protocol::client::{
+    Client, ClientError, DeviceState, Platform, PlatformRng, RecoveryCode, Session, SessionRequest,
+    WriteReceipt,
+};
+use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+use splitpass_verifier::{ExchangeKey, Verifier};
+
+use self::account::Account;
+use self::platform::SlowPlatform;
+use crate::Simulation;
+use crate::guesser::{Guesser, SUBSETS};
+
+/// Accounts that start unregistered, what their owners know, and all operations so far.
+pub struct Workload {
+    username_prefix: String,
+    accounts: Vec<Mutex<Account>>,
+    operations: Mutex<Vec<Operation>>,
+    get_time: Box<dyn Fn() -> Duration + Send + Sync>,
+    application_key: ExchangeKey,
+}
+
+/// How one operation reaches the cluster.
+#[derive(Clone)]
+pub struct Caller {
+    /// The client's `cluster.json`.
+    pub cluster: Arc<Cluster>,
+    /// The client's machine.
+    pub platform: Arc<dyn Platform>,
+    /// The operators that the client may contact.
+    pub operators: Vec<OperatorIndex>,
+    /// The time added to each Argon2 run, for which a handshake stays open.
+    pub stretch_delay: Duration,
+    /// Whether the client is the owner's usual device.
+    pub has_device_state: bool,
+}
+
+/// Records an operation when dropped: as abandoned, unless it got an outcome.
+struct Recording<'a> {
+    workload: &'a Workload,
+    operation: Operation,
+}
+
+impl Workload {
+    /// `get_time` returns the time since the Unix epoch. `application_key` verifies each session.
+    pub fn new(
+        username_prefix: String,
+        account_count: usize,
+        get_time: impl Fn() -> Duration + Send + Sync + 'static,
+        application_key: ExchangeKey,
+    ) -> Self {
+        Self {
+            username_prefix,
+            accounts: (0..account_count).map(|_| Mutex::default()).collect(),
+            operations: Mutex::default(),
+            get_time: Box::new(get_time),
+            application_key,
+        }
+    }
+
+    /// Returns the number of accounts.
+    pub fn count_accounts(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// Returns the time of the history's clock.
+    pub fn get_time_us(&self) -> u64 {
+        (self.get_time)().as_micros() as u64
+    }
+
+    /// Removes and returns the recorded operations.
+    pub fn take_operations(&self) -> Vec<Operation> {
+        std::mem::take(&mut self.operations.lock())
+    }
+
+    /// Returns the passwords that may be the account's current one, the most recently chosen first.
+    pub fn list_candidate_passwords(&self, account: usize) -> Vec<PasswordId> {
+        self.accounts[account].lock().list_candidates()
+    }
+
+    /// Draws the owner's next action, which sometimes uses an old or wrong password.
+    pub fn draw_action(&self, account: usize, platform: &dyn Platform) -> Action {
+        self.accounts[account].lock().draw_action(&mut PlatformRng(platform))
+    }
+
+    /// Runs and records an `action` from [`Self::draw_action`], or a login. Dropping the future
+    /// records it as abandoned.
+    pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
+        let platform =
+            Arc::new(SlowPlatform::new(Arc::clone(&caller.platform), caller.stretch_delay));
+        let config = Simulation::build_client_config(&caller.operators);
+        let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
+        let mut recording = self.start_recording(account, action, &caller.operators);
+        let (mut device, write_count) = self.accounts[account].lock().begin(action);
+        if !caller.has_device_state {
+            device = DeviceState::default();
+        }
+        let had_device_key = device.device_key.is_some();
+        let call_time = platform.get_monotonic_time();
+        let result = self.call_client(&client, account, action, &mut device).await;
+        let outcome = result.as_ref().map_or_else(Outcome::from, |(outcome, _)| *outcome);
+        let recovery_code = match result {
+            Ok((_, recovery_code)) | Err(ClientError::OutcomeUnknown { recovery_code, .. }) => {
+                recovery_code
+            }
+            Err(_) => None,
+        };
+        let mut account = self.accounts[account].lock();
+        let operation = &mut recording.operation;
+        operation.outcome = outcome;
+        operation.has_device_key = had_device_key && account.is_device_key_current(write_count);
+        if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
+            // No finish request leaves before the first Argon2 run ends.
+            let stretch_time = platform.get_first_stretch_time().unwrap_or(call_time);
+            operation.start_us += (stretch_time - call_time).as_micros() as u64;
+        }
+        account.end(action, outcome, recovery_code, device, write_count);
+        outcome
+    }
+
+    /// Tests one wrong password at three random operators, and records it.
+    pub async fn run_guess(
+        &self,
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        account: usize,
+    ) {
+        let mut rng = PlatformRng(&*platform);
+        let operators = *SUBSETS.choose(&mut rng).expect("there are ten subsets");
+        let password = format!("guess {}", rng.random::<u64>());
+        let guess = Guesser::new(cluster, platform)
+            .prepare_guess(&self.format_username(account), &password);
+        let mut guess = guess.expect("the username and the password are valid");
+        let mut recording = self.start_recording(account, Action::Guess, &operators);
+        guess.request_evaluations(&operators).await;
+        recording.operation.outcome =
+            if guess.is_decided() { Outcome::Rejected } else { Outcome::Unavailable };
+    }
+
+    async fn call_client(
+        &self,
+        client: &Client,
+        account: usize,
+        action: Action,
+        device: &mut DeviceState,
+    ) -> Result<(Outcome, Option<RecoveryCode>), ClientError> {
+        let (username, device) = (&self.format_username(account), Some(device));
+        let format_password = |password: PasswordId| format!("password {password}");
+        let WriteReceipt { version, recovery_code, .. } = match action {
+            Action::Login { password } => {
+                let request = SessionRequest::default();
+                let session =
+                    client.login(username, &format_password(password), &request, device).await?;
+                let outcome = match self.verify_session(client, &session) {
+                    true => Outcome::Ok { version: session.certified.statement.generation },
+                    false => Outcome::Invalid,
+                };
+                return Ok((outcome, None));
+            }
+            Action::Register { new_password } => {
+                client.register(username, &format_password(new_password), None, device).await?
+            }
+            Action::Change { password, new_password } => {
+                let (password, new_password) =
+                    (format_password(password), format_password(new_password));
+                client.change_password(username, &password, &new_password, device).await?
+            }
+            Action::Reset { recovery_code, new_password } => {
+                let recovery_code = self.accounts[account].lock().get_recovery_code(recovery_code);
+                client
+                    .reset(username, &recovery_code, &format_password(new_password), device)
+                    .await?
+            }
+            Action::Delete { password } => {
+                client.delete(username, &format_password(password), device).await?
+            }
+            Action::Guess => unreachable!("run_guess sends guesses"),
+        };
+        Ok((Outcome::Ok { version }, recovery_code))
+    }
+
+    /// Returns whether the application accepts `session` and derives the same key.
+    fn verify_session(&self, client: &Client, session: &Session) -> bool {
+        let (token, proof) = (session.encode_token(), session.compute_proof());
+        let now = Timestamp(0) + (self.get_time)();
+        Verifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
+            .verify(&token, &proof, &self.application_key, None, now)
+            .is_ok_and(|verified| verified.session_key == session.session_key)
+    }
+
+    fn format_username(&self, account: usize) -> String {
+        format!("{}{account}", self.username_prefix)
+    }
+
+    fn start_recording(
+        &self,
+        account: usize,
+        action: Action,
+        operators: &[OperatorIndex],
+    ) -> Recording<'_> {
+        let start_us = self.get_time_us();
+        let operation = Operation {
+            account: account as u64,
+            action,
+            outcome: Outcome::Abandoned,
+            start_us,
+            end_us: start_us,
+            operators: operators.into(),
+            has_device_key: false,
+        };
+        Recording { workload: self, operation }
+    }
+}
+
+impl Drop for Recording<'_> {
+    fn drop(&mut self) {
+        self.operation.end_us = self.workload.get_time_us();
+        self.workload.operations.lock().push(self.operation);
+    }
+}
