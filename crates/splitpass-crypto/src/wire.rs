@@ -11,7 +11,10 @@ macro_rules! define_byte_array {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.write_str(&$crate::macro_support::hex::encode(self.0))
+                let mut digits = [0; 2 * $length];
+                $crate::macro_support::hex::encode_to_slice(self.0, &mut digits)
+                    .map_err(|_| std::fmt::Error)?;
+                formatter.write_str(std::str::from_utf8(&digits).map_err(|_| std::fmt::Error)?)
             }
         }
 

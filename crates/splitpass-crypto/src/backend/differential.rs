@@ -259,6 +259,21 @@ mod tests {
         }
     }
 
+    /// Random batches rarely contain any one of these, such as p - 1, which decodes to `y = 0`.
+    #[test]
+    fn backends_agree_on_every_encoding_near_a_multiple_of_p() {
+        let mut batch = super::GroupBatch::default();
+        for (filler, last_byte) in [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)] {
+            for first_byte in 0..=u8::MAX {
+                let mut encoding = [filler; 32];
+                (encoding[0], encoding[31]) = (first_byte, last_byte);
+                let base = batch.add_base(super::Base::Encoded(encoding));
+                batch.add_sum(&[(&super::Scalar::ONE, base)]);
+            }
+        }
+        super::assert_backends_agree(|| batch.compute().to_vec());
+    }
+
     #[test]
     fn backends_agree_on_constant_and_truncated_inputs() {
         for byte in 0..=u8::MAX {
