@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use splitpass_crypto::{Argon2Profile, ExchangeKey};
 use splitpass_protocol::client::{Client, ClientConfig, PasswordPolicy};
 use splitpass_protocol::cluster::{
-    Cluster, GeneratedCluster, OperatorKeys, Settings, SignUp, generate_cluster,
+    Cluster, EpochKeys, GeneratedCluster, OperatorChange, OperatorKeys, Settings, SignUp,
+    generate_cluster,
 };
 use splitpass_protocol::node::recovery::initialize_store;
 use splitpass_protocol::node::{Node, NodeParameters, StoreOrigin};
@@ -141,6 +142,32 @@ impl Simulation {
     /// Replaces the `cluster.json` with which nodes and clients start. No running node is told.
     pub fn set_cluster(&self, cluster: Arc<Cluster>) {
         self.setup.lock().cluster = cluster;
+    }
+
+    /// As [`Self::set_cluster`], and gives the update to every running node.
+    pub fn publish_cluster(&self, cluster: Cluster) {
+        for name in self.list_nodes().into_iter().filter(|name| self.is_running(*name)) {
+            assert_eq!(self.get_node(name).update_cluster(cluster.get_document()), Ok(()));
+        }
+        self.set_cluster(Arc::new(cluster));
+    }
+
+    /// Replaces all keys of every operator by those of key epoch 1, and retires the previous ones.
+    pub fn rotate_keys(&self) {
+        for operator in OperatorIndex::ALL {
+            let epoch_keys = self.scheduler.draw(EpochKeys::generate);
+            let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
+            let keys = Arc::new(self.get_keys(operator).with_epoch(1, epoch_keys));
+            self.set_keys(&keys);
+            for change in [
+                OperatorChange::AddKeys(public_keys),
+                OperatorChange::ActivateKeys(1),
+                OperatorChange::RetireKeysBefore(1),
+            ] {
+                let cluster = self.get_cluster().change_own_entry(&keys, change);
+                self.publish_cluster(cluster.expect("the change is valid"));
+            }
+        }
     }
 
     /// Returns the private keys of `operator`.

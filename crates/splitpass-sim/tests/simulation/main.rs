@@ -1,7 +1,7 @@
 //! Tests of the production nodes and clients in the deterministic simulator, by topic.
 
+mod client;
 mod harness;
-mod lifecycle;
 mod login;
 mod recovery;
 mod writes;

@@ -1,8 +1,10 @@
 //! Tests against real node processes, one module per topic.
 #![allow(clippy::unwrap_used)]
 
+mod accounts;
 mod administration;
 mod background_load;
+mod client_library;
 mod dev;
 mod https;
 mod maintenance;

@@ -1,15 +1,12 @@
 //! Grants, resets, approvals, deletions and refreshes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use splitpass_crypto::{Argon2Profile, SigningKey};
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::client::{ClientError, RecoveryCode, Session, WriteReceipt};
-use splitpass_protocol::cluster::{
-    Cluster, EpochKeys, OperatorChange, Settings, SignUp, SignedUpdate,
-};
+use splitpass_protocol::cluster::{Settings, SignUp, SignedUpdate};
 use splitpass_protocol::context::{
     build_grant_input, build_grant_proof_input, build_reset_proof_input,
 };
@@ -82,31 +79,6 @@ fn request_authorization(
     let ((statement, first), (_, second), (_, third)) = (send(3)?, send(4)?, send(5)?);
     let authorization = Certified { statement, signatures: [first, second, third] };
     Ok(WriteRequest { authorization, value: value.clone() })
-}
-
-fn publish_cluster(fixture: &Fixture, cluster: Cluster) {
-    for name in fixture.list_nodes() {
-        assert_eq!(fixture.get_node(name).update_cluster(cluster.get_document()), Ok(()));
-    }
-    fixture.set_cluster(Arc::new(cluster));
-}
-
-/// Replaces all keys of every operator and retires the previous ones.
-fn rotate_keys(fixture: &Fixture) {
-    for operator in ALL_OPERATORS.map(get_operator) {
-        let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
-        let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
-        let keys = Arc::new(fixture.get_keys(operator).with_epoch(1, epoch_keys));
-        fixture.set_keys(&keys);
-        for change in [
-            OperatorChange::AddKeys(public_keys),
-            OperatorChange::ActivateKeys(1),
-            OperatorChange::RetireKeysBefore(1),
-        ] {
-            let cluster = fixture.get_cluster().change_own_entry(&keys, change);
-            publish_cluster(fixture, cluster.expect("the change is valid"));
-        }
-    }
 }
 
 #[test]
@@ -334,7 +306,7 @@ fn login_refreshes_an_outdated_argon2_profile_and_sessions_stay_current() {
     });
     let signatures = fixture.sign([1, 2, 3], &update).to_vec();
     let cluster = cluster.append_settings_update(SignedUpdate { update, signatures });
-    publish_cluster(&fixture, cluster.expect("the update is valid"));
+    fixture.publish_cluster(cluster.expect("the update is valid"));
 
     log_in(&fixture, OLD_PASSWORD);
     fixture.advance_time(SETTLEMENT_TIMEOUT);
@@ -353,7 +325,7 @@ fn login_refreshes_an_outdated_argon2_profile_and_sessions_stay_current() {
 fn record_from_before_a_key_rotation_is_rebuilt_counted_and_refreshed() {
     let fixture = Fixture::new(0);
     let stale_request = fixture.authorize_change(OTHER_PASSWORD);
-    rotate_keys(&fixture);
+    fixture.rotate_keys();
     assert_eq!(fixture.submit(&ALL_OPERATORS, &stale_request), vec![Err(Refusal::InvalidProof); 5]);
     fixture.wipe(get_name(5));
     fixture.start(get_name(5));

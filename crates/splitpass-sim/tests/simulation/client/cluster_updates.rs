@@ -1,0 +1,111 @@
+//! Clients whose `cluster.json` is older than the operators'.
+
+use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
+use splitpass_verifier::Verifier;
+
+use super::*;
+
+/// Returns the key epochs of each credential that a client sent to operator 1.
+fn list_written_key_epochs(fixture: &Fixture) -> Vec<[u32; 5]> {
+    let get_epochs = |(name, request): &(_, Request)| match request {
+        Request::Write(write) if *name == get_name(1) => match &write.value {
+            WriteValue::Change(credential) | WriteValue::Refresh(credential) => {
+                Some(credential.header.key_epochs)
+            }
+            _ => None,
+        },
+        _ => None,
+    };
+    fixture.requests.lock().iter().filter_map(get_epochs).collect()
+}
+
+#[test]
+fn login_learns_a_full_key_rotation_and_refreshes_the_credential_once() {
+    let (fixture, mut device) = (Fixture::new(0), DeviceState::default());
+    let mut log_in = || {
+        let session = fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+        fixture.block_on(fixture.client.wait_until_idle());
+        let claims = session.certified.statement;
+        (claims.version, claims.generation, device.device_key.as_ref().unwrap().get_public_key())
+    };
+    let (_, generation, device_key) = log_in();
+    fixture.rotate_keys();
+    assert_eq!(log_in(), (1, generation, device_key));
+    assert_eq!(log_in(), (2, generation, device_key));
+    assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
+    assert_eq!(fixture.client.get_cluster().get_digest(), fixture.get_cluster().get_digest());
+}
+
+#[test]
+fn change_is_never_sealed_to_retired_keys() {
+    let fixture = Fixture::new(1);
+    fixture.rotate_keys();
+    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    fixture.block_on(change).unwrap();
+    assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
+    fixture.log_in(NEW_PASSWORD).0.unwrap();
+}
+
+#[test]
+fn verifier_accepts_new_keys_after_an_update() {
+    let fixture = Fixture::new(2);
+    fixture.rotate_keys();
+    let session = fixture.log_in_with(&fixture.create_client(), PASSWORD, None).0.unwrap();
+    let verify = |cluster| {
+        let (token, proof) = (session.encode_token(), session.compute_proof());
+        let now = fixture.get_clock(get_name(1)).get_wall_time();
+        Verifier::new(cluster, "default").verify(
+            &token,
+            &proof,
+            &fixture.application_key,
+            None,
+            now,
+        )
+    };
+    assert!(verify(fixture.client.get_cluster()).unwrap_err().may_need_cluster_update());
+    fixture.pause(get_name(1));
+    verify(fixture.block_on(fixture.client.update_cluster())).unwrap();
+}
+
+#[test]
+fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_downloads() {
+    let fixture = Fixture::new(3);
+    let (cluster, victim) = (fixture.get_cluster(), get_name(3).operator);
+    let keys = fixture.scheduler.draw(EpochKeys::generate).build_public_keys(vec![9]);
+    let update = cluster.propose_operator_change(victim, OperatorChange::AddKeys(keys));
+    let sign = |operator| fixture.get_keys(get_name(operator).operator).sign(&cluster, &update);
+    let signatures = vec![sign(1), sign(2)];
+    let mut document = cluster.get_document().clone();
+    document.operator_updates[victim.to_offset()].push(SignedUpdate { update, signatures });
+    fixture.edit_replies(move |operator, reply| {
+        if operator <= 2 {
+            reply.cluster_revision = u64::MAX;
+            if let Ok(Response::Cluster(served)) = &mut reply.result {
+                **served = document.clone();
+            }
+        }
+    });
+    (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
+    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    fixture.block_on(change).unwrap();
+    assert_eq!(fixture.list_receivers(|request| *request == Request::GetCluster).len(), 2);
+    assert_eq!(fixture.client.get_cluster().get_digest(), cluster.get_digest());
+}
+
+#[test]
+fn requests_go_to_each_operators_owner_of_the_account() {
+    let config = SimulationConfig { node_counts: [1, 2, 3, 4, 2], ..SimulationConfig::default() };
+    let fixture = Fixture::with_config(4, config);
+    for index in 0..8 {
+        fixture
+            .block_on(fixture.client.register(&format!("user{index}"), PASSWORD, None, None))
+            .unwrap();
+    }
+    let (cluster, requests) = (fixture.get_cluster(), fixture.requests.lock());
+    for (name, request) in requests.iter() {
+        let partition = cluster.get_partition(&request.get_account().unwrap());
+        assert_eq!(name.id, cluster.get_owner(name.operator, partition).id);
+    }
+    assert!(requests.iter().any(|(name, _)| name.id.0 > 1));
+}

@@ -1,0 +1,79 @@
+//! Usernames and passwords that other login systems have mishandled.
+
+use splitpass_protocol::client::{InputError, PasswordPolicy};
+
+use super::*;
+
+/// Registers `password` under a new name, and returns whether each of `attempts` logs in.
+fn try_passwords<const N: usize>(password: &str, attempts: [&str; N]) -> [bool; N] {
+    let fixture = Fixture::new(0);
+    fixture.block_on(fixture.client.register("Bob", password, None, None)).unwrap();
+    attempts.map(|attempt| {
+        let request = SessionRequest::default();
+        let result = fixture.block_on(fixture.client.login("BOB", attempt, &request, None));
+        result.map_err(|error| assert_eq!(error, ClientError::InvalidCredentials)).is_ok()
+    })
+}
+
+#[test]
+fn combining_accent_matches_but_fullwidth_letters_and_case_do_not() {
+    let attempts = ["cafe\u{301}", "\u{ff43}af\u{e9}", "Caf\u{e9}"];
+    assert_eq!(try_passwords("caf\u{e9}", attempts), [true, false, false]);
+}
+
+#[test]
+fn passwords_are_neither_truncated_nor_trimmed() {
+    let [first, second] = ["a", "b"].map(|last| "x".repeat(72) + last);
+    assert_eq!(try_passwords(&first, [&first, &second]), [true, false]);
+    let password = "\"'\\ \u{1f642}\u{2764}\u{fe0f} ";
+    assert_eq!(try_passwords(password, [password, password.trim_end()]), [true, false]);
+}
+
+#[test]
+fn policy_applies_only_when_setting_a_password() {
+    let fixture = Fixture::new(1);
+    let policy = PasswordPolicy { minimum_length: 20, ..PasswordPolicy::default() };
+    let client = fixture.configure_client(|config| config.password_policy = policy);
+    let result = fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None));
+    assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 20 }.into()));
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+    fixture
+        .block_on(client.change_password(USERNAME, PASSWORD, &"\u{e9}".repeat(256), None))
+        .unwrap();
+}
+
+#[test]
+fn clusters_minimum_length_overrides_a_lower_one() {
+    let mut config = SimulationConfig::default();
+    config.settings.min_password_length = 15;
+    let fixture = Fixture::with_config(2, config);
+    let client = fixture.client.with_config(ClientConfig::default());
+    let result = fixture.block_on(client.register("bob", NEW_PASSWORD, None, None));
+    assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
+}
+
+#[test]
+fn invalid_input_is_refused_before_any_request() {
+    let fixture = Fixture::new(3);
+    let (client, oversized) = (&fixture.client, "x".repeat(1 << 20));
+    for (username, password, expected) in [
+        ("bob", "", InputError::EmptyPassword),
+        ("bob", &oversized, InputError::PasswordTooLong),
+        (&oversized, PASSWORD, InputError::UsernameLength(1 << 20)),
+        ("bob\n", PASSWORD, InputError::UsernameCharacters),
+    ] {
+        let request = SessionRequest::default();
+        let errors = [
+            fixture.block_on(client.login(username, password, &request, None)).unwrap_err(),
+            fixture.block_on(client.register(username, password, None, None)).unwrap_err(),
+            fixture.block_on(client.delete(username, password, None)).unwrap_err(),
+        ];
+        assert_eq!(errors, [(); 3].map(|()| expected.clone().into()));
+    }
+    let request = SessionRequest { audience: "unlisted".to_owned(), ..SessionRequest::default() };
+    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, None));
+    assert_eq!(result.unwrap_err(), InputError::UnknownAudience(request.audience).into());
+    let result = fixture.log_in_with(&fixture.create_client_through(&[1, 2]), PASSWORD, None).0;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))));
+    assert!(fixture.requests.lock().is_empty());
+}

@@ -1,0 +1,296 @@
+//! Logins with slow, stale, lying and absent operators.
+
+use itertools::Itertools;
+use splitpass_protocol::Epochs;
+use splitpass_protocol::client::Hedging;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::node::NetworkError;
+
+use super::*;
+
+/// Two round trips and the operators' disk syncs.
+const LOGIN_TIME: Duration = Duration::from_millis(60);
+
+/// Replaces the first `liar_count` operators' evaluations by the key shares in their `KE2`.
+fn corrupt_evaluations(liar_count: u8) -> impl Fn(u8, &mut Reply) {
+    move |operator, reply| {
+        if let Some(evaluation) = get_evaluation(reply).filter(|_| operator <= liar_count) {
+            evaluation.ke2.0.copy_within(224..256, 0);
+        }
+    }
+}
+
+#[test]
+fn login_takes_two_round_trips_with_any_two_operators_paused() {
+    for paused in (1..=5).combinations(2) {
+        let fixture = Fixture::new(0);
+        paused.iter().for_each(|operator| fixture.pause(get_name(*operator)));
+        let (result, duration) = fixture.log_in(PASSWORD);
+        assert!(result.unwrap().get_operators().iter().all(|it| !paused.contains(&it.get())));
+        assert!(duration < LOGIN_TIME, "{duration:?}");
+    }
+}
+
+#[test]
+fn late_operators_replace_two_that_stop_between_the_rounds() {
+    let fixture = Fixture::new(1);
+    fixture.delay_requests(|operator, request| match is_finish(request) {
+        true => delay_if(operator <= 2, NEVER),
+        false => delay_if(operator >= 4, ROUND_TRIP),
+    });
+    let (result, duration) = fixture.log_in(PASSWORD);
+    assert_eq!(result.unwrap().get_operators().map(u8::from), [3, 4, 5]);
+    assert!(duration < LOGIN_TIME + ROUND_TRIP, "{duration:?}");
+}
+
+#[test]
+fn operator_that_answers_after_the_result_gets_ke3_and_one_that_refuses_it_gets_the_token() {
+    let fixture = Fixture::new(2);
+    fixture.intercept(
+        |operator, request| delay_if(operator == 5 && !is_finish(request), 10 * ROUND_TRIP),
+        |operator, reply| {
+            if operator == 4 && matches!(reply.result, Ok(Response::Finish(_))) {
+                reply.result = Err(Refusal::UnknownHandshake);
+            }
+        },
+    );
+    fixture.log_in(PASSWORD).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.list_receivers(is_finish).last(), Some(&5));
+    assert_eq!(fixture.list_receivers(|request| matches!(request, Request::Confirm(_))), [4]);
+    assert_eq!((1..=5).map(|operator| fixture.count_attempts(operator)).sum::<usize>(), 0);
+}
+
+#[test]
+fn two_valid_macs_cause_the_same_requests_as_a_wrong_password() {
+    let record_login = |password| {
+        let fixture = Fixture::new(3);
+        fixture.edit_replies(|operator, reply| {
+            if let Some(evaluation) = get_evaluation(reply).filter(|_| operator >= 3) {
+                evaluation.ke2.0[319] ^= 1;
+            }
+        });
+        let (result, duration) = fixture.log_in(password);
+        fixture.advance_time(TIMEOUT);
+        assert!(fixture.list_receivers(is_finish).is_empty());
+        (result.unwrap_err(), duration, fixture.list_receivers(|_| true))
+    };
+    assert_eq!(record_login(PASSWORD), record_login("wrong"));
+}
+
+#[test]
+fn two_signatures_give_no_session() {
+    let fixture = Fixture::new(4);
+    fixture
+        .delay_requests(|operator, request| delay_if(operator >= 3 && is_finish(request), NEVER));
+    let (result, duration) = fixture.log_in(PASSWORD);
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    assert_eq!(duration, TIMEOUT);
+}
+
+#[test]
+fn wrong_password_is_reported_after_five_answers_or_100_ms_after_the_third() {
+    let (fixture, mut device) = (Fixture::new(5), DeviceState::default());
+    let mut measure_failure = || {
+        let (result, duration) = fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        duration.as_millis()
+    };
+    assert!((20..40).contains(&measure_failure()));
+    fixture.pause(get_name(1));
+    assert!((120..140).contains(&measure_failure()));
+    assert_eq!(measure_failure(), TIMEOUT.as_millis(), "the previous login had four answers");
+}
+
+#[test]
+fn fast_liar_blocks_one_login_but_not_the_next() {
+    let (fixture, mut device) = (Fixture::new(6), DeviceState::default());
+    fixture.intercept(|operator, _| delay_if(operator >= 4, SECOND / 2), corrupt_evaluations(1));
+    let mut log_in = || fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
+    assert_eq!(log_in().unwrap_err(), ClientError::InvalidCredentials);
+    log_in().unwrap();
+}
+
+#[test]
+fn inconsistent_answers_make_the_client_wait_for_a_slow_honest_operator() {
+    let fixture = Fixture::new(7);
+    fixture.intercept(|operator, _| delay_if(operator == 5, 3 * SECOND), corrupt_evaluations(2));
+    assert_eq!(fixture.log_in(PASSWORD).0.unwrap().get_operators().map(u8::from), [3, 4, 5]);
+}
+
+#[test]
+fn disagreeing_tags_are_retried_with_sync_and_reported_as_unavailable() {
+    let fixture = Fixture::new(8);
+    fixture.edit_replies(|operator, reply| {
+        if let Ok(Response::Start(response)) = &mut reply.result {
+            response.version_tag.0[0] ^= operator / 2;
+        }
+    });
+    assert!(matches!(fixture.log_in("wrong").0, Err(ClientError::Unavailable(_))));
+    let starts = fixture.list_starts();
+    assert!(starts.len() > 10);
+    assert!(starts.iter().enumerate().all(|(index, start)| start.sync == (index >= 5)));
+    assert!(starts.iter().map(|start| start.ke1).all_equal());
+    assert_eq!(fixture.count_attempts(1), 1);
+}
+
+#[test]
+fn change_between_the_rounds_is_followed_by_a_new_start() {
+    for (new_password, is_ok) in [(PASSWORD, true), (NEW_PASSWORD, false)] {
+        let fixture = Fixture::new(9);
+        fixture.delay_requests(|_, request| {
+            let is_session = matches!(request, Request::Finish(finish) if finish.expiry.is_none());
+            delay_if(is_session, SECOND / 2)
+        });
+        let (client, request) = (&fixture.client, SessionRequest::default());
+        let (login, change) = fixture.block_on(futures::future::join(
+            client.login(USERNAME, PASSWORD, &request, None),
+            client.change_password(USERNAME, PASSWORD, new_password, None),
+        ));
+        change.unwrap();
+        let expected = if is_ok { Ok(2) } else { Err(ClientError::InvalidCredentials) };
+        assert_eq!(login.map(|session| session.certified.statement.version), expected);
+    }
+}
+
+#[test]
+fn wrong_clock_costs_one_retry_and_no_budget() {
+    for offset_ms in [-86_400_000, 86_400_000] {
+        let fixture = Fixture::new(10);
+        let driver = fixture.create_client_driver();
+        driver.clock.set_wall_offset(offset_ms);
+        let client = Client::new(fixture.get_cluster(), driver, ClientConfig::default());
+        // Two operators report a time that would make the client's error worse.
+        fixture.edit_replies(move |operator, reply| {
+            reply.time.0 = reply.time.0.saturating_add_signed(i64::from(operator <= 2) * offset_ms);
+        });
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+        assert_eq!(fixture.list_starts().len(), 10);
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+        assert_eq!(fixture.list_starts().len(), 15, "the correction is kept");
+        fixture.advance_time(SECOND);
+        assert_eq!(fixture.count_attempts(3), 0);
+    }
+}
+
+#[test]
+fn reservations_without_a_quorum_are_released_and_never_claimed() {
+    let fixture = Fixture::new(11);
+    (0..3).for_each(|_| assert!(fixture.log_in("wrong").0.is_err()));
+    (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
+    fixture.edit_replies(|_, _| {});
+    assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert!(!fixture.list_starts().iter().any(|start| start.claim_reservation));
+    let requests = fixture.requests.lock();
+    let (_, last) = requests.iter().rfind(|(name, _)| *name == get_name(1)).unwrap();
+    assert!(matches!(last, Request::Release { .. }), "{last:?}");
+    assert_eq!(fixture.count_attempts(1), 3);
+}
+
+#[test]
+fn retry_after_is_when_three_operators_have_room() {
+    let fixture = Fixture::new(12);
+    fixture.edit_replies(|operator, reply| {
+        if operator >= 2 && matches!(reply.result, Ok(Response::Start(_))) {
+            reply.result = Err(Refusal::Throttled { retry_after_s: 100 * u32::from(operator) });
+        }
+    });
+    assert_eq!(
+        fixture.log_in(PASSWORD).0.unwrap_err(),
+        ClientError::Throttled { retry_after_s: 300 }
+    );
+}
+
+#[test]
+fn operator_that_missed_a_rebuild_joins_a_quorum_with_the_rebuilt_one() {
+    let fixture = Fixture::new(13);
+    fixture.partition(&[get_name(1)]);
+    fixture.wipe(get_name(5));
+    fixture.start(get_name(5));
+    let rebuilt = fixture.get_node(get_name(5));
+    assert!(fixture.block_on(fixture.wait_until(12 * TIMEOUT, || rebuilt.is_ready())));
+    let client = fixture.create_client_through(&[1, 4, 5]);
+    let session = fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+    let Epochs(epochs) = session.certified.statement.epochs;
+    assert_eq!(epochs[..4], [0, Epochs::EXCLUDED, Epochs::EXCLUDED, 0]);
+    assert!(epochs[4] > 0);
+}
+
+#[test]
+fn two_operators_that_lie_about_epochs_do_not_block_three_that_need_reconciling() {
+    for lie in [[0, 0, 9, 0, 0], [0, 0, 9, 9, 9], [7, 8, 0, 0, 1]] {
+        let fixture = Fixture::new(14);
+        fixture.partition(&[get_name(3)]);
+        fixture.wipe(get_name(5));
+        fixture.start(get_name(5));
+        let rebuilt = fixture.get_node(get_name(5));
+        assert!(fixture.block_on(fixture.wait_until(12 * TIMEOUT, || rebuilt.is_ready())));
+        fixture.edit_replies(move |operator, reply| {
+            if operator <= 2 {
+                reply.result = Err(Refusal::StaleEpochs(Epochs(lie)));
+            }
+        });
+        assert_eq!(fixture.log_in(PASSWORD).0.unwrap().get_operators().map(u8::from), [3, 4, 5]);
+    }
+}
+
+#[test]
+fn unknown_format_version_is_named_and_never_a_wrong_password() {
+    for (newer_count, expected) in [(2, None), (3, Some(ClientError::UnknownFormatVersion(9)))] {
+        let fixture = Fixture::new(15);
+        fixture.network.set_interceptor(move |network, call| {
+            match call.source == Host::Client && call.destination.operator.get() <= newer_count {
+                true => futures::future::ok::<_, NetworkError>(vec![9, 0, 0]).boxed(),
+                false => network.transmit(call),
+            }
+        });
+        let (result, duration) = fixture.log_in(PASSWORD);
+        assert_eq!(result.err(), expected);
+        assert!(duration < SECOND);
+    }
+}
+
+#[test]
+fn operators_text_is_bounded_and_has_no_control_characters() {
+    let fixture = Fixture::new(16);
+    fixture.edit_replies(|_, reply| {
+        reply.result = Err(Refusal::InvalidRequest("\u{1b}[2J\n".repeat(10_000)));
+    });
+    let text = fixture.log_in(PASSWORD).0.unwrap_err().to_string();
+    assert!(text.len() < 2000 && !text.contains(char::is_control), "{text:?}");
+}
+
+#[test]
+fn logins_survive_loss_duplication_and_long_delays() {
+    for (seed, maximum_delay) in (0..20).zip([ROUND_TRIP, SECOND].into_iter().cycle()) {
+        let fixture = Fixture::new(seed);
+        fixture.network.set_conditions(NetworkConditions {
+            minimum_delay: maximum_delay / 2,
+            maximum_delay,
+            loss_probability: if maximum_delay < SECOND { 0.1 } else { 0.0 },
+            duplication_probability: 0.2,
+        });
+        (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
+    }
+}
+
+#[test]
+fn hedging_contacts_the_other_operators_only_after_its_delay() {
+    let (fixture, delay) = (Fixture::new(17), 3 * ROUND_TRIP);
+    let hedging = Some(Hedging { operator_count: 3, delay });
+    let client = fixture.configure_client(|config| config.hedging = hedging);
+    let log_in = || {
+        let (result, duration) = fixture.log_in_with(&client, PASSWORD, None);
+        result.map(|_| duration).unwrap()
+    };
+    assert!((0..20).all(|_| log_in() < LOGIN_TIME));
+    assert_eq!(fixture.list_starts().len(), 60);
+    assert_eq!(fixture.list_receivers(is_finish).iter().unique().count(), 5);
+
+    fixture.pause(get_name(1));
+    let slowest = (0..20).map(|_| log_in()).max().unwrap();
+    assert!((delay..delay + LOGIN_TIME).contains(&slowest), "{slowest:?}");
+    let result = fixture.log_in_with(&client, "wrong", None).0;
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+}

@@ -1,0 +1,210 @@
+//! The native client library: connections, crashes during writes, and the migration example.
+
+#[path = "../../../splitpass-client/examples/migrate_from_bcrypt.rs"]
+#[expect(dead_code, reason = "the example's `main` only parses arguments")]
+mod migrate_from_bcrypt;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use splitpass_client::*;
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_protocol::cluster::{NodeAddress, SignUp, parse_registrar_key};
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Request;
+use splitpass_protocol::{NodeId, OperatorIndex, Timestamp};
+use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster};
+
+const PASSWORD: &str = "correct horse";
+
+/// When all nodes are killed and restarted.
+#[derive(Clone, Copy, PartialEq)]
+enum CrashPoint {
+    BeforeWrite,
+    /// The client does not get the acknowledgement.
+    AfterFirstAcknowledgement,
+}
+
+struct Crasher {
+    cluster: TestCluster,
+    next_crash: Mutex<Option<CrashPoint>>,
+}
+
+struct CrashingPlatform(NativePlatform, Arc<Crasher>);
+
+struct CrashingChannel(Box<dyn Channel>, Arc<Crasher>);
+
+impl Crasher {
+    /// Returns whether `point` was the next crash.
+    fn crash_at(&self, point: CrashPoint) -> bool {
+        let is_due = self.next_crash.lock().unwrap().take_if(|next| *next == point).is_some();
+        if is_due {
+            self.cluster.kill_all();
+            self.cluster.start_operators(&[1, 2, 3, 4]);
+        }
+        is_due
+    }
+}
+
+impl Platform for CrashingPlatform {
+    fn get_monotonic_time(&self) -> Duration {
+        self.0.get_monotonic_time()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        self.0.get_wall_time()
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.0.fill_random(bytes);
+    }
+
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
+        self.0.sleep(duration)
+    }
+
+    fn spawn(&self, task: PlatformFuture<()>) {
+        self.0.spawn(task);
+    }
+
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+        self.0.stretch(oprf_output, profile)
+    }
+
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        operation_id: u32,
+    ) -> Box<dyn Channel> {
+        let channel = self.0.open_channel(cluster, operator, node, operation_id);
+        Box::new(CrashingChannel(channel, Arc::clone(&self.1)))
+    }
+}
+
+impl Channel for CrashingChannel {
+    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
+        let is_write = matches!(decode(&request), Ok(Request::Write(_)));
+        let (reply, crasher) = (self.0.send(request), Arc::clone(&self.1));
+        if !is_write {
+            return reply;
+        }
+        crasher.crash_at(CrashPoint::BeforeWrite);
+        Box::pin(async move {
+            let reply = reply.await?;
+            match crasher.crash_at(CrashPoint::AfterFirstAcknowledgement) {
+                true => Err(ChannelError::Interrupted("the node was killed".to_owned())),
+                false => Ok(reply),
+            }
+        })
+    }
+}
+
+fn build_config() -> ClientConfig {
+    ClientConfig { timeout: TIMEOUT, ..ClientConfig::default() }
+}
+
+async fn request_status(channel: &dyn Channel) -> Result<Vec<u8>, ChannelError> {
+    channel.send(encode(&Request::GetStatus)).await
+}
+
+#[tokio::test]
+async fn each_write_takes_effect_once_when_all_nodes_crash_midway_and_one_stays_down() {
+    let crasher = Arc::new(Crasher { cluster: TestCluster::start(), next_crash: Mutex::default() });
+    let platform = CrashingPlatform(NativePlatform::new(Default::default()), Arc::clone(&crasher));
+    let client = Client::new(crasher.cluster.read_cluster(), Arc::new(platform), build_config());
+    for (username, point) in
+        [("alice", CrashPoint::BeforeWrite), ("bob", CrashPoint::AfterFirstAcknowledgement)]
+    {
+        let schedule_crash =
+            || assert!(crasher.next_crash.lock().unwrap().replace(point).is_none());
+        let get_version = async |password| {
+            let session = client.login(username, password, &Default::default(), None).await;
+            session.map(|session| session.certified.statement.version)
+        };
+        schedule_crash();
+        let code = client.register(username, PASSWORD, None, None).await.unwrap().recovery_code;
+        schedule_crash();
+        client.change_password(username, PASSWORD, "second password", None).await.unwrap();
+        assert_eq!(get_version("second password").await, Ok(2));
+        schedule_crash();
+        client.reset(username, &code.unwrap(), "third password", None).await.unwrap();
+        assert_eq!(get_version("third password").await, Ok(3));
+        schedule_crash();
+        assert_eq!(client.delete(username, "third password", None).await.unwrap().version, 4);
+        assert_eq!(get_version("third password").await, Err(ClientError::InvalidCredentials));
+    }
+}
+
+#[tokio::test]
+async fn channels_share_connections_only_if_reused_and_respect_the_limit() {
+    let test_cluster = TestCluster::start();
+    let (cluster, operator) = (test_cluster.read_cluster(), OperatorIndex::ALL[0]);
+    let node = cluster.get_operator(operator).get_node(NodeId(1)).unwrap();
+    for connections in [ConnectionMode::Fresh, ConnectionMode::Reused] {
+        let platform =
+            NativePlatform::new(NativeOptions { connections, max_connections_per_operator: 1 });
+        let [first, second] = [1, 2].map(|id| platform.open_channel(&cluster, operator, node, id));
+        request_status(&*first).await.unwrap();
+        request_status(&*first).await.unwrap();
+        let result = request_status(&*second).await;
+        let is_refused = matches!(result, Err(ChannelError::NotSent(_)));
+        assert_eq!(is_refused, connections == ConnectionMode::Fresh, "{result:?}");
+        drop(first);
+        request_status(&*second).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn another_operators_certificate_is_refused_before_the_request_is_sent() {
+    let test_cluster = TestCluster::start();
+    let (cluster, [first, second, ..]) = (test_cluster.read_cluster(), OperatorIndex::ALL);
+    let node = cluster.get_operator(second).get_node(NodeId(1)).unwrap();
+    let channel = NativePlatform::new(Default::default()).open_channel(&cluster, first, node, 0);
+    let result = request_status(&*channel).await;
+    let is_refused =
+        matches!(&result, Err(ChannelError::NotSent(text)) if text.contains("certificate"));
+    assert!(is_refused, "{result:?}");
+}
+
+#[tokio::test]
+async fn example_migrates_users_from_bcrypt_at_their_next_login() {
+    let mut options = ClusterOptions::default();
+    options.settings.sign_up = SignUp::Grant;
+    let cluster = TestCluster::start_with(options);
+    cluster.kill_operator(3);
+    let client = create_client(cluster.read_cluster(), build_config());
+    let key_text = std::fs::read_to_string(cluster.get_directory().get_registrar_key_path());
+    let key = parse_registrar_key(&key_text.unwrap()).unwrap();
+    let path = std::path::PathBuf::from(cluster.build_path("htpasswd"));
+    let [alice_line, bob_line] = [("Alice", "weak"), ("bob", PASSWORD)]
+        .map(|(username, password)| format!("{username}:{}\n", bcrypt::hash(password, 4).unwrap()));
+    let restore_database = || std::fs::write(&path, format!("{alice_line}{bob_line}")).unwrap();
+    let is_code_shown = AtomicBool::new(false);
+    let log_in = async |password| {
+        let show_code = |_| assert!(!is_code_shown.swap(true, Ordering::Relaxed));
+        let result =
+            migrate_from_bcrypt::log_in(&client, &key, &path, "alice", password, show_code);
+        result.await.map(drop).map_err(|error| error.downcast::<ClientError>().unwrap())
+    };
+
+    restore_database();
+    assert_eq!(log_in("wrong").await, Err(ClientError::InvalidCredentials));
+    assert_eq!(log_in("weak").await, Ok(()));
+    assert!(is_code_shown.load(Ordering::Relaxed));
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), bob_line);
+    assert_eq!(log_in("weak").await, Ok(()));
+
+    // A hash that a crash left behind does not revive the old password.
+    client.change_password("alice", "weak", PASSWORD, None).await.unwrap();
+    restore_database();
+    assert_eq!(log_in("weak").await, Err(ClientError::InvalidCredentials));
+    assert_eq!(log_in(PASSWORD).await, Ok(()));
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), bob_line);
+}
