@@ -3,9 +3,9 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::{
-    Cluster, ClusterDocument, EpochKeys, NodeAddress, OperatorChange, OperatorKeys,
+    Cluster, ClusterDocument, EpochKeys, KeyPolicy, NodeAddress, OperatorChange, OperatorKeys,
     build_node_tls_name, build_operator_tls_name, parse_versioned_json,
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
@@ -95,6 +95,7 @@ impl OperatorDirectory {
     /// Returns that epoch.
     pub fn prepare_next_keys(&mut self) -> Result<u32> {
         let _lock = self.lock()?;
+        self.ensure_current_keys()?;
         let entry = self.get_entry().clone();
         let key_epoch = entry.get_key_epoch() + 1;
         if entry.get_newest_key_epoch() < key_epoch {
@@ -128,6 +129,7 @@ impl OperatorDirectory {
 
     /// Rewrites the backup and all nodes' directories, with new certificates.
     pub fn write_derived_files(&self) -> Result<()> {
+        self.ensure_current_keys()?;
         write_backup(&self.path)?;
         let operator_name = build_operator_tls_name(self.get_operator());
         let identity = read_authority(&self.path)?.issue_identity("admin", vec![operator_name])?;
@@ -140,6 +142,7 @@ impl OperatorDirectory {
         &self,
         nodes: impl IntoIterator<Item = &'a NodeAddress>,
     ) -> Result<()> {
+        self.ensure_current_keys()?;
         let operator = self.get_operator();
         let authority = read_authority(&self.path)?;
         let template =
@@ -175,8 +178,20 @@ impl OperatorDirectory {
         Ok(lock)
     }
 
+    /// An outdated `operator.key` must never replace the nodes' copies: it lacks an HPKE key.
+    fn ensure_current_keys(&self) -> Result<()> {
+        let key_epoch = self.get_entry().get_newest_key_epoch();
+        let public_keys = self.get_entry().get_keys(key_epoch, KeyPolicy::Historical)?;
+        ensure!(
+            self.keys.get_epoch(key_epoch).is_some_and(|keys| keys.matches(public_keys)),
+            "{} lacks key epoch {key_epoch} of cluster.json; restore the latest keys.backup",
+            self.path.join(KEY_FILE).display()
+        );
+        Ok(())
+    }
+
     fn sign_change(&mut self, change: OperatorChange) -> Result<()> {
-        self.keys.validate(&self.cluster)?;
+        self.ensure_current_keys()?;
         self.save_cluster(self.cluster.change_own_entry(&self.keys, change)?)
     }
 

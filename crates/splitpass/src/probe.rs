@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use splitpass_client::{NativeOptions, NativePlatform, Platform};
 use splitpass_protocol::OperatorIndex;
@@ -65,8 +65,8 @@ pub async fn fetch_documents(
         .collect()
 }
 
-/// Returns `cluster` with the updates that chain from it, and how many nodes replied.
-pub async fn fetch_updates(cluster: &Cluster) -> (Cluster, usize) {
+/// Returns `cluster` with the updates that chain from it. Fails if no node replies.
+pub async fn fetch_updates(cluster: &Cluster) -> Result<Cluster> {
     let targets = list_targets(cluster, SAMPLED_NODE_COUNT);
     let (mut merged, mut reply_count) = (cluster.clone(), 0);
     for ((operator, node), document) in targets.iter().zip(fetch_documents(cluster, &targets).await)
@@ -78,5 +78,6 @@ pub async fn fetch_updates(cluster: &Cluster) -> (Cluster, usize) {
             Err(error) => eprintln!("warning: node {} of operator {operator}: {error}", node.id.0),
         }
     }
-    (merged, reply_count)
+    ensure!(reply_count > 0, "no node of any operator is reachable");
+    Ok(merged)
 }

@@ -51,8 +51,10 @@ struct NodeStatus {
 pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     let cluster = arguments.cluster.load()?;
     let (mut status, newest_revision) = query_status(&cluster).await;
-    if newest_revision > cluster.get_revision() {
-        status = query_status(&fetch_updates(&cluster).await.0).await.0;
+    if newest_revision > cluster.get_revision()
+        && let Ok(updated) = fetch_updates(&cluster).await
+    {
+        status = query_status(&updated).await.0;
     }
     if arguments.json {
         println!("{}", serde_json::to_string(&status)?);
@@ -76,8 +78,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
 /// Rewrites `cluster.json` with the updates that the nodes hold.
 pub async fn update_cluster(file: ClusterFile) -> Result<()> {
     let pinned = file.load()?;
-    let (cluster, reply_count) = fetch_updates(&pinned).await;
-    ensure!(reply_count > 0, "no node is reachable");
+    let cluster = fetch_updates(&pinned).await?;
     if cluster.get_digest() != pinned.get_digest() {
         write_cluster(&file.get_path(), &cluster)?;
     }

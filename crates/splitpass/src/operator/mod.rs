@@ -14,7 +14,7 @@ use splitpass_protocol::THRESHOLD;
 use splitpass_server::AdminRequest;
 use splitpass_setup::{OperatorDirectory, Proposal};
 
-use self::session::AdminSession;
+use self::session::{AdminSession, open_directory};
 use crate::settings::SettingsChanges;
 
 /// The options of `splitpass operator`.
@@ -100,7 +100,15 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         OperatorCommand::Reshard(options) => reshard::reshard(open_session().await?, options).await,
         OperatorCommand::Rotate(command) => rotate::run(open_session().await?, command).await,
         OperatorCommand::RenewCertificates => {
-            let directory = OperatorDirectory::open(&arguments.dir)?;
+            // It works without any node, because expired certificates leave none reachable.
+            let directory = match open_directory(&arguments.dir).await {
+                Ok(directory) => directory,
+                Err(error) => {
+                    let directory = OperatorDirectory::open(&arguments.dir)?;
+                    eprintln!("warning: cannot check that the keys are the latest: {error:#}");
+                    directory
+                }
+            };
             directory.write_derived_files()?;
             print_copy_instructions(&directory);
             Ok(())
@@ -120,7 +128,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             Ok(())
         }
         OperatorCommand::ProposeSettings { proposal: path, changes } => {
-            let directory = open_session().await?.directory;
+            let directory = open_directory(&arguments.dir).await?;
             let settings = changes.apply(directory.get_cluster().get_settings().clone())?;
             sign_proposal(
                 &directory,
@@ -130,7 +138,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             )
         }
         OperatorCommand::ProposeReplacement { proposal: path, entry } => {
-            let directory = open_session().await?.directory;
+            let directory = open_directory(&arguments.dir).await?;
             sign_proposal(
                 &directory,
                 Proposal::for_replacement(directory.get_cluster(), &entry)?,
@@ -140,7 +148,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         }
         OperatorCommand::Sign { proposal: path, yes } => {
             let proposal = Proposal::read(&path)?;
-            sign_proposal(&open_session().await?.directory, proposal, &path, yes)
+            sign_proposal(&open_directory(&arguments.dir).await?, proposal, &path, yes)
         }
         OperatorCommand::Apply { proposal } => {
             let proposal = Proposal::read(&proposal)?;

@@ -23,11 +23,9 @@ pub(super) struct AdminSession {
 }
 
 impl AdminSession {
-    /// Opens the directory and merges the nodes' updates into it, so that no change forks a chain.
+    /// Calls [`open_directory`], and loads the administrator's certificate.
     pub(super) async fn open(path: &Path) -> Result<Self> {
-        let mut directory = OperatorDirectory::open(path)?;
-        let (cluster, _) = fetch_updates(directory.get_cluster()).await;
-        directory.merge_document(cluster.get_document())?;
+        let directory = open_directory(path).await?;
         Ok(Self { client: create_client(&directory, directory.get_cluster())?, directory })
     }
 
@@ -140,6 +138,16 @@ impl AdminSession {
                 },
             )
     }
+}
+
+/// Opens an operator's directory and merges the nodes' updates into it.
+///
+/// A directory from an old backup would otherwise sign a fork of the operator's chain.
+pub(super) async fn open_directory(path: &Path) -> Result<OperatorDirectory> {
+    let mut directory = OperatorDirectory::open(path)?;
+    let cluster = fetch_updates(directory.get_cluster()).await?;
+    directory.merge_document(cluster.get_document())?;
+    Ok(directory)
 }
 
 /// Prints a warning for each error, and returns the number of successes.

@@ -95,6 +95,22 @@ fn the_key_backup_follows_rotations_and_restores_a_lost_operator() {
 }
 
 #[test]
+fn an_outdated_key_backup_signs_nothing_and_overwrites_no_key() {
+    let cluster = TestCluster::start();
+    let [backup, path] = ["keys.backup", "restored"].map(|name| cluster.build_path(name));
+    fs::copy(cluster.open_operator(1).get_backup_path(), &backup).unwrap();
+    administer(&cluster, 1, &["rotate", "prepare"]);
+    let arguments = ["setup", "restore-keys", &backup, "--password-stdin", "--dir", &path];
+    run_command(&mut build_command(&arguments), BACKUP_PASSPHRASE).assert_success();
+    let address = cluster.reserve_address();
+    for arguments in [&["renew-certificates"][..], &["rotate", "prepare"], &["add-node", &address]]
+    {
+        let mut command = build_command(&["operator", "--dir", &path]);
+        run_command(command.args(arguments), "").assert_error("lacks key epoch 1");
+    }
+}
+
+#[test]
 fn a_missing_exposed_or_foreign_key_file_stops_a_node() {
     let (cluster, other) = [(); 2].map(|()| TestCluster::create(ClusterOptions::default())).into();
     cluster.run_node_command(1, 1, &["check"]).assert_success();
