@@ -14,7 +14,12 @@ impl Login {
         let Some(hedging) = self.exchange.operation.client.config.hedging else { return operators };
         self.exchange.hedge_time = Some(self.exchange.get_time() + hedging.delay);
         let skipped_count = usize::from(self.attempt.0[0]) % OPERATOR_COUNT;
-        operators.iter().cycle().skip(skipped_count).take(hedging.operator_count).collect()
+        operators
+            .iter()
+            .cycle()
+            .skip(skipped_count)
+            .take(hedging.operator_count.min(OPERATOR_COUNT))
+            .collect()
     }
 
     /// Restarts the hedging delay for the second round.
