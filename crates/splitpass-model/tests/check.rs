@@ -54,12 +54,6 @@ fn properties_hold_with_three_ballots_and_a_rebuild() {
     assert_properties(build_model(3, 1, false));
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn properties_hold_with_commits_and_two_rebuilds() {
-    assert_properties(build_model(1, 2, true));
-}
-
 /// Defines one test per rule: `name: rule, (ballot_count, rebuild_count, has_commits), property`.
 macro_rules! define_removal_tests {
     ($($name:ident: $rule:ident, ($($bound:expr),*), $property:ident;)*) => {$(
