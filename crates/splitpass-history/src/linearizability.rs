@@ -47,7 +47,28 @@ pub(crate) fn check_account(
             .map_or(Ok(()), |operation| Err(format!("{operation:?}")));
     }
     check_versions(operations)?;
-    let operations = select_constraining_operations(initial_password, operations);
+    let mut operations = select_constraining_operations(initial_password, operations);
+    let result = search_order(initial_password, &operations);
+    if result == CheckResult::Ok {
+        return Ok(());
+    }
+    if result == CheckResult::Illegal && operations.len() <= MAX_LISTED_COUNT {
+        // Lists only the reads that the violation needs.
+        for index in (0..operations.len()).rev() {
+            let operation = operations.remove(index);
+            let is_read = !operation.action.is_write()
+                || matches!(operation.outcome, Outcome::Rejected | Outcome::Taken);
+            if !is_read || search_order(initial_password, &operations) != CheckResult::Illegal {
+                operations.insert(index, operation);
+            }
+        }
+    }
+    let lines =
+        operations.iter().take(MAX_LISTED_COUNT).map(|operation| format!("\n{operation:?}"));
+    Err(format!("{result:?}:{}", lines.collect::<String>()))
+}
+
+fn search_order(initial_password: Option<PasswordId>, operations: &[&Operation]) -> CheckResult {
     let build_entry = |op, call_time, return_time| porcupine_rs::Operation::<AccountModel> {
         client_id: None,
         call_time,
@@ -67,14 +88,7 @@ pub(crate) fn check_account(
             end_time,
         )
     }));
-    match check_operations_timeout(&entries, SEARCH_TIMEOUT) {
-        CheckResult::Ok => Ok(()),
-        result => {
-            let listed = operations.iter().take(MAX_LISTED_COUNT);
-            Err(format!("{result:?}:")
-                + &listed.map(|operation| format!("\n{operation:?}")).collect::<String>())
-        }
-    }
+    check_operations_timeout(&entries, SEARCH_TIMEOUT)
 }
 
 fn is_pending(operation: &Operation) -> bool {
