@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
 use splitpass_protocol::OperatorIndex;
@@ -11,6 +12,7 @@ use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name}
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
+use crate::certificate::MemoizingVerifier;
 use crate::connection::{Connection, connect_tcp};
 use crate::{ConnectionMode, NativeOptions};
 
@@ -57,11 +59,17 @@ impl Endpoint {
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         };
-        let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
+        let (provider, roots) = (Arc::new(provider), Arc::new(roots));
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let mut config = rustls::ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a TLS 1.3 cipher suite")
             .with_root_certificates(roots)
             .with_no_client_auth();
+        // Without a valid root there is no verifier, and the default one rejects every chain.
+        if let Ok(verifier) = verifier.build() {
+            config.dangerous().set_certificate_verifier(Arc::new(MemoizingVerifier::new(verifier)));
+        }
         config.resumption = rustls::client::Resumption::disabled();
         Self {
             revision: entry.get_revision(),

@@ -16,6 +16,7 @@
 //! The flows belong to `splitpass_protocol::client` and run on any [`Platform`]. This crate adds
 //! [`NativePlatform`].
 
+mod certificate;
 mod connection;
 mod endpoint;
 mod platform;
