@@ -7,6 +7,10 @@ use clap::Parser;
 use splitpass_bench::{check, load, preload, report};
 use splitpass_compare::node;
 
+/// A login's five TLS connections allocate a lot: see `journal/load-generator.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Load generator and benchmarks for Splitpass.
 ///
 /// The exit status is 1 for a wrong result or a violated promise, and 2 for any other error.
