@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, OpaqueRecord, PublicSigningKey, SealedShare, WrappedDeviceKey};
 
+use crate::cluster::Cluster;
 use crate::encoding::hash_with_domain;
 use crate::{AccountId, OPERATOR_COUNT, Subject};
 
@@ -105,6 +106,13 @@ pub struct LiveAccount {
     pub recovery_key: PublicSigningKey,
     /// The current credential.
     pub credential: Credential,
+}
+
+/// Returns whether `cluster` would deal with another Argon2 profile or to a newer key.
+pub(crate) fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u32]) -> bool {
+    argon2_profile != cluster.get_settings().current_argon2_profile
+        || std::iter::zip(key_epochs, cluster.get_key_epochs())
+            .any(|(used, current)| *used < current)
 }
 
 impl CredentialHeader {

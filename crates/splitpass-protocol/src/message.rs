@@ -254,6 +254,8 @@ pub struct FinishPayload {
     pub wrapped_device_key: WrappedDeviceKey,
     /// From the credential header: tells the client whether to refresh.
     pub key_epochs: [u32; OPERATOR_COUNT],
+    /// Asks that only one in this many logins refresh an outdated credential.
+    pub refresh_interval: u32,
 }
 
 impl FinishPayload {

@@ -72,13 +72,6 @@ impl Client {
     }
 }
 
-/// Returns whether `cluster` would deal with another Argon2 profile or to a newer key.
-pub(super) fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u32]) -> bool {
-    argon2_profile != cluster.get_settings().current_argon2_profile
-        || std::iter::zip(key_epochs, cluster.get_key_epochs())
-            .any(|(used, current)| *used < current)
-}
-
 fn get_current_profile(cluster: &Cluster) -> Argon2Profile {
     let settings = cluster.get_settings();
     settings.argon2_profiles[usize::from(settings.current_argon2_profile)]

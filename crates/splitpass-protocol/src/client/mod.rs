@@ -33,7 +33,7 @@ use self::login::{Proof, prove_password};
 use self::operation::{Failure, Operation};
 use self::shared::Shared;
 use self::write::{Authority, NewPassword, Write};
-use crate::account::WriteValue;
+use crate::account::{WriteValue, is_outdated};
 use crate::cluster::{Cluster, Settings};
 use crate::encoding::encode;
 use crate::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
@@ -341,8 +341,10 @@ impl Client {
     ) {
         let cluster = self.get_cluster();
         // A client with an old cluster.json would otherwise restore the old profile.
-        if credential::is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
+        if is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
             && operation.list_updated_operators().count() < THRESHOLD
+            && u32::from_le_bytes(self.shared.platform.generate_bytes()) % proof.refresh_interval
+                == 0
             && let Some(device_key) = proof.unwrap_device_key()
             && let Some(guard) = self.shared.begin_refresh(operation.account)
         {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use splitpass_crypto::SigningKey;
 
-use super::credential::is_outdated;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::prove_password;
 use super::operation::{Failure, Operation};
@@ -12,7 +11,7 @@ use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
 use super::{
     Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Username, WriteReceipt,
 };
-use crate::account::{Credential, WriteIntent, WriteValue};
+use crate::account::{Credential, WriteIntent, WriteValue, is_outdated};
 use crate::context::{build_grant_proof_input, build_reset_proof_input};
 use crate::encoding::encode;
 use crate::message::{

@@ -99,6 +99,7 @@ impl Coalition {
             statement,
             wrapped_device_key: credential.header.wrapped_device_key,
             key_epochs: credential.header.key_epochs,
+            refresh_interval: u32::MAX,
         };
         Some(Ok(Response::Finish(payload.encrypt(&session_key))))
     }

@@ -31,6 +31,8 @@ pub(super) struct Proof {
     /// The key epochs that the credential is sealed to.
     pub key_epochs: [u32; OPERATOR_COUNT],
     pub argon2_profile: u8,
+    /// The lowest of the signers' values, so that two operators cannot prevent refreshes. Not zero.
+    pub refresh_interval: u32,
     pub wrapped_device_key: WrappedDeviceKey,
     envelope: OpenedEnvelope,
 }
@@ -71,6 +73,7 @@ struct Login {
     opened: Option<(OpenedEnvelope, u8)>,
     expiry: Option<Timestamp>,
     payloads: SignatureCollector<Statement, CredentialDetails>,
+    refresh_interval: u32,
 }
 
 /// A key that may admit the login to the reserved part of the guess limit.
@@ -173,6 +176,7 @@ impl Login {
             opened: None,
             expiry: None,
             payloads: SignatureCollector::default(),
+            refresh_interval: u32::MAX,
             exchange: Exchange::new(operation),
         })
     }
@@ -292,6 +296,7 @@ impl Login {
     ) -> Result<(), &'static str> {
         let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
         self.may_hold_room[operator.to_offset()] = false;
+        self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
         let details = (payload.wrapped_device_key, payload.key_epochs);
         self.payloads.insert(operator, payload.statement, details, payload.signature)
     }
@@ -300,7 +305,15 @@ impl Login {
         let (certified, (wrapped_device_key, key_epochs)) =
             self.payloads.find_quorum(&mut self.exchange)?;
         let (envelope, argon2_profile) = self.opened.clone()?;
-        Some(Proof { certified, key_epochs, argon2_profile, wrapped_device_key, envelope })
+        let refresh_interval = self.refresh_interval;
+        Some(Proof {
+            certified,
+            key_epochs,
+            argon2_profile,
+            refresh_interval,
+            wrapped_device_key,
+            envelope,
+        })
     }
 
     fn list_offers(&self, predicate: impl Fn(&Offer) -> bool) -> OperatorSet {

@@ -7,7 +7,7 @@ use splitpass_crypto::{ServerHandshake, SymmetricKey};
 use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
 use super::{confirmation, credential, sign_statement};
-use crate::account::Instance;
+use crate::account::{Instance, is_outdated};
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::{
     FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
@@ -140,10 +140,16 @@ async fn build_payload(
     statement: Statement,
     credential: &LoginCredential,
 ) -> FinishPayload {
+    let header = &credential.header;
+    let refresh_interval = match is_outdated(cluster, header.argon2_profile, &header.key_epochs) {
+        true => node.login.refresh_limiter.count_login(node.environment.get_monotonic_time()),
+        false => 1,
+    };
     FinishPayload {
         signature: sign_statement(node, cluster, &statement).await,
         statement,
-        wrapped_device_key: credential.header.wrapped_device_key,
-        key_epochs: credential.header.key_epochs,
+        wrapped_device_key: header.wrapped_device_key,
+        key_epochs: header.key_epochs,
+        refresh_interval,
     }
 }

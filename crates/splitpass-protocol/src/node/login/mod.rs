@@ -11,6 +11,7 @@ mod expiring_map;
 mod finish;
 mod pacer;
 mod peer_check;
+mod refresh;
 mod retention;
 mod start;
 mod statistics;
@@ -72,6 +73,7 @@ pub(super) struct State {
     confirmed: ExpiringMap<AttemptId, u64>,
     retention: retention::Retention,
     checks: peer_check::Schedule,
+    refresh_limiter: refresh::RefreshLimiter,
     counters: statistics::Counters,
 }
 
@@ -84,6 +86,7 @@ impl State {
             confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
             retention: retention::Retention::new(),
             checks: peer_check::Schedule::default(),
+            refresh_limiter: refresh::RefreshLimiter::default(),
             counters: statistics::Counters::default(),
         })
     }

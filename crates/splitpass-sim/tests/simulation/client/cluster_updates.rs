@@ -1,7 +1,10 @@
 //! Clients whose `cluster.json` is older than the operators'.
 
+use futures::future::try_join_all;
+use itertools::Itertools;
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
+use splitpass_protocol::message::Purpose;
 use splitpass_verifier::Verifier;
 
 use super::*;
@@ -108,4 +111,36 @@ fn requests_go_to_each_operators_owner_of_the_account() {
         assert_eq!(name.id, cluster.get_owner(name.operator, partition).id);
     }
     assert!(requests.iter().any(|(name, _)| name.id.0 > 1));
+}
+
+#[test]
+fn refreshes_after_a_rotation_are_limited_whatever_the_login_rate() {
+    const LOGIN_RATE: u32 = 1000;
+    let fixture = Fixture::new(5);
+    let usernames: Vec<_> = (0..100).map(|index| format!("user{index}")).collect();
+    let registrations =
+        usernames.iter().map(|it| fixture.client.register(it, PASSWORD, None, None));
+    fixture.block_on(try_join_all(registrations)).unwrap();
+    fixture.rotate_keys();
+    // No refresh arrives, so every login finds an outdated credential.
+    let is_refresh = |request: &Request| {
+        matches!(request, Request::Start(StartRequest { purpose: Purpose::Write(_), .. }))
+    };
+    fixture.delay_requests(move |_, request| delay_if(is_refresh(request), NEVER));
+    let count_refreshes = || {
+        let starts = fixture.list_starts().into_iter();
+        starts.filter(|it| matches!(it.purpose, Purpose::Write(_))).unique_by(|it| it.ke1).count()
+    };
+    let run_one_second = || {
+        let log_in = async |index: u32| {
+            fixture.sleep(index * SECOND / LOGIN_RATE).await;
+            let username = &usernames[index as usize % usernames.len()];
+            fixture.create_client().login(username, PASSWORD, &Default::default(), None).await
+        };
+        let previous_count = count_refreshes();
+        fixture.block_on(try_join_all((0..LOGIN_RATE).map(log_in))).unwrap();
+        count_refreshes() - previous_count
+    };
+    let counts = [run_one_second(), run_one_second()];
+    assert!((70..200).contains(&counts[1]), "{counts:?}");
 }
