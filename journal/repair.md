@@ -25,6 +25,10 @@ The rejected options were reasoned about and not built.
   counter only at the leaves, which still allows 4,161 sequential requests per peer. It now prunes at every
   level, against a local summary taken before the request, so that writes in flight do not mask a missing
   record. This change was not measured alone.
+- **Totals over groups of 16, 256 and 4,096 buckets are kept in memory.** The first version added up all
+  65,536 buckets for each read of a feed, on the guess that this was negligible. A profile of a loaded real
+  node with 200,000 accounts showed 12 to 15% of its processor time there. A range now takes at most 106
+  additions, and the whole key space 16.
 
 ## Measurements
 

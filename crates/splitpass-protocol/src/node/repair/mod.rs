@@ -1,6 +1,7 @@
 //! Committed records: their storage, the adoption rule and repair. See `docs/writes.md`.
 
 mod adoption;
+mod bucket_tree;
 mod compare;
 mod feed;
 mod follower;
@@ -196,9 +197,9 @@ impl Node {
         for (status, count) in index.count_shares(&ranges) {
             match status {
                 ShareStatus::Opened { key_epoch } => {
-                    statistics.account_counts_by_key_epoch.insert(key_epoch, count);
+                    statistics.account_counts_by_key_epoch.insert(key_epoch, count.into());
                 }
-                ShareStatus::Unreadable => statistics.unreadable_share_count = count,
+                ShareStatus::Unreadable => statistics.unreadable_share_count = count.into(),
             }
         }
         statistics

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_crypto::{Digest, SealedShare};
 
+use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use crate::account::{Credential, LiveAccount};
@@ -31,7 +32,7 @@ pub(super) struct RecordRow {
 
 /// The node's digests and the end of its feed, as last written to the store.
 pub(super) struct Index {
-    buckets: Mutex<BTreeMap<u16, Bucket>>,
+    buckets: Mutex<BucketTree>,
     /// Held while writing, so that the feed's order is the log's order.
     feed_end: Mutex<FeedCursor>,
 }
@@ -121,6 +122,10 @@ impl RecordRow {
         RecordVersion::new(self.version, self.digest, write, abort)
     }
 
+    fn build_bucket(&self, account: &AccountId) -> Bucket {
+        Bucket::from_record(account, &self.get_version(), self.get_share_status())
+    }
+
     pub(super) fn get_share_status(&self) -> Option<ShareStatus> {
         self.shares.as_ref().map(|(status, _)| *status)
     }
@@ -149,10 +154,10 @@ pub(super) fn read_version(
 impl Index {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         let rows = parameters.store.scan(Table::Digests, &[0; 2], &[0xff; 2], 1 << 16)?;
-        let buckets = rows
-            .iter()
-            .map(|(key, value)| Ok((u16::from_be_bytes(parse_key(key)?), decode(value)?)))
-            .collect::<Result<_, StoreError>>()?;
+        let mut buckets = BucketTree::default();
+        for (key, value) in rows {
+            buckets.set_bucket(u16::from_be_bytes(parse_key(&key)?), &decode(&value)?);
+        }
         let feed_end = FeedCursor::load_end(parameters)?;
         Ok(Self { buckets: Mutex::new(buckets), feed_end: Mutex::new(feed_end) })
     }
@@ -163,20 +168,16 @@ impl Index {
 
     /// Returns the summary of the records in `ranges`.
     pub(super) fn summarize_ranges(&self, ranges: &[BucketRange]) -> Summary {
-        let buckets = self.buckets.lock();
-        let selected = ranges.iter().flat_map(|range| buckets.range(range.first..=range.last));
-        selected.map(|(_, bucket)| bucket.summary).fold(Summary::default(), Summary::add_summary)
+        let mut total = Summary::default();
+        self.buckets.lock().visit_ranges(ranges, |it| total = total.add_summary(it.summary));
+        total
     }
 
     /// Returns the number of registered accounts in `ranges` by the state of this operator's share.
-    pub(super) fn count_shares(&self, ranges: &[BucketRange]) -> BTreeMap<ShareStatus, u64> {
-        let buckets = self.buckets.lock();
-        let selected = ranges.iter().flat_map(|range| buckets.range(range.first..=range.last));
-        let mut totals = BTreeMap::new();
-        for (status, count) in selected.flat_map(|(_, bucket)| &bucket.share_counts) {
-            *totals.entry(*status).or_default() += u64::from(*count);
-        }
-        totals
+    pub(super) fn count_shares(&self, ranges: &[BucketRange]) -> BTreeMap<ShareStatus, u32> {
+        let mut total = Bucket::default();
+        self.buckets.lock().visit_ranges(ranges, |bucket| total.add_bucket(bucket));
+        total.share_counts
     }
 }
 
@@ -193,15 +194,16 @@ impl<'a> RecordBatch<'a> {
         held: Option<&RecordRow>,
         rows: Option<(&RecordRow, &LoginRecord)>,
     ) {
-        let bucket = self.buckets.entry(get_bucket(account)).or_insert_with_key(|number| {
-            self.node.repair.index.buckets.lock().get(number).cloned().unwrap_or_default()
-        });
+        let bucket = self
+            .buckets
+            .entry(get_bucket(account))
+            .or_insert_with_key(|number| self.node.repair.index.buckets.lock().get_bucket(*number));
         if let Some(held) = held {
-            bucket.remove_record(account, &held.get_version(), held.get_share_status());
+            bucket.subtract_bucket(&held.build_bucket(account));
         }
         let key = &account.0;
         if let Some((row, login)) = rows {
-            bucket.add_record(account, &row.get_version(), row.get_share_status());
+            bucket.add_bucket(&row.build_bucket(account));
             self.batch.put(Table::Records, key, row).put(Table::Logins, key, login);
         } else {
             self.batch.delete(Table::Records, key).delete(Table::Logins, key);
@@ -229,12 +231,7 @@ impl<'a> RecordBatch<'a> {
             *feed_end = new_end;
         }
         let mut buckets = index.buckets.lock();
-        for (number, bucket) in self.buckets {
-            match bucket.summary.record_count {
-                0 => buckets.remove(&number),
-                _ => buckets.insert(number, bucket),
-            };
-        }
+        self.buckets.iter().for_each(|(number, bucket)| buckets.set_bucket(*number, bucket));
         Ok(())
     }
 }

@@ -124,29 +124,30 @@ impl Summary {
 }
 
 impl Bucket {
-    pub(super) fn add_record(
-        &mut self,
+    /// Returns a bucket that holds one record.
+    pub(super) fn from_record(
         account: &AccountId,
         version: &RecordVersion,
         share: Option<ShareStatus>,
-    ) {
-        self.summary = self.summary.add_summary(Summary::from_record(account, version));
-        if let Some(share) = share {
-            *self.share_counts.entry(share).or_default() += 1;
+    ) -> Self {
+        let share_counts = share.into_iter().map(|status| (status, 1)).collect();
+        Self { summary: Summary::from_record(account, version), share_counts }
+    }
+
+    pub(super) fn add_bucket(&mut self, other: &Self) {
+        self.summary = self.summary.add_summary(other.summary);
+        for (status, count) in &other.share_counts {
+            *self.share_counts.entry(*status).or_default() += count;
         }
     }
 
-    pub(super) fn remove_record(
-        &mut self,
-        account: &AccountId,
-        version: &RecordVersion,
-        share: Option<ShareStatus>,
-    ) {
-        self.summary = self.summary.add_summary(Summary::from_record(account, version).negate());
-        if let Some(count) = share.and_then(|share| self.share_counts.get_mut(&share)) {
-            *count -= 1;
-            self.share_counts.retain(|_, count| *count > 0);
-        }
+    /// Removes the records of `other`, which are all in this bucket.
+    pub(super) fn subtract_bucket(&mut self, other: &Self) {
+        self.summary = self.summary.add_summary(other.summary.negate());
+        self.share_counts.retain(|status, count| {
+            *count -= other.share_counts.get(status).unwrap_or(&0);
+            *count > 0
+        });
     }
 }
 
@@ -172,12 +173,12 @@ mod tests {
         let account = AccountId([1; 32]);
         let first = RecordVersion::new(1, Digest([1; 32]), None, None);
         let second = RecordVersion { abort_count: 1, ..first };
-        let (mut updated, mut copied) = (Bucket::default(), Bucket::default());
-        updated.add_record(&account, &first, Some(ShareStatus::Unreadable));
-        copied.add_record(&account, &second, None);
-        assert_ne!(updated.summary.checksum, copied.summary.checksum);
-        updated.remove_record(&account, &first, Some(ShareStatus::Unreadable));
-        updated.add_record(&account, &second, None);
+        let original = Bucket::from_record(&account, &first, Some(ShareStatus::Unreadable));
+        let copied = Bucket::from_record(&account, &second, None);
+        assert_ne!(original.summary.checksum, copied.summary.checksum);
+        let mut updated = original.clone();
+        updated.subtract_bucket(&original);
+        updated.add_bucket(&copied);
         assert_eq!(updated, copied);
     }
 }

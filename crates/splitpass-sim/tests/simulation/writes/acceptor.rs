@@ -220,16 +220,19 @@ fn reproposal_after_the_expiry_must_repeat_the_latest_accept() {
     fixture.advance_time(MAX_AUTHORIZATION_LIFETIME * 2);
 
     let (instance, ballot) = (latest.get_instance(), fixture.build_ballot(1));
-    let repropose = |first: &Accepted, reports: [(u8, Option<&Accepted>); 3]| {
-        let promises = reports.map(|(signer, accepted)| {
+    let sign_promises = |ballot, reports: [(u8, Option<&Accepted>); 3]| {
+        reports.map(|(signer, accepted)| {
             let accepted = accepted.map(Accepted::get_digest);
             let [signature] = fixture.sign([signer], &Promise { instance, ballot, accepted });
             SignedPromise { accepted, signature }
-        });
+        })
+    };
+    let send_accept = |first: &Accepted, promises| {
         let request = Box::new(Accepted { ballot, proposal: first.proposal.clone() });
         let request = PeerRequest::Accept { request, promises: Some(Box::new(promises)) };
         fixture.call_acceptor(ballot.operator, ACCEPTOR, request)
     };
+    let repropose = |first, reports| send_accept(first, sign_promises(ballot, reports));
     let reports = [(1, Some(&earlier)), (2, None), (5, Some(&latest))];
     assert_response!(repropose(&earlier, reports), Err(Refusal::InvalidProof));
     assert_response!(
@@ -240,6 +243,12 @@ fn reproposal_after_the_expiry_must_repeat_the_latest_accept() {
         repropose(&latest, [(1, Some(&latest)), (2, None), (2, None)]),
         Err(Refusal::InvalidProof)
     );
+
+    let mut concealed = sign_promises(ballot, reports);
+    concealed[2].accepted = None;
+    assert_response!(send_accept(&earlier, concealed), Err(Refusal::InvalidProof));
+    let replayed = sign_promises(Ballot { time: ballot.time - MILLISECOND, ..ballot }, reports);
+    assert_response!(send_accept(&latest, replayed), Err(Refusal::InvalidProof));
 
     // Operators 1 and 2 claim to have accepted a value that no third operator heard of in time.
     let revived = fixture.build_proposal(&request, earlier.ballot, [1, 2, 1]);
