@@ -57,3 +57,10 @@ promises beyond the third, which only disable steps, and proposing with the thir
 The gain is confined to several ballots. Both models sort the nodes that never rebuild and drop replies that
 can have no further effect; those two reductions were not measured alone. Two ballots with two rebuilds were
 not checked to the end. The model found no violation in the protocol.
+
+## Do the tests notice a missing rule?
+
+In a scratch copy, 36 checks in the acceptor, proposer, adoption rule and authorization were disabled one at
+a time, and the simulator's write tests were run for each. All but one made a test fail. The survivor was the
+verification of the promises' signatures in a re-proposal: the test varied what the promises reported and
+always signed them correctly. It now also sends an edited and a replayed promise, and fails without the check.

@@ -7,6 +7,7 @@ use futures::future::{join_all, select};
 use splitpass_protocol::message::{WriteOutcome, WriteRequest};
 use splitpass_protocol::node::PeerRequest;
 use splitpass_protocol::node::write::{self, RecentWrite};
+use splitpass_sim::NetworkConditions;
 
 use super::fixture::*;
 
@@ -138,4 +139,28 @@ fn split_writes_settle_on_one_password_after_a_partition() {
         assert_eq!(fixture.wait_until_settled(&ALL_OPERATORS).state, state);
     }
     assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
+#[test]
+fn contended_write_settles_on_a_slow_network_with_only_three_operators() {
+    for (seed, quorum) in (0..100).zip(list_quorums().into_iter().cycle()) {
+        let fixture = Fixture::new(seed);
+        let request = fixture.authorize_change(NEW_PASSWORD);
+        fixture.drop_peer_requests(|_, _| true);
+        run_partial_ballot(&fixture, &request, [1, 3, 5], &[1, 3, 5][..seed as usize / 10 % 4]);
+        fixture.advance_time(OUTAGE_DURATION + Duration::from_millis(37 * seed));
+        for operator in ALL_OPERATORS.into_iter().filter(|operator| !quorum.contains(operator)) {
+            fixture.pause(get_name(operator));
+        }
+        for name in fixture.list_nodes() {
+            fixture.get_disk(name).set_sync_latency(Duration::from_millis(50));
+        }
+        fixture.network.set_conditions(NetworkConditions {
+            minimum_delay: Duration::from_millis(25),
+            maximum_delay: Duration::from_millis(150),
+            ..NetworkConditions::default()
+        });
+        fixture.network.clear_interceptor();
+        fixture.wait_until_settled(&quorum);
+    }
 }
