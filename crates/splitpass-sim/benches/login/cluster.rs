@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt as _;
 use futures::future::{BoxFuture, pending, poll_fn, ready};
 use rand::Rng as _;
+use rustix::time::{ClockId, clock_gettime};
 use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, CryptoError, Dealer, Digest, Ke3, NewCredential,
     PublicSigningKey, SignJob, Signature, StartJob, StartOutput, WrappedDeviceKey, Zeroizing,
@@ -38,7 +39,7 @@ pub struct BenchCluster {
 pub struct Shared {
     /// Whether calls to the fifth operator never complete.
     pub is_peer_paused: AtomicBool,
-    /// The longest single poll of one of the first node's background tasks.
+    /// The most CPU time in a single poll of one of the first node's background tasks.
     pub longest_poll_us: AtomicU64,
     nodes: OnceLock<Vec<Arc<Node>>>,
     output: StartOutput,
@@ -55,13 +56,17 @@ pub fn derive_account(index: u64) -> AccountId {
     AccountId(splitpass_crypto::compute_digest("account", &[&index.to_le_bytes()]).0)
 }
 
-/// Awaits `future` and passes the duration of each of its polls to `record`.
-pub async fn time_polls<T>(future: impl Future<Output = T>, mut record: impl FnMut(Duration)) -> T {
+/// Awaits `future` and passes the duration of each of its polls, on `clock`, to `record`.
+pub async fn time_polls<T>(
+    future: impl Future<Output = T>,
+    clock: ClockId,
+    mut record: impl FnMut(Duration),
+) -> T {
     let mut future = pin!(future);
     poll_fn(|context| {
-        let start_time = Instant::now();
+        let start_time = clock_gettime(clock);
         let poll = future.as_mut().poll(context);
-        record(start_time.elapsed());
+        record((clock_gettime(clock) - start_time).try_into().unwrap_or_default());
         poll
     })
     .await
@@ -203,7 +208,7 @@ impl Environment for BenchEnvironment {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         let (shared, is_measured) = (Arc::clone(&self.shared), self.operator.get() == 1);
-        tokio::spawn(time_polls(task, move |duration| {
+        tokio::spawn(time_polls(task, ClockId::ThreadCPUTime, move |duration| {
             if is_measured {
                 shared.longest_poll_us.fetch_max(duration.as_micros() as u64, Relaxed);
             }

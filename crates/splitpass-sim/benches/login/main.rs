@@ -4,11 +4,13 @@
 
 mod cluster;
 
+use std::alloc::System;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use futures::future::try_join_all;
+use rustix::time::ClockId;
 use splitpass_crypto::{Element, Ke1, Signature};
 use splitpass_protocol::Nonce;
 use splitpass_protocol::message::{
@@ -22,6 +24,9 @@ const SAMPLE_COUNT: u64 = 200_000;
 /// The number of requests in progress at one time.
 const BATCH_LENGTH: u64 = 200;
 const PEAK_RATE: u64 = 30_000;
+
+#[global_allocator]
+static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, usize::MAX);
 
 fn main() -> anyhow::Result<()> {
     let runtime =
@@ -77,7 +82,6 @@ async fn measure_requests(cluster: &BenchCluster) -> anyhow::Result<()> {
 
 /// Runs the peak rate on one node, and pauses a peer after 40 s.
 async fn measure_paused_peer(cluster: &BenchCluster) -> anyhow::Result<()> {
-    let initial_bytes = read_heap_bytes()?;
     for second in 1..=100 {
         cluster.shared.is_peer_paused.store(second > 40, Relaxed);
         run_second(async |index| {
@@ -85,7 +89,7 @@ async fn measure_paused_peer(cluster: &BenchCluster) -> anyhow::Result<()> {
         })
         .await?;
         if second % 10 == 0 {
-            print_progress(cluster, second, initial_bytes)?;
+            print_progress(cluster, second);
         }
     }
     Ok(())
@@ -93,14 +97,14 @@ async fn measure_paused_peer(cluster: &BenchCluster) -> anyhow::Result<()> {
 
 /// Sends the peak rate of starts for distinct unknown accounts.
 async fn measure_flood(cluster: &BenchCluster) -> anyhow::Result<()> {
-    let (initial_bytes, second_count) = (read_heap_bytes()?, 100);
+    let second_count = 100;
     for second in 1..=second_count {
         run_second(async |index| {
             run_start(cluster, ACCOUNT_COUNT + second * PEAK_RATE + index).await
         })
         .await?;
         if second % 10 == 0 {
-            print_progress(cluster, second, initial_bytes)?;
+            print_progress(cluster, second);
         }
     }
     println!("{} live attempts", second_count * PEAK_RATE);
@@ -167,8 +171,10 @@ async fn send_request(
     request: Request,
 ) -> (Result<Response, Refusal>, Duration) {
     let mut total = Duration::ZERO;
-    let reply =
-        time_polls(cluster.node.handle_request(request), |duration| total += duration).await;
+    let reply = time_polls(cluster.node.handle_request(request), ClockId::Monotonic, |duration| {
+        total += duration
+    })
+    .await;
     (reply.result, total)
 }
 
@@ -184,23 +190,15 @@ fn print_quantiles(name: &str, mut samples: Vec<Duration>) {
     );
 }
 
-fn print_progress(cluster: &BenchCluster, second: u64, initial_bytes: i64) -> anyhow::Result<()> {
+fn print_progress(cluster: &BenchCluster, second: u64) {
     let (statistics, store) = (cluster.node.get_login_statistics(), cluster.store.get_statistics());
     println!(
-        "{second:3} s: heap {:+4} MiB, store memory {:3} MiB, database {:4} MiB, {:7} retained, \
+        "{second:3} s: heap {:4} MiB, store memory {:3} MiB, database {:4} MiB, {:7} retained, \
          longest background poll {:6} us",
-        (read_heap_bytes()? - initial_bytes) >> 20,
+        ALLOCATOR.allocated() >> 20,
         store.memory_bytes >> 20,
         store.database_bytes >> 20,
         statistics.retained_confirmation_count,
         cluster.shared.longest_poll_us.swap(0, Relaxed),
     );
-    Ok(())
-}
-
-/// Returns the process's resident anonymous memory.
-fn read_heap_bytes() -> anyhow::Result<i64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
-    Ok(line.context("no RssAnon")?.trim_end_matches("kB").trim().parse::<i64>()? << 10)
 }
