@@ -33,15 +33,16 @@ The rejected options were reasoned about and not built.
 ## Measurements
 
 `measure_repair`, five simulated nodes on one thread, in-memory disks. Other jobs overloaded the machine (load
-average 75 to 110 on 32 cores), so the times are upper bounds and only the counts are exact.
+average 60 to 115 on 32 cores), so the times are upper bounds and only the counts are exact.
 
 | Adoption of one record | Time |
 |---|---|
 | Portable back end, shares opened one at a time | 267 to 271 µs |
-| Eight-lane back end, eight records per batch | 64 to 79 µs in one run, 100 to 122 µs in another |
+| Eight-lane back end, eight records per batch | 64 to 79 µs in one profiled run, 100 to 122 µs in another |
+| The same at load average 60, without the profiler, three runs | 37, 58 and 49 µs |
 
-The two changes were not measured apart. In the profile, curve arithmetic and hashing lead; no function of the
-repair module is among the first 25. A record costs two rows, and a batch one row for each bucket it touches.
+The two changes were not measured apart. In the profile of a preload, curve arithmetic and hashing lead, and no
+function of the repair module is among the first 25. A record costs two rows, and a batch one row for each bucket it touches.
 
 Traffic among all five nodes with 100,000 accounts, 500 writes a second and 50 ms round trips, as requests
 and bytes:

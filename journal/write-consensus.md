@@ -41,6 +41,10 @@ rank 0, for the whole pause. Ranks now count only operators that answered the la
 with 50 ms round trips, the test's bounds are 200 ms normally, 320 ms just after a pause, and 200 ms ten
 seconds later.
 
+`contended_write_settles_on_a_slow_network_with_only_three_operators` reconnects three operators with one-way
+delays of 25 to 150 ms and syncs of up to 50 ms. Run once over 1,500 seeds, the abandoned write settled in a
+median of 1.95 s and at worst 5.15 s of simulated time; the requirement is 10 s.
+
 ## The model
 
 The first model let any number of acceptors promise and made the proposal a separate step. Omitting the
