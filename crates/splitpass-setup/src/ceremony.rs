@@ -134,21 +134,34 @@ pub fn finish_setup(
         .collect::<Result<Vec<_>>>()?;
     let (operator, epoch_keys) = (pending.keys.get_operator(), pending.get_epoch_keys()?);
     let enumeration_key = combine_contributions(&cluster, operator, epoch_keys, &contributions)?;
-    pending.complete(&cluster, enumeration_key, passphrase)
+    pending.complete(&pending.build_keys(&cluster, enumeration_key)?, passphrase)
 }
 
 /// Replaces steps 2 to 4 for an operator whose entry three others replaced with `proposal`.
+///
+/// `old_key_path` is its previous `operator.key`, which it needs to serve dormant accounts.
 pub fn rejoin_cluster(
     directory: &Path,
     cluster: &Cluster,
     proposal: &Proposal,
+    old_key_path: Option<&Path>,
     passphrase: &BackupPassphrase,
 ) -> Result<OperatorDirectory> {
     let pending = PendingDirectory::open(directory)?;
     pending.validate_entry(cluster)?;
     let enumeration_key = proposal.open_enumeration_key(cluster, pending.get_epoch_keys()?)?;
+    let mut keys = pending.build_keys(cluster, enumeration_key)?;
+    if let Some(path) = old_key_path {
+        let old_keys = parse_file(path, Access::Private, OperatorKeys::from_file_text)?;
+        ensure!(
+            keys.adopt_sealing_keys(&old_keys, cluster) > 0,
+            "{} holds no earlier key of operator {}",
+            path.display(),
+            keys.get_operator()
+        );
+    }
     write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
-    pending.complete(cluster, enumeration_key, passphrase)
+    pending.complete(&keys, passphrase)
 }
 
 /// Returns the fingerprint of the entry file `path`, which its owner confirms to the others.
@@ -203,17 +216,19 @@ impl<'a> PendingDirectory<'a> {
         Ok(())
     }
 
-    fn complete(
-        &self,
-        cluster: &Cluster,
-        enumeration_key: SymmetricKey,
-        passphrase: &BackupPassphrase,
-    ) -> Result<OperatorDirectory> {
+    fn build_keys(&self, cluster: &Cluster, enumeration_key: SymmetricKey) -> Result<OperatorKeys> {
         let operator = self.keys.get_operator();
         let key_epoch = cluster.get_operator(operator).get_key_epoch();
         let epochs = [(key_epoch, self.get_epoch_keys()?.clone())].into();
         let storage_key = self.keys.get_storage_key().clone();
-        let keys = OperatorKeys::new(operator, epochs, storage_key, enumeration_key)?;
+        Ok(OperatorKeys::new(operator, epochs, storage_key, enumeration_key)?)
+    }
+
+    fn complete(
+        &self,
+        keys: &OperatorKeys,
+        passphrase: &BackupPassphrase,
+    ) -> Result<OperatorDirectory> {
         passphrase.write_recipient(self.path)?;
         write_file(&self.path.join(KEY_FILE), Access::Private, &keys.to_file_text())?;
         let directory = OperatorDirectory::open(self.path)?;

@@ -1,5 +1,9 @@
 //! The `splitpass` command.
 
+// These macros ignore a closed pipe, on which those of `std` panic.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod arguments;
 mod client_commands;
 mod demo;

@@ -75,6 +75,9 @@ pub enum SetupCommand {
         cluster: PathBuf,
         /// The replacement that three operators signed
         proposal: PathBuf,
+        /// The previous operator.key, if it still exists. Its HPKE keys open dormant accounts' shares
+        #[arg(long, value_name = "FILE")]
+        old_keys: Option<PathBuf>,
         #[command(flatten)]
         passphrase: PassphraseSource,
     },
@@ -158,11 +161,16 @@ pub fn run(command: SetupCommand) -> Result<()> {
             )?);
             println!("There, run `splitpass node init` once, and then `splitpass serve`.");
         }
-        SetupCommand::Rejoin { directory, cluster, proposal, passphrase } => {
+        SetupCommand::Rejoin { directory, cluster, proposal, old_keys, passphrase } => {
             let (cluster, proposal) = (read_cluster(&cluster)?, Proposal::read(&proposal)?);
             let passphrase = passphrase.read_new_passphrase()?;
-            let directory =
-                ceremony::rejoin_cluster(&directory.path, &cluster, &proposal, &passphrase)?;
+            let directory = ceremony::rejoin_cluster(
+                &directory.path,
+                &cluster,
+                &proposal,
+                old_keys.as_deref(),
+                &passphrase,
+            )?;
             print_next_steps(&directory);
             println!(
                 "There, run `splitpass serve` without a data directory: the node rebuilds it."

@@ -15,7 +15,7 @@ pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "JsonDocument", into = "JsonDocument")]
 pub struct ClusterDocument {
     /// Always [`Self::FORMAT_VERSION`].
     pub format_version: u32,
@@ -25,6 +25,18 @@ pub struct ClusterDocument {
     pub operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
     /// The updates to the settings, oldest first.
     pub settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
+}
+
+/// The JSON form also states the identifier, so that an edited file is refused by name instead of
+/// describing a cluster that does not exist.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonDocument {
+    format_version: u32,
+    cluster_id: ClusterId,
+    genesis: Genesis,
+    operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
+    settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
 }
 
 /// The state of a cluster at setup.
@@ -114,6 +126,34 @@ impl ClusterDocument {
     /// Returns the text of `cluster.json`.
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("all map keys are strings") + "\n"
+    }
+}
+
+impl From<ClusterDocument> for JsonDocument {
+    fn from(document: ClusterDocument) -> Self {
+        let ClusterDocument { format_version, genesis, operator_updates, settings_updates } =
+            document;
+        let cluster_id = genesis.compute_cluster_id();
+        Self { format_version, cluster_id, genesis, operator_updates, settings_updates }
+    }
+}
+
+impl TryFrom<JsonDocument> for ClusterDocument {
+    type Error = &'static str;
+
+    fn try_from(json: JsonDocument) -> Result<Self, Self::Error> {
+        let JsonDocument {
+            format_version,
+            cluster_id,
+            genesis,
+            operator_updates,
+            settings_updates,
+        } = json;
+        if cluster_id != genesis.compute_cluster_id() {
+            return Err("cluster_id is not the hash of genesis: the file was edited; \
+                        only `splitpass operator` commands can change a cluster");
+        }
+        Ok(Self { format_version, genesis, operator_updates, settings_updates })
     }
 }
 

@@ -123,6 +123,20 @@ impl OperatorKeys {
         Ok(keys)
     }
 
+    /// Takes over the sealing keys of the retired epochs that `old_keys` holds. Returns their number.
+    pub fn adopt_sealing_keys(&mut self, old_keys: &Self, cluster: &Cluster) -> usize {
+        let entry = cluster.get_operator(self.operator);
+        let find_key = |key_epoch| {
+            let listed_key = entry.get_keys(key_epoch, KeyPolicy::Historical).ok()?.sealing_key;
+            let key = old_keys.get_sealing_key(key_epoch)?;
+            (key.get_public_key() == listed_key).then(|| (key_epoch, key.clone()))
+        };
+        let keys: Vec<_> = (0..entry.get_oldest_active_epoch()).filter_map(find_key).collect();
+        let key_count = keys.len();
+        self.retired_sealing_keys.extend(keys);
+        key_count
+    }
+
     /// Erases the sealing key of each retired epoch for which `is_unused` holds. Returns those epochs.
     pub fn erase_retired_sealing_keys(&mut self, is_unused: impl Fn(u32) -> bool) -> Vec<u32> {
         let erased = self.retired_sealing_keys.extract_if(.., |&key_epoch, _| is_unused(key_epoch));

@@ -249,8 +249,8 @@ fn json_loads_with_byte_order_mark_and_crlf_and_errors_name_the_cause() {
     for (from, to, expected) in [
         ("guess_limit", "guess_limt", "guess_limt"),
         ("\"format_version\": 1", "\"format_version\": 2", "unknown format_version 2"),
-        ("\"guess_limit\": 12", "\"guess_limit\": 0", "guess_limit is 0"),
-        (".invalid:1", ".invalid", "is not HOST:PORT"),
+        ("\"guess_limit\": 12", "\"guess_limit\": 99", "the file was edited"),
+        ("\"activate_keys\": 1", "\"activate_keys\": 2", "not validly signed"),
     ] {
         let message = Cluster::from_json(&text.replace(from, to)).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");

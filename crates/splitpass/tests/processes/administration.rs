@@ -103,6 +103,20 @@ fn three_approvals_reset_a_password_once_and_two_do_not() {
 
 #[test]
 fn three_operators_replace_the_keys_that_one_has_lost() {
+    let cluster = replace_fifth_operator(false);
+    let arguments = ["login", "alice", "--operators", "3,4,5", "--timeout", "3"];
+    cluster.run_client(&arguments, &[PASSWORD]).assert_result("unavailable");
+    // This login deals a share to the new keys.
+    cluster.login("alice", PASSWORD).assert_result("ok");
+    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn an_operator_that_is_replaced_after_a_breach_keeps_serving_dormant_accounts() {
+    replace_fifth_operator(true).login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+}
+
+fn replace_fifth_operator(has_old_keys: bool) -> TestCluster {
     let cluster = TestCluster::start();
     cluster.register("alice", PASSWORD).assert_result("ok");
     cluster.kill_operator(5);
@@ -123,7 +137,10 @@ fn three_operators_replace_the_keys_that_one_has_lost() {
     administer(&cluster, 2, &["sign", &path, "--yes"]);
     cluster.run_operator(2, &["apply", &path]).assert_error("signatures of three operators");
     let cluster_path = cluster.get_operator_path(3).join("cluster.json").display().to_string();
-    let rejoin = || run_setup(&["rejoin", &path, "--cluster", &cluster_path, "--password-stdin"]);
+    let old_keys_option = format!("--old-keys={old_path}/operator.key");
+    let mut arguments = vec!["rejoin", &path, "--cluster", &cluster_path, "--password-stdin"];
+    arguments.extend(has_old_keys.then_some(&*old_keys_option));
+    let rejoin = || run_setup(&arguments);
     rejoin().assert_error("differs");
     cluster.kill_operator(4);
     administer(&cluster, 3, &["sign", &path, "--yes"]);
@@ -132,10 +149,8 @@ fn three_operators_replace_the_keys_that_one_has_lost() {
     cluster.run_node_command(5, 1, &["init"]).assert_error("has run before");
     cluster.start_operators(&[4, 5]);
 
-    // The first login deals a share to the new keys.
-    cluster.login("alice", PASSWORD).assert_result("ok");
-    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
     cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
     let mut old_command = build_command(&["operator", "--dir", &old_path, "rotate", "prepare"]);
     run_command(&mut old_command, "").assert_error("certificate is unusable");
+    cluster
 }
