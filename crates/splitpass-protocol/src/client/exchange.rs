@@ -217,6 +217,11 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         )
     }
 
+    /// Returns the operators whose latest reply is `refusal`.
+    pub fn list_refused(&self, refusal: Refusal) -> OperatorSet {
+        self.list_failed(|failure| matches!(failure, Failure::Refused(other) if *other == refusal))
+    }
+
     /// Returns the operators that refused the requested ownership epochs.
     pub fn list_stale_epochs(&self) -> OperatorSet {
         self.list_failed(|failure| matches!(failure, Failure::Refused(Refusal::StaleEpochs(_))))

@@ -30,7 +30,7 @@ pub use recovery_code::RecoveryCode;
 
 use self::exchange::{Event, Exchange};
 use self::login::{Proof, prove_password};
-use self::operation::{Failure, Operation};
+use self::operation::Operation;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword, Write};
 use crate::account::{WriteValue, is_outdated};
@@ -301,9 +301,7 @@ impl Client {
             _ => None,
         });
         let result = result.await.map_err(|_| {
-            let invalid_proof = Failure::Refused(Refusal::InvalidProof);
-            let refusing = exchange.list_failed(|failure| *failure == invalid_proof);
-            match refusing.count() >= THRESHOLD {
+            match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
                 true => ClientError::InvalidCredentials,
                 false => exchange.build_unavailable_error(),
             }

@@ -42,6 +42,8 @@ pub(super) struct Operation {
     /// Whether requests ask operators to pull the account from their peers first.
     pub sync: bool,
     id: u32,
+    /// The operators that had reported epochs at the last selection, and the selections since.
+    epoch_reporters: OperatorSet,
     epoch_selection_count: usize,
     is_clock_refused: bool,
     channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
@@ -68,6 +70,7 @@ impl Operation {
             epochs: None,
             sync: false,
             id: u32::from_le_bytes(platform.generate_bytes()),
+            epoch_reporters: OperatorSet::default(),
             epoch_selection_count: 0,
             is_clock_refused: false,
             channels: Default::default(),
@@ -142,6 +145,9 @@ impl Operation {
             return;
         }
         let reporters = reports.iter().map(|(operator, _)| *operator).collect();
+        if std::mem::replace(&mut self.epoch_reporters, reporters) != reporters {
+            self.epoch_selection_count = 0;
+        }
         let candidates: Vec<_> = iter_quorums(reporters)
             .filter_map(|members| {
                 let reports = reports.iter().filter(|(operator, _)| members.contains(*operator));

@@ -6,7 +6,7 @@ use splitpass_crypto::SigningKey;
 
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::prove_password;
-use super::operation::{Failure, Operation};
+use super::operation::Operation;
 use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
 use super::{
     Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Username, WriteReceipt,
@@ -18,7 +18,7 @@ use crate::message::{
     AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
 };
 use crate::statement::{Authorization, Certified, Statement};
-use crate::{Epochs, THRESHOLD, Timestamp};
+use crate::{Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 /// How often a write checks whether the `cluster.json` that it waits for has arrived.
 const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -210,8 +210,11 @@ async fn authorize_by_evidence(
         match event {
             Event::Retry => {
                 let is_epoch_refused = !exchange.list_stale_epochs().is_empty();
+                let is_refused = [Refusal::UsernameTaken, Refusal::InvalidProof]
+                    .into_iter()
+                    .any(|refusal| !exchange.list_refused(refusal).is_empty());
                 let operation = &mut exchange.operation;
-                operation.sync |= signatures.count_entries() > 0;
+                operation.sync |= is_refused || signatures.count_entries() > 0;
                 operation.select_epochs(is_epoch_refused);
                 let expiry = *expiry.insert(operation.select_expiry(expiry));
                 let Operation { account, epochs, sync, .. } = *operation;
@@ -240,13 +243,10 @@ async fn authorize_by_evidence(
             }
             Event::Reply(_) => {}
             Event::Stall | Event::Hedge => {
-                // While some operators sign, those that refuse may be stale.
-                let is_current = exchange.operation.sync || signatures.count_entries() == 0;
-                let is_refused = |refusal: Refusal| {
-                    let failure = Failure::Refused(refusal);
-                    let operators = exchange.list_failed(|other| *other == failure);
-                    is_current && !exchange.operation.has_quorum_without(operators)
-                };
+                // Two stale operators and a liar also give three refusals.
+                let minimum_count =
+                    if exchange.operation.sync { THRESHOLD } else { OPERATOR_COUNT };
+                let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
                 if let Err(error) = exchange.check_permanent_failures() {
                     break Err(error);
                 } else if is_refused(Refusal::UsernameTaken) {

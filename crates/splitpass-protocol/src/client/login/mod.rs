@@ -63,6 +63,8 @@ struct Login {
     requires_all_answers: bool,
     /// Each operator's latest answer under `context`.
     offers: [Option<Offer>; OPERATOR_COUNT],
+    /// The group of each of those answers, which outlasts the release of a reservation.
+    latest_groups: [Option<(Digest, Epochs)>; OPERATOR_COUNT],
     /// Whether each operator may hold an attempt or a reservation that no `KE3` has removed.
     may_hold_room: [bool; OPERATOR_COUNT],
     has_new_evaluation: bool,
@@ -96,6 +98,7 @@ enum Stage {
 /// The latest search, in which the password opened nothing.
 #[derive(Clone, Copy)]
 struct Rejection {
+    context: Context,
     group: (Digest, Epochs),
     members: OperatorSet,
     is_consistent: bool,
@@ -169,6 +172,7 @@ impl Login {
             reserve_keys,
             requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
             offers: Default::default(),
+            latest_groups: Default::default(),
             may_hold_room: Default::default(),
             has_new_evaluation: false,
             has_disagreement: false,
@@ -269,7 +273,8 @@ impl Login {
             return Ok(());
         }
         let group = (version_tag, epochs);
-        self.has_disagreement |= self.offers.iter().flatten().any(|offer| offer.group != group);
+        self.has_disagreement |= self.latest_groups.iter().flatten().any(|other| *other != group);
+        self.latest_groups[operator.to_offset()] = Some(group);
         let offer = &mut self.offers[operator.to_offset()];
         let stage = match evaluation {
             Some(evaluation) => {
@@ -362,7 +367,8 @@ impl Login {
                 self.delay_hedge();
             }
             SearchResult::Rejected { is_consistent } => {
-                self.rejection = Some(Rejection { group, members, is_consistent });
+                let context = self.context;
+                self.rejection = Some(Rejection { context, group, members, is_consistent });
             }
         }
         Ok(())

@@ -68,7 +68,7 @@ impl Login {
     pub(super) fn retry(&mut self) {
         let is_shed = !self.exchange.list_failed(Failure::is_overload).is_empty();
         let is_epoch_refused = !self.exchange.list_stale_epochs().is_empty();
-        let needs_sync = self.has_disagreement || self.opened.is_some();
+        let needs_sync = self.has_disagreement || is_epoch_refused || self.opened.is_some();
         let operation = &mut self.exchange.operation;
         operation.sync |= needs_sync;
         operation.select_epochs(is_epoch_refused);
@@ -82,7 +82,7 @@ impl Login {
             && (!is_shed || self.rejection.is_some() || self.opened.is_some());
         let operators = if !is_usable {
             self.context = Context { timestamp: now, epochs: operation.epochs };
-            self.offers = Default::default();
+            (self.offers, self.latest_groups) = Default::default();
             operation.get_operators()
         } else if needs_sync {
             self.exchange.list_due()
@@ -106,19 +106,22 @@ impl Login {
 
     /// Returns whether more answers could not turn `rejection` into a success, or are not awaited.
     fn is_final(&self, rejection: Rejection) -> bool {
-        let dissenters = self.list_offers(|offer| {
-            offer.group != rejection.group || matches!(offer.stage, Stage::Evaluated(_))
+        if rejection.context != self.context {
+            return false;
+        }
+        let stale_epochs = self.exchange.list_stale_epochs();
+        let dissenters = OperatorSet::from_fn(|operator| {
+            let group = self.latest_groups[operator.to_offset()];
+            group.is_some_and(|group| group != rejection.group) || stale_epochs.contains(operator)
         }) - rejection.members;
         if dissenters.is_empty() && rejection.is_consistent && !self.requires_all_answers {
             return true;
         }
-        // Two stale operators and a liar also give three equal tags. After a sync, the two honest
-        // dissenters are the majority.
-        let may_be_stale = match dissenters.count() {
-            0 => false,
-            1 => !self.exchange.operation.sync,
-            _ => true,
-        };
+        // A dissenter may be the stale third of three honest operators, and a member a liar. Only
+        // four consistent answers and a sync make that unlikely enough to end the login early.
+        let is_corroborated = rejection.is_consistent && rejection.members.count() > THRESHOLD;
+        let is_conclusive = self.exchange.operation.sync && is_corroborated;
+        let may_be_stale = !(dissenters.is_empty() || is_conclusive);
         let may_answer_later = self.exchange.list_failed(|failure| {
             failure.is_overload()
                 || matches!(

@@ -294,3 +294,25 @@ fn hedging_contacts_the_other_operators_only_after_its_delay() {
     let result = fixture.log_in_with(&client, "wrong", None).0;
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
 }
+
+#[test]
+fn liar_and_a_slow_sync_do_not_turn_the_password_into_a_wrong_one() {
+    // With three attempts on record, the stale operator's answer is a reservation.
+    for attempt_count in [0, 3] {
+        let fixture = Fixture::new(18);
+        (0..attempt_count).for_each(|_| assert!(fixture.log_in("wrong").0.is_err()));
+        fixture.crash(get_name(5));
+        fixture.partition(&[get_name(4)]);
+        let client = fixture.create_client_through(&[1, 2, 3]);
+        fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+        fixture.edit_replies(corrupt_evaluations(1));
+        let heal = async {
+            fixture.sleep(3 * SECOND).await;
+            fixture.network.heal();
+        };
+        let request = SessionRequest::default();
+        let login = fixture.client.login(USERNAME, NEW_PASSWORD, &request, None);
+        let (result, ()) = fixture.block_on(futures::future::join(login, heal));
+        assert!(result.unwrap().get_operators().contains(&get_name(4).operator));
+    }
+}

@@ -179,3 +179,19 @@ fn two_operators_neither_revoke_nor_revive_a_session() {
     change_password(&fixture, None).unwrap();
     assert_eq!(fixture.block_on(fixture.client.check_session(&token)), Ok(false));
 }
+
+#[test]
+fn stale_operators_alone_refuse_no_registration_or_reset() {
+    let fixture = Fixture::new(10);
+    fixture.partition(&[get_name(4), get_name(5)]);
+    fixture.block_on(fixture.client.delete(USERNAME, PASSWORD, None)).unwrap();
+    let receipt = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None)).unwrap();
+    let (client, code) =
+        (fixture.create_client_through(&[3, 4, 5]), receipt.recovery_code.unwrap());
+    for result in [
+        fixture.block_on(client.register(USERNAME, PASSWORD, None, None)),
+        fixture.block_on(client.reset("bob", &code, NEW_PASSWORD, None)),
+    ] {
+        assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    }
+}
