@@ -5,12 +5,13 @@
 //! - A new connection is reset before its TLS handshake, which is most of its cost.
 //! - A start request on an older connection is refused by the node, before any cryptography.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use splitpass_crypto::compute_digest;
+use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::node::Node;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +28,7 @@ const RECOVERY_STEP: f64 = 0.05;
 /// Admits at least 5%.
 const MIN_LOG_ADMITTED_FRACTION: f64 = -3.0;
 /// How long the decision about one connection group holds.
-const TIME_BUCKET_SECONDS: u64 = 2;
+const TIME_BUCKET_MS: u64 = 2000;
 
 /// The measurements and the decision, shared by all threads.
 pub(crate) struct OverloadControl {
@@ -58,13 +59,24 @@ impl OverloadControl {
         })
     }
 
-    /// Returns whether to reset a new connection. `group` is equal for one client's connections.
-    pub(crate) fn should_shed_connection(&self, group: &[u8]) -> bool {
+    /// Returns whether to reset a new connection. One client's five connections rank equally.
+    pub(crate) fn should_shed_connection(
+        &self,
+        node: &Node,
+        address: IpAddr,
+        operation_id: Option<&[u8; 8]>,
+    ) -> bool {
         let threshold = self.shed_threshold.load(Relaxed);
-        threshold > 0 && {
-            let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            compute_rank(group, time.as_secs() / TIME_BUCKET_SECONDS) < threshold
+        if threshold == 0 {
+            return false;
         }
+        let group = match (operation_id, address) {
+            (Some(id), _) => u64::from_be_bytes(*id),
+            (None, IpAddr::V4(address)) => address.to_bits().into(),
+            (None, IpAddr::V6(address)) => (address.to_bits() >> 64) as u64,
+        };
+        let time_bucket = node.get_time().0 / TIME_BUCKET_MS;
+        compute_rank(node.get_keys().get_enumeration_key(), group, time_bucket) < threshold
     }
 
     pub(crate) fn record_start(&self, is_first_on_connection: bool) {
@@ -154,9 +166,10 @@ pub(crate) async fn requeue_task() {
     .await;
 }
 
-fn compute_rank(group: &[u8], time_bucket: u64) -> u32 {
-    let [a, b, c, d, ..] =
-        compute_digest("splitpass/1/shed-connection", &[&time_bucket.to_be_bytes(), group]).0;
+/// The hash is keyed, so that a client cannot choose a `group` that is never shed.
+fn compute_rank(key: &SymmetricKey, group: u64, time_bucket: u64) -> u32 {
+    let parts = [&time_bucket.to_be_bytes()[..], &group.to_be_bytes()];
+    let [a, b, c, d, ..] = key.compute_mac("splitpass/1/shed-connection", &parts).0;
     u32::from_be_bytes([a, b, c, d])
 }
 
@@ -216,7 +229,8 @@ mod tests {
 
     #[test]
     fn ranks_are_uniform_and_change_with_time() {
-        let is_shed = |group: u32, bucket| compute_rank(&group.to_be_bytes(), bucket) < 1 << 31;
+        let key = SymmetricKey::from_bytes(&[1; 32]);
+        let is_shed = |group, bucket| compute_rank(&key, group, bucket) < 1 << 31;
         let shed_count = (0..4000).filter(|group| is_shed(*group, 1)).count();
         let twice_count =
             (0..4000).filter(|group| is_shed(*group, 1) && is_shed(*group, 2)).count();

@@ -7,7 +7,6 @@ use std::time::Duration;
 use splitpass_protocol::node::{Node, NodeParameters, Store};
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -20,7 +19,9 @@ use crate::peer::serve_peers;
 use crate::rate_limit::RateLimiter;
 use crate::runtimes::{Executors, Runtimes};
 use crate::shutdown::Shutdown;
-use crate::sockets::{ConnectionLimit, bind_listener, bind_listeners, reserve_client_descriptors};
+use crate::sockets::{
+    ConnectionLimit, bind_listener, bind_listeners, register_listener, reserve_client_descriptors,
+};
 use crate::tls::TlsContext;
 use crate::{NodeConfig, PeerClient, ServerError};
 
@@ -124,15 +125,16 @@ impl Server {
         });
         for (index, listener) in client_listeners.into_iter().enumerate() {
             let worker = &executors.workers[index];
-            worker.spawn(serve_clients(Arc::clone(&server), register_listener(worker, listener)?));
+            let _context = worker.enter();
+            worker.spawn(serve_clients(Arc::clone(&server), register_listener(listener)?));
             worker.spawn(Arc::clone(&server.overload).run_probe(index));
         }
         let background = &executors.background;
         background.spawn(Arc::clone(&server.overload).run_controller(Arc::clone(&server.node)));
-        let peer_listener = register_listener(background, peer_listener)?;
+        let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
         if let Some(listener) = metrics_listener {
-            let listener = register_listener(background, listener)?;
+            let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
             background.spawn(serve_monitoring(Arc::clone(&server), listener));
         }
 
@@ -179,12 +181,4 @@ impl Server {
             is_outdated
         });
     }
-}
-
-fn register_listener(
-    runtime: &Handle,
-    listener: std::net::TcpListener,
-) -> Result<TcpListener, ServerError> {
-    let _context = runtime.enter();
-    TcpListener::from_std(listener).map_err(ServerError::Runtime)
 }

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use crate::ServerError;
 
@@ -82,11 +83,35 @@ pub(crate) fn bind_listeners(
         let bind_one = |_| {
             let socket = create_socket(address)?;
             socket.set_reuse_port(true)?;
-            listen(socket, address)
+            let listener = listen(socket, address)?;
+            // Acknowledgements then travel with replies. `listen` resets this option.
+            socket2::SockRef::from(&listener).set_tcp_quickack(false)?;
+            defer_accepts(&listener)?;
+            Ok(listener)
         };
         (0..count).map(bind_one).collect::<io::Result<_>>()
     };
     bind_all().map_err(|reason| ServerError::Listen { address, reason })
+}
+
+/// Makes `listener` report a connection when its first bytes arrive, or after about 5 s.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "socket2 lacks TCP_DEFER_ACCEPT")]
+fn defer_accepts(listener: &std::net::TcpListener) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    let seconds: libc::c_int = 5;
+    let (value, length) = ((&raw const seconds).cast(), size_of_val(&seconds) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `value` points to `length` bytes that outlive the call.
+    let result = unsafe {
+        libc::setsockopt(
+            listener.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            value,
+            length,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Returns `count` descriptors of one listener: only Linux balances `SO_REUSEPORT` sockets.
@@ -99,10 +124,24 @@ pub(crate) fn bind_listeners(
     (0..count).map(|_| listener.try_clone().map_err(ServerError::Runtime)).collect()
 }
 
+/// Registers `listener` with the current runtime, but not the connections that it accepts.
+#[allow(unsafe_code, reason = "tokio cannot check that a value owns its descriptor")]
+pub(crate) fn register_listener(
+    listener: std::net::TcpListener,
+) -> Result<AsyncFd<mio::net::TcpListener>, ServerError> {
+    let listener = mio::net::TcpListener::from_std(listener);
+    // SAFETY: `listener` owns its descriptor, and no caller takes a mutable reference to replace it.
+    unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }
+        .map_err(|error| ServerError::Runtime(error.into()))
+}
+
 /// Returns the next connection, retrying after errors.
-pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub(crate) async fn accept_connection<T, F>(accept: impl Fn() -> F) -> T
+where
+    F: Future<Output = io::Result<T>>,
+{
     loop {
-        match listener.accept().await {
+        match accept().await {
             Ok(connection) => return connection,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

@@ -20,6 +20,10 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// See `journal/node-cpu.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Password login in which any three of five independent operators log a user in.
 #[derive(Parser)]
 #[command(version)]

@@ -1,55 +1,64 @@
 //! The TLS handshake of one client connection.
 
 use std::io;
-use std::net::IpAddr;
 use std::sync::Arc;
 
-use tokio::io::Interest;
+use rustls::NamedGroup;
+use rustls::server::Acceptor;
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
-use tokio_rustls::server::TlsStream;
+use tokio_rustls::server::{StartHandshake, TlsStream};
 
-use super::reset_connection;
-use crate::monitoring::ConnectionResult;
 use crate::server::Server;
+use crate::tls::PreparedExchange;
 
-/// Starts the ALPN entry that a native client sends on its connections to all five operators.
-const GROUP_PROTOCOL_PREFIX: &[u8] = b"splitpass/";
+/// Starts the ALPN entry that a native client sends on one operation's five connections.
+const OPERATION_PREFIX: &[u8] = b"splitpass/";
+/// Starts an X25519 key share: the group and the length.
+const KEY_SHARE_PREFIX: &[u8] = &[0x00, 0x1d, 0x00, 0x20];
 
+/// Finds the operation's identifier in a `ClientHello`, at a fraction of the cost of parsing it.
+pub(super) fn find_operation_id(hello: &[u8]) -> Option<&[u8; 8]> {
+    find_after_prefix(hello, OPERATION_PREFIX)
+}
+
+/// `first_bytes` have been read from `socket` already.
 pub(super) async fn accept_tls(
     server: &Server,
-    stream: TcpStream,
-    address: IpAddr,
-) -> Option<TlsStream<TcpStream>> {
-    let record_failure = |error: io::Error| {
-        tracing::debug!(%address, %error, "TLS handshake failed");
-        server.metrics.record_connection(ConnectionResult::HandshakeFailed);
+    mut socket: mio::net::TcpStream,
+    first_bytes: Vec<u8>,
+) -> io::Result<TlsStream<TcpStream>> {
+    let mut acceptor = Acceptor::default();
+    let mut unread_bytes = &first_bytes[..];
+    while !unread_bytes.is_empty() && acceptor.read_tls(&mut unread_bytes)? > 0 {}
+    let accepted = acceptor.accept().map_err(|(error, mut alert)| {
+        let _ = alert.write_all(&mut socket);
+        io::Error::other(error)
+    })?;
+    let socket = TcpStream::from_std(socket.into())?;
+    let handshake = match accepted {
+        Some(accepted) => StartHandshake::from_parts(accepted, socket),
+        None => Box::pin(LazyConfigAcceptor::new(acceptor, socket)).await?,
     };
-    // After a pause, the backlog holds mostly connections whose clients have left.
-    if stream.ready(Interest::READABLE).await.map_err(record_failure).ok()?.is_read_closed() {
-        server.metrics.record_connection(ConnectionResult::Abandoned);
-        return None;
-    }
-    let acceptor = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream);
-    let handshake = acceptor.await.map_err(record_failure).ok()?;
-    let group = (handshake.client_hello().alpn())
-        .and_then(|mut protocols| protocols.find(|name| name.starts_with(GROUP_PROTOCOL_PREFIX)));
-    let should_shed = match (group, address.to_canonical()) {
-        (Some(group), _) => server.overload.should_shed_connection(group),
-        (None, IpAddr::V4(address)) => server.overload.should_shed_connection(&address.octets()),
-        (None, IpAddr::V6(address)) => {
-            server.overload.should_shed_connection(&address.octets()[..8])
-        }
+
+    let hello = handshake.client_hello();
+    let is_native =
+        hello.alpn().into_iter().flatten().any(|name| name.starts_with(OPERATION_PREFIX));
+    let prefers_x25519 = matches!(hello.named_groups(), Some([NamedGroup::X25519, ..]));
+    // rustls does not expose key shares. A false match wastes the result, which is bound to the key.
+    let exchange = match find_after_prefix(&first_bytes, KEY_SHARE_PREFIX) {
+        Some(peer_key) if prefers_x25519 => PreparedExchange::compute(*peer_key).await,
+        _ => PreparedExchange::default(),
     };
-    if should_shed {
-        reset_connection(server, handshake.io, ConnectionResult::Shed);
-        return None;
-    }
+    drop(first_bytes);
     let config = {
         let tls = server.tls.borrow();
-        Arc::clone(if group.is_some() { &tls.pinned_config } else { &tls.public_config })
+        Arc::clone(if is_native { &tls.pinned_config } else { &tls.public_config })
     };
-    let stream = handshake.into_stream(config).await.map_err(record_failure).ok()?;
-    server.metrics.record_connection(ConnectionResult::Established);
-    Some(stream)
+    exchange.offer_during(|| handshake.into_stream(config)).await
+}
+
+fn find_after_prefix<'a, const N: usize>(bytes: &'a [u8], prefix: &[u8]) -> Option<&'a [u8; N]> {
+    let offset = bytes.windows(prefix.len()).position(|window| window == prefix)?;
+    bytes[offset + prefix.len()..].first_chunk()
 }

@@ -26,7 +26,7 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener) {
     let limit = ConnectionLimit::new(MAX_CONNECTIONS);
     loop {
-        let (stream, _) = accept_connection(&listener).await;
+        let (stream, _) = accept_connection(|| listener.accept()).await;
         let Some(permit) = limit.try_acquire() else { continue };
         let server = Arc::clone(&server);
         tokio::spawn(async move {

@@ -52,7 +52,7 @@ pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, liste
     let operator_limits =
         Arc::new(std::array::from_fn(|_| ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR)));
     loop {
-        let (stream, address) = accept_connection(&listener).await;
+        let (stream, address) = accept_connection(|| listener.accept()).await;
         let Some(permit) = handshake_limit.try_acquire() else { continue };
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         let operator_limits = Arc::clone(&operator_limits);

@@ -1,5 +1,8 @@
 //! TLS 1.3 configurations for clients and for other nodes.
 
+mod key_exchange;
+mod key_schedule;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,11 +13,12 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 use splitpass_crypto::Digest;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::Cluster;
 
+pub(crate) use self::key_exchange::PreparedExchange;
 use crate::{FileConfig, NodeConfig, ServerError, read_private_file};
 
 /// The certificates and private keys that a node presents.
@@ -168,7 +172,21 @@ fn build_resolver(key: &Arc<CertifiedKey>) -> Arc<SingleCertAndKey> {
 }
 
 fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    use aws_lc_rs::{cipher_suite, kx_group};
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            SupportedCipherSuite::Tls13(&key_schedule::AES_128_GCM_SHA256),
+            cipher_suite::TLS13_AES_256_GCM_SHA384,
+            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        kx_groups: vec![
+            kx_group::X25519MLKEM768,
+            &key_exchange::BatchedX25519,
+            kx_group::SECP256R1,
+            kx_group::SECP384R1,
+        ],
+        ..aws_lc_rs::default_provider()
+    })
 }
 
 fn strip_byte_order_mark(text: &str) -> &[u8] {
