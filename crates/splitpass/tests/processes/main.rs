@@ -11,6 +11,7 @@ mod maintenance;
 mod monitoring;
 mod operations;
 mod raw_http;
+mod recovery;
 mod resharding;
 mod rotation;
 mod runbook;

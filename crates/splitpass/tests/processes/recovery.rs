@@ -1,0 +1,183 @@
+//! Wiped, restored, rolled-back, corrupt and full disks.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use splitpass_testkit::{
+    ClusterOptions, NodeProcess, TIMEOUT, TestCluster, get_binary_path, run_command, wait_until,
+};
+
+const OLD_PASSWORD: &str = "the first long password";
+const NEW_PASSWORD: &str = "the second long password";
+
+/// Starts a cluster in which all five operators hold `alice` with [`OLD_PASSWORD`].
+fn start_with_account() -> TestCluster {
+    let cluster = TestCluster::start();
+    cluster.register("alice", OLD_PASSWORD).assert_result("ok");
+    for operators in ["1,2,3", "1,4,5"] {
+        cluster.login_through(operators, "alice", OLD_PASSWORD).assert_result("ok");
+    }
+    cluster
+}
+
+/// Stops operators 4 and 5, so that only 1, 2 and 3 hold the change to [`NEW_PASSWORD`].
+fn change_password_at_first_three(cluster: &TestCluster) {
+    cluster.stop_node(4, 1);
+    cluster.stop_node(5, 1);
+    cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
+}
+
+/// Starts the stopped operator 1 beside only 4 and 5, which hold the old password, and requires that
+/// it serves nothing until operator 3 returns, and then the new password.
+fn assert_rebuild_from_three_peers(cluster: &TestCluster) {
+    cluster.kill_operator(2);
+    cluster.kill_operator(3);
+    cluster.start_operators(&[4, 5]);
+    cluster.spawn_node(1, 1);
+    wait_until("a takeover fails", || read_metric(cluster, "failed_takeovers_total") > Some(0));
+    assert_eq!(read_metric(cluster, "served_partitions"), Some(0));
+    cluster
+        .run_client(&["login", "alice", "--timeout", "2"], &[OLD_PASSWORD])
+        .assert_result("unavailable");
+
+    cluster.start_operators(&[3, 1]);
+    cluster.kill_operator(3);
+    cluster.login("alice", NEW_PASSWORD).assert_result("ok");
+    cluster.login("alice", OLD_PASSWORD).assert_result("invalid_credentials");
+}
+
+/// Returns a metric of operator 1's first node, or `None` while it does not listen.
+fn read_metric(cluster: &TestCluster, name: &str) -> Option<u64> {
+    let page = cluster.with_node(1, 1, |process| {
+        process.ensure_running().map(|()| process.fetch_page("/metrics").ok())
+    })?;
+    let prefix = format!("splitpass_{name} ");
+    let value = page.lines().find_map(|line| line.strip_prefix(&prefix))?;
+    Some(value.parse::<f64>().unwrap() as u64)
+}
+
+/// Copies `source` to `destination`. Files that exist there keep their inodes.
+fn copy_files(source: impl AsRef<Path>, destination: impl AsRef<Path>) {
+    let mut command = Command::new("cp");
+    run_command(command.arg("-RT").args([source.as_ref(), destination.as_ref()]), "")
+        .assert_success();
+}
+
+#[test]
+fn wiped_directory_is_rebuilt() {
+    let cluster = start_with_account();
+    change_password_at_first_three(&cluster);
+    cluster.wipe_node(1, 1);
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn restored_backup_is_brought_up_to_date() {
+    let cluster = start_with_account();
+    let backup_path = cluster.build_path("backup");
+    cluster.run_node_command(1, 1, &["backup", &backup_path]).assert_success();
+    change_password_at_first_three(&cluster);
+    cluster.wipe_node(1, 1);
+    cluster.run_node_command(1, 1, &["restore", &backup_path]).assert_success();
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn directory_that_is_restored_in_place_is_brought_up_to_date() {
+    let cluster = start_with_account();
+    let data_directory = cluster.read_config(1, 1).files.data_directory;
+    cluster.stop_node(1, 1);
+    copy_files(&data_directory, cluster.build_path("copy"));
+    cluster.start_node(1, 1);
+    change_password_at_first_three(&cluster);
+    cluster.kill_node(1, 1);
+    fs::remove_dir_all(data_directory.join("log")).unwrap();
+    copy_files(cluster.build_path("copy"), &data_directory);
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn corrupt_log_is_rebuilt() {
+    let cluster = start_with_account();
+    change_password_at_first_three(&cluster);
+    // A batch after the change, so that a checkpoint cannot have covered the whole log.
+    cluster.stop_node(1, 1);
+    cluster.start_node(1, 1);
+    cluster.kill_node(1, 1);
+    let log_directory = cluster.read_config(1, 1).files.data_directory.join("log");
+    for entry in fs::read_dir(log_directory).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.chunks_mut(4096).for_each(|block| block[40] ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn forced_rebuild_serves_nothing_without_three_peers() {
+    let cluster = start_with_account();
+    change_password_at_first_three(&cluster);
+    cluster.stop_node(1, 1);
+    cluster.run_node_command(1, 1, &["rebuild"]).assert_success();
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn killed_node_serves_again_without_peers_or_a_rebuild() {
+    let cluster = start_with_account();
+    cluster.kill_all();
+    cluster.start_node(1, 1);
+    cluster.start_operators(&[2, 3]);
+    cluster.login("alice", OLD_PASSWORD).assert_result("ok");
+    assert_eq!(read_metric(&cluster, "takeovers_total"), Some(0));
+}
+
+#[test]
+fn operator_rebuilds_all_its_nodes_with_their_attempts() {
+    let mut options = ClusterOptions { node_counts: [3, 1, 2, 1, 1], ..Default::default() };
+    options.settings.guess_limit = 3;
+    let cluster = TestCluster::start_with(options);
+    let usernames: Vec<_> = (0..12).map(|index| format!("user-{index}")).collect();
+    for username in &usernames {
+        cluster.register(username, OLD_PASSWORD).assert_result("ok");
+    }
+    for _ in 0..2 {
+        cluster.login_through("1,2,3", "alice", "wrong").assert_result("invalid_credentials");
+    }
+    (1..=3).for_each(|node| cluster.wipe_node(1, node));
+    cluster.start_operators(&[1]);
+    for username in &usernames {
+        cluster.login_through("1,4,5", username, OLD_PASSWORD).assert_result("ok");
+    }
+    cluster.login_through("1,4,5", "alice", "wrong").assert_result("throttled");
+}
+
+#[test]
+fn full_disk_stops_answers_loses_nothing_and_resumes() {
+    let cluster = start_with_account();
+    // With SIGXFSZ ignored, a file size limit of zero makes every write fail, without privileges.
+    cluster.stop_node(1, 1);
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(get_binary_path());
+    let mut process = NodeProcess::start(command, &cluster.get_config_path(1, 1)).unwrap();
+    process.wait_until_ready(TIMEOUT).unwrap();
+    let process_id = Pid::from_raw(process.get_id() as i32);
+    let original_limit = getrlimit(Resource::Fsize);
+    prlimit(process_id, Resource::Fsize, Rlimit { current: Some(0), ..original_limit }).unwrap();
+
+    let arguments = ["login", "alice", "--operators", "1,2,3", "--timeout", "2"];
+    cluster.run_client(&arguments, &[OLD_PASSWORD]).assert_result("unavailable");
+    wait_until("the node reports that it is not ready", || !process.is_ready());
+    cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
+
+    prlimit(process_id, Resource::Fsize, original_limit).unwrap();
+    process.wait_until_ready(TIMEOUT).unwrap();
+    cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("ok");
+    drop(process);
+    cluster.start_node(1, 1);
+    cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("ok");
+    assert_eq!(read_metric(&cluster, "takeovers_total"), Some(0));
+}
