@@ -36,6 +36,14 @@ pub enum PeerRequest {
     },
     /// Tells the previous owner of a claim. Answered by [`PeerResponse::Done`].
     AnnounceClaim(SignedClaim),
+    /// Tells the previous owner that a claim is imminent, or no longer so. Answered by
+    /// [`PeerResponse::Done`].
+    SetLeaving {
+        /// The partitions to be claimed.
+        partitions: PartitionRange,
+        /// See [`PeerResponse::Probe`].
+        is_leaving: bool,
+    },
 }
 
 /// The response to a [`PeerRequest`].
@@ -55,6 +63,8 @@ pub enum PeerResponse {
     Probe {
         /// The node of the sender's operator that owns the partition in the receiver's shard map.
         owner: NodeId,
+        /// Whether another node of the receiver's operator is about to fence it.
+        is_leaving: bool,
         /// The claims that the receiver has recorded.
         claims: Box<PartitionClaims>,
     },

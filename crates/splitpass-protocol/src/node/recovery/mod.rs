@@ -87,6 +87,9 @@ pub(super) async fn handle_peer_request(
         PeerRequest::RecordClaim { partition, claim } => {
             source::grant_claim(node, sender, partition, &claim).await
         }
+        PeerRequest::SetLeaving { partitions, is_leaving } => {
+            source::set_leaving(node, sender, partitions, is_leaving)
+        }
         PeerRequest::AnnounceClaim(claim) => {
             heartbeat::record_relayed_claims(node, &[claim]).map(|()| PeerResponse::Done)
         }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
@@ -77,6 +78,8 @@ struct SlotState {
     /// Whether each claim is the first for its epoch that this operator saw. That is known only of
     /// claims that arrived while this process held the complete partition.
     is_first_claim: [bool; OPERATOR_COUNT],
+    /// The monotonic time until which probes report that a successor is about to claim.
+    leaving_until: Duration,
     row: PartitionRow,
 }
 
@@ -196,6 +199,14 @@ impl PartitionGuard<'_> {
         } else {
             self.check_serving().map(drop)
         }
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        self.node.environment.get_monotonic_time() < self.state.leaving_until
+    }
+
+    pub(super) fn set_leaving_for(&mut self, duration: Duration) {
+        self.state.leaving_until = self.node.environment.get_monotonic_time() + duration;
     }
 
     pub(super) fn get_row(&self) -> &PartitionRow {

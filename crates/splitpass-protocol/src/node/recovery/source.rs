@@ -1,6 +1,7 @@
 //! A peer's side of a takeover: granting the claim and exporting the partition's state.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use super::{ExportRequest, PartitionRange, PeerResponse, SignedClaim};
 use crate::cluster::KeyPolicy;
@@ -12,6 +13,8 @@ use crate::{AccountId, OperatorIndex, Partition};
 pub(super) const INSTANCE_PAGE_SIZE: usize = 128;
 /// The number of accounts in a full page of attempts.
 pub(super) const ATTEMPT_PAGE_SIZE: usize = 512;
+/// Ends the notice of a successor that crashed before its claim.
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) async fn answer_probe(
     node: &Node,
@@ -20,13 +23,37 @@ pub(super) async fn answer_probe(
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
     PartitionRange::from_partition(partition).validate(&cluster)?;
-    let claims = {
+    let response = {
         let guard = node.lock_partition(partition);
         guard.check_serving()?;
-        Box::new(guard.get_row().claims.clone())
+        PeerResponse::Probe {
+            owner: cluster.get_owner(sender, partition).id,
+            is_leaving: guard.is_leaving(),
+            claims: Box::new(guard.get_row().claims.clone()),
+        }
     };
     node.store.flush().await?;
-    Ok(PeerResponse::Probe { owner: cluster.get_owner(sender, partition).id, claims })
+    Ok(response)
+}
+
+pub(super) fn set_leaving(
+    node: &Node,
+    sender: OperatorIndex,
+    partitions: PartitionRange,
+    is_leaving: bool,
+) -> Result<PeerResponse, Refusal> {
+    partitions.validate(&node.get_cluster())?;
+    if sender != node.operator {
+        return Err(Refusal::InvalidRequest(format!(
+            "operator {sender} cannot succeed a node of operator {}",
+            node.operator
+        )));
+    }
+    let duration = if is_leaving { LEAVING_TIMEOUT } else { Duration::ZERO };
+    for partition in partitions.iter_partitions() {
+        node.lock_partition(partition).set_leaving_for(duration);
+    }
+    Ok(PeerResponse::Done)
 }
 
 /// Durably records `signed` for `partition`. From then on this node takes part in no quorum with

@@ -46,6 +46,7 @@ impl Node {
             && iter_partitions(&cluster).all(|partition| {
                 self.is_serving(partition) || !self.is_assigned(&cluster, partition)
             })
+            && self.recovery.takeovers.is_durable()
     }
 
     /// Returns the progress of takeovers, and the state of the clock and the peers.

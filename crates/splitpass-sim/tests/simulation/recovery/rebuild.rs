@@ -248,3 +248,19 @@ fn failing_disk_stops_answers_and_loses_nothing() {
         assert_eq!(get_statistics(simulation, name).takeover_count, 0);
     });
 }
+
+#[test]
+fn node_that_reported_ready_stays_complete_after_a_power_loss() {
+    for seed in 0..20 {
+        let (simulation, name) = (&Simulation::new(seed), name_node(1));
+        simulation.block_on(async {
+            simulation.wipe(name);
+            simulation.get_disk(name).set_sync_latency(SECOND / 5);
+            simulation.start(name);
+            simulation.wait_until_ready().await;
+            simulation.partition(&[name]);
+            simulation.restart(name);
+            simulation.wait_until_ready().await;
+        });
+    }
+}

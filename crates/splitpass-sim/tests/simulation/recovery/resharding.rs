@@ -166,3 +166,19 @@ fn attempts_move_with_their_partition() {
         assert_eq!(log_in(simulation, &[1, 4, 5], "wrong").await, "throttled");
     });
 }
+
+#[test]
+fn all_five_operators_move_all_partitions_at_once() {
+    for seed in 0..20 {
+        let simulation = &start_with_account(seed);
+        let names = OperatorIndex::ALL.map(|operator| NodeName { operator, id: NodeId(2) });
+        for name in names {
+            let address = NodeAddress::build_placeholder(name.operator, name.id);
+            change_entry(simulation, name.operator, OperatorChange::PutNodes(vec![address]));
+            assign_partitions(simulation, name.operator, &[2]);
+        }
+        names.into_iter().for_each(|name| simulation.start(name));
+        simulation.block_on(simulation.wait_until_ready());
+        assert_eq!(simulation.block_on(log_in(simulation, &[1, 2, 3], OLD_PASSWORD)), "ok");
+    }
+}

@@ -38,7 +38,6 @@ pub(super) async fn complete_partition(
     partition: Partition,
     signed: &SignedClaim,
 ) -> Result<(), TakeoverError> {
-    node.lock_partition(partition).record_claim(signed)?;
     let peers = list_reachable_peers(node, partition);
     let transfers = collect_quorum(
         node,
@@ -51,21 +50,36 @@ pub(super) async fn complete_partition(
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
     delete_approvals(node, partition)?;
 
+    let takeovers = &node.recovery.takeovers;
+    takeovers.unsynced_count.fetch_add(1, SeqCst);
+    let result = async {
+        begin_serving(node, partition, signed, &sources)?;
+        takeovers.takeover_count.fetch_add(1, SeqCst);
+        let epoch = signed.claim.epoch;
+        tracing::info!(target: "audit", partition = partition.0, epoch, "partition taken over");
+        Ok(node.store.flush().await?)
+    }
+    .await;
+    takeovers.unsynced_count.fetch_sub(1, SeqCst);
+    result
+}
+
+fn begin_serving(
+    node: &Node,
+    partition: Partition,
+    signed: &SignedClaim,
+    sources: &[(OperatorIndex, u32)],
+) -> Result<(), TakeoverError> {
     let is_assigned = node.is_assigned(&node.get_cluster(), partition);
     let mut guard = node.lock_partition(partition);
     if !is_assigned
         || guard.get_row().claims[node.operator.to_offset()].as_ref() != Some(signed)
-        || !has_current_quorum(&sources, guard.get_epochs())
+        || !has_current_quorum(sources, guard.get_epochs())
     {
         return Err(TakeoverError::Superseded);
     }
     // Every reply waits for the log, in which the imported state precedes this row.
-    guard.set_data_state(DataState::Complete)?;
-    drop(guard);
-    node.recovery.takeovers.takeover_count.fetch_add(1, SeqCst);
-    let epoch = signed.claim.epoch;
-    tracing::info!(target: "audit", partition = partition.0, epoch, "partition taken over");
-    Ok(())
+    Ok(guard.set_data_state(DataState::Complete)?)
 }
 
 /// Returns whether three of `sources` served under their operator's highest known epoch. A source

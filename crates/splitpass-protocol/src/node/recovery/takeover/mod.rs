@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 
@@ -38,6 +38,8 @@ pub(super) struct Takeovers {
     has_namesake: AtomicBool,
     /// By operator: how often it failed to finish a first copy in time.
     slow_copy_counts: [AtomicU64; OPERATOR_COUNT],
+    /// Partitions that are served, but that a power loss would make incomplete again.
+    unsynced_count: AtomicU64,
     takeover_count: AtomicU64,
     failure_count: AtomicU64,
     fence_count: AtomicU64,
@@ -57,6 +59,11 @@ enum TakeoverError {
 }
 
 impl Takeovers {
+    /// Returns whether every completed takeover survives a power loss.
+    pub(super) fn is_durable(&self) -> bool {
+        self.unsynced_count.load(SeqCst) == 0
+    }
+
     pub(super) fn note_fence(&self, is_by_namesake: bool) {
         self.fence_count.fetch_add(1, SeqCst);
         self.has_namesake.fetch_or(is_by_namesake, SeqCst);
@@ -140,6 +147,45 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     if !partitions.iter_partitions().all(|partition| is_missing(node, &cluster, partition)) {
         return vec![TakeoverError::Superseded];
     }
+    let mut holders: Vec<_> = partitions
+        .iter_partitions()
+        .map(|partition| node.get_holder(&cluster, node.operator, partition))
+        .filter(|holder| holder.id != node.id && node.is_reachable(node.operator, holder.id))
+        .collect();
+    holders.dedup();
+    let notify_holders = |request: PeerRequest, timeout| {
+        let send = |holder| call(node, node.operator, holder, request.clone(), timeout);
+        join_all(holders.iter().copied().map(send))
+    };
+
+    // If three operators fenced their owners at once, none would find three sources, ever. Each
+    // marks its owner before it probes the others, so the last of three sees two marks and waits.
+    notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
+    let signed = match prepare_claim(node, partitions).await {
+        Ok(signed) => signed,
+        Err(error) => {
+            let request = PeerRequest::SetLeaving { partitions, is_leaving: false };
+            notify_holders(request, FOURTH_PEER_TIMEOUT).await;
+            return vec![error];
+        }
+    };
+    let completions = partitions
+        .iter_partitions()
+        .map(|partition| fence::complete_partition(node, partition, &signed));
+    // A previous owner that misses the announcement learns of the claim from its next heartbeat.
+    let announcements =
+        notify_holders(PeerRequest::AnnounceClaim(signed.clone()), FOURTH_PEER_TIMEOUT);
+    let (results, _) = join(join_all(completions), announcements).await;
+    results.into_iter().filter_map(Result::err).collect()
+}
+
+/// Checks that three peers can grant a claim to `partitions`, then signs and stores it.
+async fn prepare_claim(
+    node: &Node,
+    partitions: PartitionRange,
+) -> Result<SignedClaim, TakeoverError> {
+    let probe = |partition| precopy::probe_peers(node, partition);
+    try_join_all(partitions.iter_partitions().map(probe)).await?;
     let get_epoch = |partition| node.lock_partition(partition).get_epochs().get(node.operator);
     let claim = Claim {
         operator: node.operator,
@@ -148,24 +194,14 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
         epoch: partitions.iter_partitions().map(get_epoch).max().unwrap_or(0).saturating_add(1),
         nonce: node.environment.generate_bytes(),
     };
-    let signed = SignedClaim { signature: node.get_keys().sign(&cluster, &claim), claim };
-
-    let mut holders: Vec<_> = partitions
-        .iter_partitions()
-        .map(|partition| node.get_holder(&cluster, node.operator, partition))
-        .filter(|holder| holder.id != node.id && node.is_reachable(node.operator, holder.id))
-        .collect();
-    holders.dedup();
-    let announcements = holders.into_iter().map(|holder| {
-        let request = PeerRequest::AnnounceClaim(signed.clone());
-        call(node, node.operator, holder, request, FOURTH_PEER_TIMEOUT)
-    });
-    let completions = partitions
-        .iter_partitions()
-        .map(|partition| fence::complete_partition(node, partition, &signed));
-    // A previous owner that misses the announcement learns of the claim from its next heartbeat.
-    let (results, _) = join(join_all(completions), join_all(announcements)).await;
-    results.into_iter().filter_map(Result::err).collect()
+    let signed =
+        SignedClaim { signature: node.get_keys().sign(&node.get_cluster(), &claim), claim };
+    for partition in partitions.iter_partitions() {
+        node.lock_partition(partition).record_claim(&signed)?;
+    }
+    // A claim that a restart forgot could later fence this node.
+    node.store.flush().await?;
+    Ok(signed)
 }
 
 /// Runs `future` as a task of its own, so that copies use several threads.

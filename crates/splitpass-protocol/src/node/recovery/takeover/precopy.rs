@@ -54,7 +54,7 @@ pub(super) async fn copy_partition(
 }
 
 /// Returns three or four peers that would grant a claim, and records the claims that they hold.
-async fn probe_peers(
+pub(super) async fn probe_peers(
     node: &Node,
     partition: Partition,
 ) -> Result<Vec<OperatorIndex>, TakeoverError> {
@@ -73,12 +73,16 @@ async fn probe_peer(
     peer: OperatorIndex,
 ) -> Result<(), PeerError> {
     let request = node::PeerRequest::Recovery(PeerRequest::Probe(partition));
-    let PeerResponse::Probe { owner, claims } =
+    let PeerResponse::Probe { owner, is_leaving, claims } =
         node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
     else {
         return Err(build_variant_error());
     };
     record_reported_claims(node, partition, &claims)?;
+    let epoch = claims[peer.to_offset()].as_ref().map_or(0, |signed| signed.claim.epoch);
+    if is_leaving || epoch != node.lock_partition(partition).get_epochs().get(peer) {
+        return Err(build_response_error("it is being succeeded by another node"));
+    }
     if owner != node.id {
         return Err(build_response_error(&format!(
             "its shard map names node {} as owner",
