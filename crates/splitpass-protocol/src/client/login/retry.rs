@@ -68,7 +68,11 @@ impl Login {
     pub(super) fn retry(&mut self) {
         let is_shed = !self.exchange.list_failed(Failure::is_overload).is_empty();
         let is_epoch_refused = !self.exchange.list_stale_epochs().is_empty();
-        let needs_sync = self.has_disagreement || is_epoch_refused || self.opened.is_some();
+        let is_unusable = |failure: &Failure| matches!(failure, Failure::Unusable(_));
+        let needs_sync = self.has_disagreement
+            || is_epoch_refused
+            || self.opened.is_some()
+            || self.rejection.is_some() && !self.exchange.list_failed(is_unusable).is_empty();
         let operation = &mut self.exchange.operation;
         operation.sync |= needs_sync;
         operation.select_epochs(is_epoch_refused);
@@ -98,7 +102,7 @@ impl Login {
     }
 
     pub(super) fn build_deadline_error(&self) -> ClientError {
-        if self.rejection.is_some() {
+        if self.rejection.is_some_and(Rejection::is_credible) {
             return ClientError::InvalidCredentials;
         }
         self.build_throttled_error().unwrap_or_else(|| self.exchange.build_unavailable_error())
@@ -106,13 +110,16 @@ impl Login {
 
     /// Returns whether more answers could not turn `rejection` into a success, or are not awaited.
     fn is_final(&self, rejection: Rejection) -> bool {
-        if rejection.context != self.context {
+        if rejection.context != self.context || !rejection.is_credible() {
             return false;
         }
-        let stale_epochs = self.exchange.list_stale_epochs();
+        // These may answer once the client has other epochs or a newer cluster.json.
+        let excluded = self.exchange.list_failed(|failure| {
+            matches!(failure, Failure::Unusable(_) | Failure::Refused(Refusal::StaleEpochs(_)))
+        });
         let dissenters = OperatorSet::from_fn(|operator| {
             let group = self.latest_groups[operator.to_offset()];
-            group.is_some_and(|group| group != rejection.group) || stale_epochs.contains(operator)
+            group.is_some_and(|group| group != rejection.group) || excluded.contains(operator)
         }) - rejection.members;
         if dissenters.is_empty() && rejection.is_consistent && !self.requires_all_answers {
             return true;
@@ -148,5 +155,12 @@ impl Login {
         delays.sort_unstable();
         let retry_after_s = delays.get(THRESHOLD - 1).copied().filter(|delay| *delay > 0)?;
         Some(ClientError::Throttled { retry_after_s })
+    }
+}
+
+impl Rejection {
+    /// Returns `false` if an operator has lied and three honest ones may not have answered.
+    fn is_credible(self) -> bool {
+        self.is_consistent || self.members.count() == OPERATOR_COUNT
     }
 }

@@ -316,3 +316,12 @@ fn liar_and_a_slow_sync_do_not_turn_the_password_into_a_wrong_one() {
         assert!(result.unwrap().get_operators().contains(&get_name(4).operator));
     }
 }
+
+#[test]
+fn proven_lie_without_five_answers_is_unavailable_and_not_a_wrong_password() {
+    let fixture = Fixture::new(19);
+    fixture.edit_replies(corrupt_evaluations(2));
+    assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
+    fixture.crash(get_name(5));
+    assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+}
