@@ -4,19 +4,22 @@ use splitpass_crypto::{Digest, PublicSigningKey};
 
 use crate::account::WriteIntent;
 use crate::encoding::encode_with_domain;
-use crate::message::Purpose;
+use crate::message::{Purpose, StartRequest};
 use crate::{AccountId, AttemptId, ClusterId, Epochs, OperatorIndex, Timestamp};
 
 /// Returns the OPRF context. Only answers under equal contexts combine.
+///
+/// It binds the reserve proof, so that the three operators of one guess all saw the same proof.
 pub fn build_oprf_context(
     cluster_id: &ClusterId,
-    account: &AccountId,
+    request: &StartRequest,
     version: u64,
     credential_digest: &Digest,
-    timestamp: Timestamp,
     epochs: &Epochs,
 ) -> Vec<u8> {
-    let fields = (cluster_id, account, version, credential_digest, timestamp, epochs);
+    let StartRequest { account, timestamp, reserve_proof, .. } = request;
+    let fields =
+        (cluster_id, account, version, credential_digest, timestamp, epochs, reserve_proof);
     encode_with_domain("splitpass/1/oprf", &fields)
 }
 

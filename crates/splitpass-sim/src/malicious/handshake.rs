@@ -49,8 +49,7 @@ impl Coalition {
             }
             (_, None) => (fake.share, fake.record),
         };
-        let oprf_context =
-            build_evaluation_context(&self.cluster, account, &record, request.timestamp, &epochs);
+        let oprf_context = build_evaluation_context(&self.cluster, request, &record, &epochs);
         let version_tag = compute_version_tag(keys, &oprf_context, &request.ke1);
         let StartOutput { ke2, state } =
             self.evaluate(operator, request, epochs, (share, opaque_record), oprf_context)?;

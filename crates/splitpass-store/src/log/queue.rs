@@ -12,8 +12,9 @@ use splitpass_protocol::node::{StoreError, WriteBatch};
 
 use super::format::GroupBuilder;
 
-/// How long a batch that nobody waits for stays in memory only.
-const UNREQUESTED_COMMIT_DELAY: Duration = Duration::from_millis(50);
+/// How long a batch that nobody waits for stays in memory only. A crash within this time of a login
+/// restores its attempt.
+const UNREQUESTED_COMMIT_DELAY: Duration = Duration::from_millis(2);
 
 /// The size at which a group is committed without a request, and bulk writers wait.
 const FULL_GROUP_BYTES: usize = 1 << 20;

@@ -106,7 +106,7 @@ pub(super) fn build_refusal(
     limits: &Limits,
 ) -> Refusal {
     let stamp = node.get_aging_stamp();
-    let mut expiries: Vec<_> = (log.iter_others(applicant.key))
+    let mut expiries: Vec<_> = (log.list_counted(Some(applicant.key), limits).into_iter())
         .filter(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE)
         .map(|entry| entry.get_expiry())
         .collect();
@@ -185,7 +185,8 @@ impl Queue {
         let (class, is_immediate) = match self.find_reservation(&key.attempt) {
             Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
             None => {
-                let used_count = log.iter_others(key).count() + self.reservations.len();
+                let used_count =
+                    log.list_counted(Some(key), limits).len() + self.reservations.len();
                 let class = select_class(used_count, applicant.class, limits)?;
                 self.reserve(key.attempt, class, now);
                 (class, used_count < limits.immediate)
@@ -207,8 +208,8 @@ impl Queue {
 
     fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Duration) {
         self.remove_expired(now);
-        loop {
-            let used_count = log.get_entries().len() + self.reservations.len();
+        while !self.waiters.is_empty() {
+            let used_count = log.list_counted(None, limits).len() + self.reservations.len();
             let next = self.waiters.iter().enumerate().find_map(|(index, waiter)| {
                 Some((index, select_class(used_count, waiter.class, limits)?))
             });

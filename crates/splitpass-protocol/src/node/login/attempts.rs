@@ -1,9 +1,12 @@
 //! The durable sliding log of one account's unconfirmed attempts.
 
+use std::borrow::Borrow;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::proof::{Proof, ProofVerifier};
 use crate::cluster::Settings;
 use crate::encoding::decode;
 use crate::node::{LogPosition, Node, StoreError, Table, WriteBatch};
@@ -45,6 +48,7 @@ pub(super) struct EntryKey {
 pub(super) struct Entry {
     pub key: EntryKey,
     pub class: Class,
+    pub proof: Proof,
     /// Milliseconds on the aging clock.
     expiry_ms: u64,
     /// Whether more than one answer may depend on the entry, which forbids a rollback.
@@ -78,6 +82,11 @@ impl Limits {
 }
 
 impl Entry {
+    /// Returns whether no operator can have admitted this entry's guess to [`Class::Owner`].
+    fn is_unproved(&self) -> bool {
+        self.class == Class::Open && self.proof == Proof::Absent
+    }
+
     /// Returns the end of the entry's lifetime on the aging clock.
     pub(super) fn get_expiry(&self) -> Duration {
         Duration::from_millis(self.expiry_ms)
@@ -128,8 +137,16 @@ impl AttemptLog {
         self.0.iter().find(|entry| entry.key == *key)
     }
 
-    pub(super) fn iter_others(&self, key: EntryKey) -> impl Iterator<Item = &Entry> {
-        self.0.iter().filter(move |entry| entry.key != key)
+    /// Returns the entries other than `key` that occupy room: at most `limits.open` unproved ones.
+    ///
+    /// A rebuild imports three peers' entries, but this operator cannot have answered more unproved
+    /// ones than that. Counting them all would let a botnet fill the owner's part.
+    pub(super) fn list_counted(&self, key: Option<EntryKey>, limits: &Limits) -> Vec<&Entry> {
+        let mut entries: Vec<_> = self.0.iter().filter(|entry| Some(entry.key) != key).collect();
+        if entries.len() > limits.open {
+            keep_latest(&mut entries, limits.open, Entry::is_unproved);
+        }
+        entries
     }
 
     /// Returns whether `key` may be evaluated in `class`. This rule alone bounds the guesses.
@@ -137,19 +154,28 @@ impl AttemptLog {
     /// It applies to renewals too. After a rebuild the log can exceed the limit with entries that
     /// only peers evaluated, and renewing those would give this operator more than L answers.
     pub(super) fn permits(&self, key: EntryKey, class: Class, limits: &Limits) -> bool {
-        let open_entries = self.iter_others(key).filter(|entry| entry.class == Class::Open);
-        self.iter_others(key).count() < limits.total
+        let entries = self.list_counted(Some(key), limits);
+        let open_entries = entries.iter().filter(|entry| entry.class == Class::Open);
+        entries.len() < limits.total
             && (class == Class::Owner || open_entries.count() < limits.open)
     }
 
-    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`.
-    pub(super) fn record(&mut self, key: EntryKey, class: Class, expiry: Duration) -> Entry {
+    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`. `proof`
+    /// replaces the entry's, so it comes from [`Self::merge_proof`].
+    pub(super) fn record(
+        &mut self,
+        key: EntryKey,
+        class: Class,
+        proof: Proof,
+        expiry: Duration,
+    ) -> Entry {
         let expiry_ms = u64::try_from(expiry.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX);
-        let entry = Entry { key, class, expiry_ms, is_renewed: false };
+        let entry = Entry { key, class, proof, expiry_ms, is_renewed: false };
         match self.0.iter_mut().find(|existing| existing.key == key) {
             Some(existing) => {
                 let expiry_ms = expiry_ms.max(existing.expiry_ms);
-                *existing = Entry { expiry_ms, is_renewed: true, ..entry };
+                let class = class.max(existing.class);
+                *existing = Entry { key, class, proof, expiry_ms, is_renewed: true };
                 *existing
             }
             None => {
@@ -157,6 +183,32 @@ impl AttemptLog {
                 entry
             }
         }
+    }
+
+    /// Returns the proof that the entry of `key` has after a request with `proof`.
+    pub(super) fn merge_proof(
+        &self,
+        key: &EntryKey,
+        proof: Proof,
+        verifier: &ProofVerifier<'_>,
+    ) -> Proof {
+        self.find_entry(key).map_or(proof, |entry| verifier.merge_proofs(key, entry.proof, proof))
+    }
+
+    /// Verifies the proofs of a log that a rebuild has overfilled, so that false ones stop counting.
+    /// Returns whether the log changed.
+    pub(super) fn resolve_proofs(&mut self, limits: &Limits, verifier: &ProofVerifier<'_>) -> bool {
+        let is_open = |entry: &&mut Entry| entry.class == Class::Open;
+        let open_entries: Vec<_> = self.0.iter_mut().filter(is_open).collect();
+        if open_entries.len() <= limits.open {
+            return false;
+        }
+        let mut is_changed = false;
+        for entry in open_entries {
+            is_changed |= matches!(entry.proof, Proof::Unverified(..));
+            entry.proof = verifier.resolve_proof(&entry.key, entry.proof);
+        }
+        is_changed
     }
 
     /// Removes `recorded`, whose answer never left, unless another answer may depend on it.
@@ -169,15 +221,29 @@ impl AttemptLog {
         self.remove_where(|entry| entry.key.is_covered_by(confirmation))
     }
 
-    /// Keeps the `count` entries that expire last.
+    /// Keeps the `count` entries that expire last. They count in full, even with false proofs, so
+    /// they block every request until the dropped ones have expired.
     pub(super) fn truncate(&mut self, count: usize) {
-        self.0.sort_by_key(|entry| std::cmp::Reverse(entry.expiry_ms));
-        self.0.truncate(count);
+        if self.0.len() > count {
+            keep_latest(&mut self.0, count, |_| true);
+            self.0.iter_mut().for_each(|entry| entry.class = Class::Owner);
+        }
     }
 
     fn remove_where(&mut self, predicate: impl Fn(&Entry) -> bool) -> bool {
         self.0.extract_if(.., |entry| predicate(entry)).count() > 0
     }
+}
+
+/// Removes the entries that satisfy `predicate`, except for the `count` that expire last.
+fn keep_latest(entries: &mut Vec<impl Borrow<Entry>>, count: usize, predicate: fn(&Entry) -> bool) {
+    entries.sort_by_key(|entry| Reverse(entry.borrow().expiry_ms));
+    let mut match_count = 0;
+    entries.retain(|entry| {
+        let is_match = predicate(entry.borrow());
+        match_count += usize::from(is_match);
+        !is_match || match_count <= count
+    });
 }
 
 impl EntryKey {
@@ -218,27 +284,28 @@ pub(super) mod tests {
         let mut log = AttemptLog::default();
         for index in 0..open_count + owner_count {
             let class = if index < open_count { Class::Open } else { Class::Owner };
-            log.record(build_key(index), class, EXPIRY);
+            log.record(build_key(index), class, Proof::Absent, EXPIRY);
         }
         log
     }
 
     #[test]
-    fn overfull_log_permits_no_renewal() {
+    fn overfull_log_permits_only_the_owners_part() {
         let limits = Limits::new(&Settings::default());
         assert!(build_log(8, 4).permits(build_key(0), Class::Open, &limits));
         assert!(!build_log(9, 0).permits(build_key(0), Class::Open, &limits));
-        assert!(build_log(12, 0).permits(build_key(0), Class::Owner, &limits));
-        assert!(!build_log(13, 0).permits(build_key(0), Class::Owner, &limits));
+        assert!(build_log(24, 3).permits(build_key(0), Class::Owner, &limits));
+        assert!(!build_log(24, 4).permits(build_key(0), Class::Owner, &limits));
+        assert!(!build_log(0, 13).permits(build_key(0), Class::Owner, &limits));
     }
 
     #[test]
     fn renewed_entry_is_not_rolled_back() {
         let mut log = AttemptLog::default();
-        let first = log.record(build_key(0), Class::Open, EXPIRY);
-        let second = log.record(build_key(0), Class::Open, EXPIRY);
+        let first = log.record(build_key(0), Class::Open, Proof::Absent, EXPIRY);
+        let second = log.record(build_key(0), Class::Open, Proof::Absent, EXPIRY);
         assert!(!log.roll_back(&first) && !log.roll_back(&second));
-        let other = log.record(build_key(1), Class::Open, EXPIRY);
+        let other = log.record(build_key(1), Class::Open, Proof::Absent, EXPIRY);
         assert!(log.roll_back(&other));
         assert_eq!(log.get_entries(), [second]);
     }
@@ -247,7 +314,7 @@ pub(super) mod tests {
     fn confirmation_keeps_newer_versions_and_other_attempts() {
         let mut log = build_log(2, 0);
         for version in [2, 3] {
-            log.record(EntryKey { version, ..build_key(0) }, Class::Open, EXPIRY);
+            log.record(EntryKey { version, ..build_key(0) }, Class::Open, Proof::Absent, EXPIRY);
         }
         let confirmed = EntryKey { version: 2, ..build_key(0) };
         assert!(log.remove_confirmed(&confirmed.to_confirmation(AccountId([0; 32]))));

@@ -1,13 +1,13 @@
 //! The committed credential of an account, or the fake one that takes its place.
 
-use splitpass_crypto::{Digest, FakeCredential, Ke1, OpaqueRecord, Share, VerifyingKey};
+use splitpass_crypto::{Digest, FakeCredential, Ke1, OpaqueRecord, Share};
 
 use crate::cluster::{Cluster, OperatorKeys};
-use crate::context::{build_oprf_context, build_reserve_proof_input};
-use crate::message::{Refusal, ReserveProof};
+use crate::context::build_oprf_context;
+use crate::message::{Refusal, StartRequest};
 use crate::node::write::LoginRecord;
 use crate::node::{Node, StoreError, Table};
-use crate::{AccountId, AttemptId, Epochs, Timestamp};
+use crate::{AccountId, Epochs};
 
 /// What an evaluation needs of a real or fake credential.
 pub(super) struct EvaluationInput {
@@ -24,14 +24,13 @@ pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecor
 /// Returns the OPRF context for evaluating `record`.
 pub fn build_evaluation_context(
     cluster: &Cluster,
-    account: &AccountId,
+    request: &StartRequest,
     record: &LoginRecord,
-    timestamp: Timestamp,
     epochs: &Epochs,
 ) -> Vec<u8> {
     // Clients see the context only through keyed functions, so fake credentials share one digest.
     let digest = record.account.as_ref().map_or(Digest([0; 32]), |real| real.credential_digest);
-    build_oprf_context(cluster.get_id(), account, record.version, &digest, timestamp, epochs)
+    build_oprf_context(cluster.get_id(), request, record.version, &digest, epochs)
 }
 
 /// Returns the tag that tells a client which evaluations of `ke1` combine, and nothing else.
@@ -59,26 +58,4 @@ pub(super) fn open_credential(
     })?;
     let header = &credential.header;
     Ok(EvaluationInput { share, record: header.record, argon2_profile: header.argon2_profile })
-}
-
-/// Returns whether `proof` is by the device key or the recovery key in `record`. An unknown account
-/// has a public key whose private key nobody knows, so the verification takes equally long.
-pub(super) fn verify_reserve_proof(
-    keys: &OperatorKeys,
-    account: &AccountId,
-    record: &LoginRecord,
-    proof: &ReserveProof,
-    attempt: &AttemptId,
-    timestamp: Timestamp,
-) -> bool {
-    let fake = FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
-    let (public_key, signature) = match (&record.account, proof) {
-        (Some(real), ReserveProof::Device(signature)) => (&real.header.device_key, signature),
-        (Some(real), ReserveProof::Recovery(signature)) => (&real.recovery_key, signature),
-        (None, ReserveProof::Device(signature) | ReserveProof::Recovery(signature)) => {
-            (&fake.device_key, signature)
-        }
-    };
-    let message = build_reserve_proof_input(attempt, timestamp);
-    VerifyingKey::parse(public_key).and_then(|key| key.verify(&message, signature)).is_ok()
 }

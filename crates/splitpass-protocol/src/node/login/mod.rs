@@ -11,6 +11,7 @@ mod expiring_map;
 mod finish;
 mod pacer;
 mod peer_check;
+mod proof;
 mod refresh;
 mod retention;
 mod start;

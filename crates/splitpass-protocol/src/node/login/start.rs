@@ -10,6 +10,7 @@ use splitpass_crypto::{StartJob, Zeroizing};
 use super::admission::{self, Admission, Applicant};
 use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
+use super::proof::{Proof, ProofVerifier};
 use super::{confirmation, credential};
 use crate::account::WriteKind;
 use crate::cluster::{Cluster, OperatorKeys};
@@ -96,9 +97,8 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
     let (snapshot, admission) = start.admit(&request).await?;
     let oprf_context = credential::build_evaluation_context(
         &start.cluster,
-        &account,
+        &request,
         &snapshot.record,
-        request.timestamp,
         &snapshot.epochs,
     );
     let version_tag = credential::compute_version_tag(&start.keys, &oprf_context, &request.ke1);
@@ -141,28 +141,26 @@ impl Start<'_> {
         u32::from_le_bytes([a, b, c, d]) <= threshold
     }
 
+    fn build_verifier<'a>(&'a self, record: &'a LoginRecord) -> ProofVerifier<'a> {
+        ProofVerifier { keys: &self.keys, account: &self.account, record }
+    }
+
     /// Obtains room, verifying the request's proof and waiting only if there is none without.
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
-        let mut unverified_proof = request.reserve_proof.as_ref();
+        let mut has_unverified_proof = request.reserve_proof.is_some();
         let mut proved_version = None;
         let mut may_wait = true;
         loop {
             let (snapshot, decision) =
-                self.decide(request, proved_version, unverified_proof.is_some(), may_wait)?;
+                self.decide(request, proved_version, has_unverified_proof, may_wait)?;
             match decision {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
-                    let is_valid = unverified_proof.take().is_some_and(|proof| {
-                        credential::verify_reserve_proof(
-                            &self.keys,
-                            &self.account,
-                            &snapshot.record,
-                            proof,
-                            &self.attempt,
-                            request.timestamp,
-                        )
-                    });
-                    proved_version = is_valid.then_some(snapshot.record.version);
+                    let key = EntryKey { attempt: self.attempt, version: snapshot.record.version };
+                    let proof =
+                        self.build_verifier(&snapshot.record).resolve_proof(&key, request.into());
+                    proved_version = (proof == Proof::Accepted).then_some(key.version);
+                    has_unverified_proof = false;
                 }
                 Decision::Wait(receiver) => {
                     may_wait = false;
@@ -194,7 +192,12 @@ impl Start<'_> {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
 
-        let log = AttemptLog::load(node, account)?;
+        let mut log = AttemptLog::load(node, account)?;
+        if applicant.class == Class::Owner
+            && log.resolve_proofs(limits, &self.build_verifier(&snapshot.record))
+        {
+            log.store(node, account)?;
+        }
         let now = node.environment.get_monotonic_time();
         let decision = node.login.admission.update_queue(account, |queue| {
             if let Some(admission) = queue.admit(&applicant, &log, limits, now) {
@@ -221,12 +224,13 @@ impl Start<'_> {
     async fn evaluate(
         &mut self,
         request: StartRequest,
-        Snapshot { record, epochs }: &Snapshot,
+        snapshot: &Snapshot,
         class: Class,
         oprf_context: Vec<u8>,
     ) -> Result<Evaluation, Refusal> {
+        let proof = Proof::from(&request);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
-        let environment = &self.node.environment;
+        let (Snapshot { record, epochs }, environment) = (snapshot, &self.node.environment);
         let input = credential::open_credential(&self.cluster, &self.keys, &account, record)?;
         let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
         let operator = self.node.operator;
@@ -244,7 +248,7 @@ impl Start<'_> {
             .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
-        let position = self.record_attempt(key, class, timestamp, *epochs)?;
+        let position = self.record_attempt(key, class, timestamp, proof, snapshot)?;
         self.node.store.wait_until_durable(position).await?;
         // The entry's lifetime covers only an answer that leaves while its context is fresh.
         check_freshness(self.node, timestamp, &self.limits)?;
@@ -264,12 +268,13 @@ impl Start<'_> {
         key: EntryKey,
         class: Class,
         timestamp: Timestamp,
-        epochs: Epochs,
+        proof: Proof,
+        Snapshot { record, epochs }: &Snapshot,
     ) -> Result<LogPosition, Refusal> {
         let (node, account, limits) = (self.node, &self.account, &self.limits);
         let guard = node.lock_account(account);
         // A fence or a pause may have come between the admission and here.
-        guard.check_epochs(Some(epochs))?;
+        guard.check_epochs(Some(*epochs))?;
         let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
         check_freshness(node, timestamp, limits)?;
 
@@ -277,7 +282,8 @@ impl Start<'_> {
         let (position, progress) = if confirmation::is_confirmed(node, &key) {
             (node.store.get_written_position(), Progress::NothingToUndo)
         } else if log.permits(key, class, limits) {
-            let entry = log.record(key, class, expiry);
+            let proof = log.merge_proof(&key, proof, &self.build_verifier(record));
+            let entry = log.record(key, class, proof, expiry);
             (log.store(node, account)?, Progress::Recorded(entry))
         } else {
             return Err(Refusal::Busy);

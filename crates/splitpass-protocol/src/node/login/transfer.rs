@@ -6,14 +6,15 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::attempts::{AttemptLog, Class, EntryKey, Limits};
-use super::peer_check;
+use super::proof::{Proof, ProofVerifier};
+use super::{credential, peer_check};
 use crate::AccountId;
 use crate::encoding::DecodeError;
 use crate::message::Refusal;
 use crate::node::{Node, StoreError, Table};
 
 /// An import keeps at most this many times L entries per account. Honest operators hold at most 5L
-/// together, and a log at this length refuses everything until the dropped entries have expired.
+/// together.
 const MAX_LENGTH_FACTOR: usize = 8;
 
 /// One account's unconfirmed attempts, with remaining lifetimes, as a rebuilding node receives them.
@@ -28,6 +29,7 @@ pub struct ExportedAttempts {
 struct ExportedEntry {
     key: EntryKey,
     class: Class,
+    proof: Proof,
     remaining_ms: u64,
 }
 
@@ -43,6 +45,7 @@ pub(in crate::node) fn export_attempts(
         let entries = log.get_entries().iter().map(|entry| ExportedEntry {
             key: entry.key,
             class: entry.class,
+            proof: entry.proof,
             remaining_ms: entry.get_expiry().saturating_sub(aging_time).as_millis() as u64 + 1,
         });
         ExportedAttempts { account, entries: entries.collect() }
@@ -57,6 +60,7 @@ pub(in crate::node) fn import_attempts(
     attempts: Vec<ExportedAttempts>,
 ) -> Result<(), Refusal> {
     let limits = Limits::new(node.get_cluster().get_settings());
+    let keys = node.get_keys();
     let max_length = MAX_LENGTH_FACTOR * limits.total;
     for ExportedAttempts { account, entries } in attempts {
         if entries.is_empty() {
@@ -65,14 +69,16 @@ pub(in crate::node) fn import_attempts(
         let _guard = node.lock_account(&account);
         let stamp = node.get_aging_stamp();
         let mut log = AttemptLog::load(node, &account)?;
+        let record = credential::load_record(node, &account)?;
+        let verifier = ProofVerifier { keys: &keys, account: &account, record: &record };
         for imported in entries.into_iter().take(max_length) {
             let remaining = Duration::from_millis(imported.remaining_ms);
             let expiry = stamp + remaining.min(limits.attempt_lifetime);
-            let known_class = log.find_entry(&imported.key).map(|entry| entry.class);
-            let class = known_class.unwrap_or(imported.class);
-            let entry = log.record(imported.key, class, expiry);
+            let is_new = log.find_entry(&imported.key).is_none();
+            let proof = log.merge_proof(&imported.key, imported.proof, &verifier);
+            let entry = log.record(imported.key, imported.class, proof, expiry);
             // The peer has already asked about older entries itself.
-            if known_class.is_none() && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
+            if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
                 peer_check::schedule(node, entry.key.to_confirmation(account));
             }
         }

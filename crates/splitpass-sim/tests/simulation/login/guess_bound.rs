@@ -189,6 +189,30 @@ fn loss_of_each_disk_in_turn_frees_nothing() {
 }
 
 #[test]
+fn rebuild_counts_guesses_that_only_the_lost_disk_held_in_the_reserved_part() {
+    let fixture = Fixture::new(15);
+    for _ in 0..OPEN_LIMIT {
+        fixture.block_on(fixture.prepare_guess("wrong").request_evaluations(&ALL[..3]));
+    }
+    // Operators 4 and 5 have open room for these, and need no proof.
+    let subset = [ALL[0], ALL[3], ALL[4]];
+    (OPEN_LIMIT..LIMIT).for_each(|_| fixture.block_on(fixture.guess(&subset)));
+    fixture.rebuild(ALL[0]);
+    fixture.block_on(fixture.guess(&subset));
+    assert_eq!(fixture.count_guesses(), LIMIT - OPEN_LIMIT);
+}
+
+#[test]
+fn answers_with_and_without_a_proof_do_not_combine() {
+    let fixture = Fixture::new(16);
+    let mut guess = fixture.prepare_guess(PASSWORD);
+    fixture.block_on(guess.request_evaluations(&ALL[..2]));
+    guess.add_device_proof(&fixture.device_key);
+    fixture.block_on(guess.request_evaluations(&ALL[2..4]));
+    assert_eq!(fixture.block_on(guess.test_password()), Verdict::Undecided);
+}
+
+#[test]
 fn disk_from_before_the_guesses_frees_nothing() {
     for origin in [StoreOrigin::Suspect, StoreOrigin::Intact] {
         let fixture = Fixture::new(13);

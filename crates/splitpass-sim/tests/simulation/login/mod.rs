@@ -179,6 +179,12 @@ impl Fixture {
         })
     }
 
+    fn rebuild(&self, operator: OperatorIndex) {
+        self.simulation.wipe(operator.into());
+        self.simulation.start(operator.into());
+        self.block_on(self.simulation.wait_until_ready());
+    }
+
     fn restart_all(&self) {
         ALL.iter().for_each(|operator| self.simulation.crash((*operator).into()));
         ALL.iter().for_each(|operator| self.simulation.start((*operator).into()));
