@@ -116,9 +116,12 @@ impl NativeChannel {
             }
         }
         // The handshake's state is large, and a request on a pooled connection does not need it.
-        Box::pin(self.endpoint.connect(self.operation_id))
-            .await
-            .map_err(|error| ChannelError::NotSent(format!("{}: {error}", self.endpoint.address)))
+        Box::pin(self.endpoint.connect(self.operation_id)).await.map_err(|error| {
+            match error.kind() {
+                std::io::ErrorKind::ConnectionReset => ChannelError::Shed,
+                _ => ChannelError::NotSent(format!("{}: {error}", self.endpoint.address)),
+            }
+        })
     }
 
     async fn post(self, request: Vec<u8>) -> Result<Vec<u8>, ChannelError> {

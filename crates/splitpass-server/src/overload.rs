@@ -7,7 +7,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,9 @@ const INTEGRAL_GAIN: f64 = 0.5;
 const RECOVERY_STEP: f64 = 0.05;
 /// Admits at least 5%.
 const MIN_LOG_ADMITTED_FRACTION: f64 = -3.0;
+/// An overload is persistent once this fraction has been shed for [`PERSISTENT_INTERVAL_COUNT`].
+const PERSISTENT_FRACTION: f64 = 0.25;
+const PERSISTENT_INTERVAL_COUNT: u32 = 40;
 /// How long the decision about one connection group holds.
 const TIME_BUCKET_MS: u64 = 2000;
 
@@ -36,6 +39,7 @@ pub(crate) struct OverloadControl {
     worker_delays_us: Box<[AtomicU64]>,
     /// The shed fraction times `u32::MAX`.
     shed_threshold: AtomicU32,
+    is_persistent: AtomicBool,
     first_start_count: AtomicU32,
     later_start_count: AtomicU32,
 }
@@ -46,6 +50,8 @@ struct Controller {
     log_admitted_fraction: f64,
     previous_delay: f64,
     late_interval_count: u32,
+    /// Consecutive intervals in which at least [`PERSISTENT_FRACTION`] was shed.
+    shedding_interval_count: u32,
 }
 
 impl OverloadControl {
@@ -54,6 +60,7 @@ impl OverloadControl {
             target_delay,
             worker_delays_us: (0..worker_count).map(|_| AtomicU64::new(0)).collect(),
             shed_threshold: AtomicU32::new(0),
+            is_persistent: AtomicBool::new(false),
             first_start_count: AtomicU32::new(0),
             later_start_count: AtomicU32::new(0),
         })
@@ -77,6 +84,11 @@ impl OverloadControl {
         };
         let time_bucket = node.get_time().0 / TIME_BUCKET_MS;
         compute_rank(node.get_keys().get_enumeration_key(), group, time_bucket) < threshold
+    }
+
+    /// Returns whether the overload is more than a burst, so that retries cannot all be served.
+    pub(crate) fn is_persistent(&self) -> bool {
+        self.is_persistent.load(Relaxed)
     }
 
     pub(crate) fn record_start(&self, is_first_on_connection: bool) {
@@ -122,6 +134,7 @@ impl OverloadControl {
             tokio::time::sleep(CONTROL_INTERVAL).await;
             let fraction = controller.update(self.get_queueing_delay(), self.target_delay);
             self.shed_threshold.store((fraction * f64::from(u32::MAX)) as u32, Relaxed);
+            self.is_persistent.store(controller.is_persistent(), Relaxed);
 
             // The first start on a connection has passed the shedding of connections already.
             let first_count = f64::from(self.first_start_count.swap(0, Relaxed));
@@ -149,7 +162,16 @@ impl Controller {
         self.previous_delay = delay;
         self.log_admitted_fraction =
             (self.log_admitted_fraction + change).clamp(MIN_LOG_ADMITTED_FRACTION, 0.0);
-        1.0 - self.log_admitted_fraction.exp()
+        let fraction = 1.0 - self.log_admitted_fraction.exp();
+        self.shedding_interval_count = match fraction >= PERSISTENT_FRACTION {
+            true => self.shedding_interval_count.saturating_add(1),
+            false => 0,
+        };
+        fraction
+    }
+
+    fn is_persistent(&self) -> bool {
+        self.shedding_interval_count >= PERSISTENT_INTERVAL_COUNT
     }
 }
 
@@ -210,13 +232,17 @@ mod tests {
         queue.simulate(0.9, 5);
         assert_eq!(queue.shed_fraction, 0.0);
 
-        queue.simulate(3.0, 5);
+        queue.simulate(3.0, 1);
+        assert!(queue.shed_fraction > 0.5 && !queue.controller.is_persistent());
+        queue.simulate(3.0, 4);
+        assert!(queue.controller.is_persistent());
         let (utilization, max_delay) = queue.simulate(3.0, 55);
         assert!(utilization > 0.95, "utilization {utilization}");
         assert!(max_delay < 0.1, "max_delay {max_delay}");
 
         queue.simulate(0.7, 4);
         assert_eq!(queue.shed_fraction, 0.0);
+        assert!(!queue.controller.is_persistent());
     }
 
     #[test]

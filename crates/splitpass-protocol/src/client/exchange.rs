@@ -240,10 +240,13 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
     }
 
-    /// Fails if fewer than three operators could ever serve the request.
+    /// Fails if fewer than three operators could ever serve the request, or if three shed it.
     pub fn check_permanent_failures(&self) -> Result<(), ClientError> {
         let has_quorum = self.operation.has_quorum_without(self.list_failed(Failure::is_permanent));
-        has_quorum.then_some(()).ok_or_else(|| self.build_unavailable_error())
+        let shedding = self.list_failed(|failure| *failure == Failure::Channel(ChannelError::Shed));
+        (has_quorum && shedding.count() < THRESHOLD)
+            .then_some(())
+            .ok_or_else(|| self.build_unavailable_error())
     }
 
     /// Returns the error for an operation that ends without a quorum and has changed nothing.

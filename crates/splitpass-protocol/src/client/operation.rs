@@ -236,7 +236,7 @@ impl Failure {
 
     /// Returns whether the operator certainly did not receive the request.
     pub fn is_not_sent(&self) -> bool {
-        matches!(self, Self::Channel(ChannelError::NotSent(_)))
+        matches!(self, Self::Channel(ChannelError::NotSent(_) | ChannelError::Shed))
     }
 }
 

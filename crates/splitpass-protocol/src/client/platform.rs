@@ -91,6 +91,10 @@ pub enum ChannelError {
     /// No byte of the request left the client. When in doubt, use [`Self::Interrupted`].
     #[error("{0}")]
     NotSent(String),
+    /// As [`Self::NotSent`], because the node reset the TLS handshake: it is persistently overloaded
+    /// or limits this address. Once three operators do so, a retry would only add to their load.
+    #[error("the node is overloaded or limits this address")]
+    Shed,
     /// The node may have processed the request.
     #[error("{0}")]
     Interrupted(String),

@@ -65,8 +65,10 @@ fn start_connection(server: &Arc<Server>, socket: TcpStream, address: IpAddr, bu
         }
         Err(result) => {
             server.metrics.record_connection(result);
-            // A reset costs one packet and leaves no state in the kernel.
-            let _ = SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO));
+            // A reset tells the client to give up. After an orderly close it retries.
+            if matches!(result, ConnectionResult::RateLimited) || server.overload.is_persistent() {
+                let _ = SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO));
+            }
         }
     }
 }

@@ -41,11 +41,7 @@ impl Login {
         }
         self.exchange.check_permanent_failures()?;
         let unable = self.exchange.list_failed(|failure| {
-            matches!(
-                failure,
-                Failure::Refused(Refusal::Throttled { .. })
-                    | Failure::Channel(ChannelError::NotSent(_))
-            )
+            matches!(failure, Failure::Refused(Refusal::Throttled { .. })) || failure.is_not_sent()
         });
         if !self.exchange.operation.has_quorum_without(unable)
             && let Some(error) = self.build_throttled_error()
