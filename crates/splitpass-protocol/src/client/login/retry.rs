@@ -46,9 +46,17 @@ impl Login {
         if !self.exchange.operation.has_quorum_without(unable)
             && let Some(error) = self.build_throttled_error()
         {
-            self.reserve_keys.pop();
-            if self.reserve_keys.is_empty() {
-                return Err(error);
+            // If another operator accepts the key, those that throttle may hold an older version.
+            let may_be_stale = !self.exchange.operation.sync
+                && !self.reserve_keys.is_empty()
+                && self.offers.iter().any(Option::is_some);
+            if may_be_stale {
+                self.exchange.operation.sync = true;
+            } else {
+                self.reserve_keys.pop();
+                if self.reserve_keys.is_empty() {
+                    return Err(error);
+                }
             }
         }
 

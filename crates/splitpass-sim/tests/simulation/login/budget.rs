@@ -239,6 +239,21 @@ fn rebuild_leaves_the_reserved_part_to_the_owner() {
 }
 
 #[test]
+fn new_device_key_admits_the_owner_at_a_stale_operator() {
+    let fixture = Fixture::new(16);
+    let (simulation, mut device) = (&fixture.simulation, DeviceState::default());
+    fixture.add_attempts(OPEN_LIMIT);
+    simulation.partition(&[ALL[0].into()]);
+    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    fixture.block_on(reset).expect("four operators are connected");
+    fixture.sleep(5 * SECOND);
+    simulation.network.heal();
+    let (client, request) = (simulation.create_client_for(&ALL[..3]), Default::default());
+    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    fixture.block_on(login).expect("the stale operator pulls the new device key");
+}
+
+#[test]
 fn recovery_code_admits_a_new_device() {
     let fixture = Fixture::new(13);
     fixture.add_attempts(OPEN_LIMIT);
