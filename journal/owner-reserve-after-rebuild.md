@@ -25,3 +25,9 @@ rebuilt, the owner cannot log in. Random simulations showed a throttled owner in
 
 `rebuild_leaves_the_reserved_part_to_the_owner` and
 `rebuild_counts_guesses_that_only_the_lost_disk_held_in_the_reserved_part` test the two sides.
+
+## A second cause
+
+One simulated owner was still throttled afterwards. An operator had missed a password change, so it rejected
+the new device key, and the client reported `throttled` because only two of its three operators had room. A
+client whose key some operator accepts now retries once with `sync` first.

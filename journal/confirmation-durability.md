@@ -1,0 +1,17 @@
+# Durability of an attempt's removal
+
+## Problem
+
+A finish removes the attempt, and its reply does not wait for the disk. The store committed such unrequested
+writes after 50 ms. A `kill -9` right after a login with exactly three operators restored the entry in 6 of 6
+tries on real processes, and it stayed for the window, because only two peers could sign for it.
+
+## Options
+
+- Wait for the sync before the finish reply. Reasoned about only: a second sync in every login's latency.
+- Accept two peers' signatures. Unsafe: two malicious operators would get unlimited guesses.
+- **Commit unrequested writes after 2 ms** (chosen). Under load nothing changes, because starts request a
+  commit more often than that. An idle node syncs twice per login, once after the reply.
+
+A crash within that delay and one sync can still restore the entry. It costs the account one attempt at one
+operator and never frees a guess.
