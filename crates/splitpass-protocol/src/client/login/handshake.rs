@@ -1,8 +1,8 @@
 //! The cryptography of a login: the search for three answers that open the envelope.
 
 use splitpass_crypto::{
-    Answer, Argon2Profile, ClientLogin, ClientSession, Ke1, OpenedEnvelope, OprfOutput,
-    StretchedOutput, is_on_polynomial,
+    Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, OpenedEnvelope, OprfOutput,
+    StretchedOutput, is_on_polynomial, validate_element,
 };
 
 use super::Step;
@@ -38,7 +38,7 @@ pub(super) enum SearchResult {
     /// At least three candidates hold the envelope and have valid MACs.
     Opened(OpenedEnvelope, Vec<Option<ClientSession>>),
     Rejected {
-        /// Whether all evaluations are valid and on one polynomial.
+        /// Whether all evaluations are on one polynomial.
         is_consistent: bool,
     },
 }
@@ -57,7 +57,7 @@ impl Handshake {
         self.login.get_ke1()
     }
 
-    /// Checks that `cluster` pins the profile and the 3DH key that `evaluation` names.
+    /// Checks the evaluated element, and that `cluster` pins the profile and the 3DH key.
     pub fn prepare(
         &mut self,
         cluster: &Cluster,
@@ -65,6 +65,12 @@ impl Handshake {
         evaluation: &Evaluation,
     ) -> Result<(), &'static str> {
         const UNKNOWN_KEY: &str = "names a key epoch that is not active in cluster.json";
+        let element = Element(std::array::from_fn(|offset| evaluation.ke2.0[offset]));
+        if element == self.get_ke1().get_blinded_element() {
+            return Err("echoes the blinded element");
+        }
+        validate_element(&element, "evaluation")
+            .map_err(|_| "holds the identity or a non-canonical element")?;
         (cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
             .ok_or("names an Argon2 profile that cluster.json does not pin")?;
         let keys =

@@ -5,6 +5,7 @@ use splitpass_protocol::Epochs;
 use splitpass_protocol::client::Hedging;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::node::NetworkError;
+use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
 
@@ -324,4 +325,21 @@ fn proven_lie_without_five_answers_is_unavailable_and_not_a_wrong_password() {
     assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
     fixture.crash(get_name(5));
     assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+}
+
+#[test]
+fn invalid_and_echoed_elements_are_named_in_the_error() {
+    for (behavior, expected) in [
+        (Behavior::EchoedElement, "operator 1: the reply echoes the blinded element"),
+        (Behavior::IdentityElement, "operator 1: the reply holds the identity"),
+        (Behavior::NonCanonicalElement, "or a non-canonical element"),
+    ] {
+        let fixture = Fixture::new(20);
+        Coalition::new(&fixture, &[get_name(1).operator], behavior).install();
+        let client = fixture.create_client_through(&[1, 2, 3]);
+        let result = fixture.log_in_with(&client, PASSWORD, None).0;
+        let is_named =
+            matches!(&result, Err(ClientError::Unavailable(it)) if it.contains(expected));
+        assert!(is_named, "{result:?}");
+    }
 }
