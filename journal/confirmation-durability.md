@@ -13,5 +13,5 @@ tries on real processes, and it stayed for the window, because only two peers co
 - **Commit unrequested writes after 2 ms** (chosen). Under load nothing changes, because starts request a
   commit more often than that. An idle node syncs twice per login, once after the reply.
 
-A crash within that delay and one sync can still restore the entry. It costs the account one attempt at one
-operator and never frees a guess.
+The same experiment then restored the entry in 1 of 6 tries, on a loaded machine. A crash within that delay
+and one sync can still do so. It costs the account one attempt at one operator and never frees a guess.
