@@ -264,3 +264,22 @@ fn node_that_reported_ready_stays_complete_after_a_power_loss() {
         });
     }
 }
+
+#[test]
+fn rolled_back_node_asks_reachable_peers_before_its_first_answer() {
+    let simulation = &start_with_account(9);
+    simulation.block_on(async {
+        let image = copy_first_disk(simulation);
+        assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
+        simulation.sleep(5 * SECOND).await;
+        let scheduler = Arc::clone(&simulation.scheduler);
+        simulation.network.set_interceptor(move |network, call| {
+            let delay = if call.source == Host::Client { Duration::ZERO } else { SECOND };
+            let network = Arc::clone(network);
+            scheduler.sleep(delay).then(move |()| network.transmit(call)).boxed()
+        });
+        simulation.replace_disk(name_node(1), image, StoreOrigin::Intact);
+        simulation.start(name_node(1));
+        assert!(is_refusing(simulation, 1).await);
+    });
+}

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::{join, join_all};
+use splitpass_protocol::node::repair;
 
 use super::*;
 
@@ -181,4 +182,36 @@ fn all_five_operators_move_all_partitions_at_once() {
         simulation.block_on(simulation.wait_until_ready());
         assert_eq!(simulation.block_on(log_in(simulation, &[1, 2, 3], OLD_PASSWORD)), "ok");
     }
+}
+
+#[test]
+fn change_between_the_copy_and_the_fence_reaches_the_new_owner() {
+    let simulation = &start_with_account(2);
+    let new = NodeName::new(1, 2);
+    // Only the takeover transfers records, and it stalls for a timeout after its copy.
+    drop_peer_requests(simulation, move |sender, receiver, request| match request {
+        PeerRequest::Recovery(recovery::PeerRequest::SetLeaving { .. }) => true,
+        PeerRequest::Repair(repair::PeerRequest::Announce(_)) | PeerRequest::Write(_) => {
+            receiver == new || receiver.operator.get() >= 4
+        }
+        PeerRequest::Repair(
+            repair::PeerRequest::ReadFeed { .. } | repair::PeerRequest::GetNewerRecord { .. },
+        ) => true,
+        PeerRequest::Repair(_) => sender != new,
+        _ => false,
+    });
+    simulation.block_on(async {
+        add_node(simulation, new, &[2]);
+        assert!(
+            simulation
+                .wait_until(SECOND, || count_rows(simulation, new, Table::Records) == 1)
+                .await
+        );
+        simulation.sleep(SECOND / 2).await;
+        assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
+        assert!(!simulation.get_node(new).is_ready());
+        simulation.wait_until_ready().await;
+        assert_eq!(log_in(simulation, &[1, 4, 5], OLD_PASSWORD).await, "unavailable");
+        assert_eq!(log_in(simulation, &[1, 2, 3], NEW_PASSWORD).await, "ok");
+    });
 }
