@@ -52,11 +52,25 @@ impl<'a> Obligations<'a> {
                     _ => operation.action == Action::Guess,
                 }
         };
+        // An attempt leaves one entry for each version at which it is evaluated.
+        let count_entries = |attempt: &Operation| {
+            let may_change_version = |write: &&Operation| {
+                write.action.is_write()
+                    && matches!(
+                        write.outcome,
+                        Outcome::Ok { .. } | Outcome::Unknown | Outcome::Abandoned
+                    )
+                    && write.start_us <= attempt.end_us
+                    && attempt.start_us <= write.end_us
+            };
+            1 + operations.iter().filter(may_change_version).count()
+        };
         let find_nth_start = |count: usize, includes_guesses: bool| {
-            let attempts = operations.iter().filter(may_leave_entry);
-            let mut attempts =
-                attempts.filter(|attempt| includes_guesses || attempt.action != Action::Guess);
-            attempts.nth(count.saturating_sub(1)).map_or(u64::MAX, |attempt| attempt.start_us)
+            (operations.iter().filter(may_leave_entry))
+                .filter(|attempt| includes_guesses || attempt.action != Action::Guess)
+                .flat_map(|attempt| std::iter::repeat_n(attempt.start_us, count_entries(attempt)))
+                .nth(count.saturating_sub(1))
+                .unwrap_or(u64::MAX)
         };
         let guess_limit = parameters.guess_limit as usize;
         let reserve_count = guess_limit / 3;

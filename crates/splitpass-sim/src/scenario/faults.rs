@@ -1,6 +1,5 @@
 //! Draws faults, undoes them, and records each as an outage until its operators are ready again.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -74,20 +73,17 @@ impl Scenario {
                 _ => vec![OperatorIndex::ALL[self.draw_range(0..OperatorIndex::ALL.len())]],
             };
             let counter = match fault {
-                Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement | Fault::Resharding => {
+                Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement => {
                     Some(&self.lost_disk_count)
                 }
+                Fault::Resharding => Some(&self.resharding_count),
                 Fault::ClockStep | Fault::Suspension => Some(&self.clock_fault_count),
                 _ => None,
             };
             let get_flag = |operator: &OperatorIndex| &self.is_faulty[operator.to_offset()];
-            // A rebuild from a malicious peer loses that peer's part of the guess counts.
-            let is_at_limit = |counter: &Cell<usize>| {
-                counter.get() == MAX_CONCURRENT_COUNT || !self.malicious_operators.is_empty()
-            };
             let is_exclusive = fault != Fault::LossyNetwork;
             if is_exclusive && operators.iter().any(|operator| get_flag(operator).get())
-                || counter.is_some_and(is_at_limit)
+                || !self.is_within_fault_model(fault)
             {
                 continue;
             }
@@ -115,6 +111,24 @@ impl Scenario {
             }
             set_active(false);
         }
+    }
+
+    /// Returns whether the promises still apply if `fault` joins the current ones.
+    fn is_within_fault_model(&self, fault: Fault) -> bool {
+        let lost_disk_count = self.lost_disk_count.get();
+        let takeover_count = lost_disk_count + self.resharding_count.get();
+        let is_within_limit = match fault {
+            Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement => {
+                takeover_count < MAX_CONCURRENT_COUNT
+            }
+            Fault::Resharding => lost_disk_count == 0 || takeover_count < MAX_CONCURRENT_COUNT,
+            Fault::ClockStep | Fault::Suspension => {
+                self.clock_fault_count.get() < MAX_CONCURRENT_COUNT
+            }
+            _ => return true,
+        };
+        // A malicious operator is no intact peer and has no correct clock.
+        is_within_limit && self.malicious_operators.is_empty()
     }
 
     pub(super) fn list_operator_nodes(&self, operator: OperatorIndex) -> Vec<NodeName> {

@@ -43,6 +43,7 @@ struct Scenario {
     /// Operators under a fault, which get no second one.
     is_faulty: [Cell<bool>; OPERATOR_COUNT],
     lost_disk_count: Cell<usize>,
+    resharding_count: Cell<usize>,
     clock_fault_count: Cell<usize>,
     outages: RefCell<Vec<Outage>>,
     events: RefCell<Vec<String>>,
@@ -105,6 +106,7 @@ impl Scenario {
             simulation,
             is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
             lost_disk_count: Cell::new(0),
+            resharding_count: Cell::new(0),
             clock_fault_count: Cell::new(0),
             outages: RefCell::new(outages.collect()),
             malicious_operators: operators,

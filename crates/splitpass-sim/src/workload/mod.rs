@@ -109,7 +109,8 @@ impl Workload {
         if !caller.has_device_state {
             device = DeviceState::default();
         }
-        let had_device_key = device.device_key.is_some();
+        let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
+        let had_device_key = device.device_key.is_some() && has_current_key();
         let call_time = platform.get_monotonic_time();
         let result = self.call_client(&client, account, action, &mut device).await;
         let outcome = result.as_ref().map_or_else(Outcome::from, |(outcome, _)| *outcome);
@@ -119,16 +120,15 @@ impl Workload {
             }
             Err(_) => None,
         };
-        let mut account = self.accounts[account].lock();
         let operation = &mut recording.operation;
         operation.outcome = outcome;
-        operation.has_device_key = had_device_key && account.is_device_key_current(write_count);
+        operation.has_device_key = had_device_key && has_current_key();
         if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
             // No finish request leaves before the first Argon2 run ends.
             let stretch_time = platform.get_first_stretch_time().unwrap_or(call_time);
             operation.start_us += (stretch_time - call_time).as_micros() as u64;
         }
-        account.end(action, outcome, recovery_code, device, write_count);
+        self.accounts[account].lock().end(action, outcome, recovery_code, device, write_count);
         outcome
     }
 
