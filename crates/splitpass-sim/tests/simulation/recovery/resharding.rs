@@ -128,7 +128,7 @@ fn source_crashes_at_every_step() {
 
 #[test]
 fn operator_grows_and_shrinks_while_another_is_paused() {
-    for seed in 0..4 {
+    for seed in 0..12 {
         let simulation = &start_with_accounts(seed);
         simulation.pause(name_node(5));
         simulation.block_on(run_under_load(simulation, async {
@@ -137,6 +137,9 @@ fn operator_grows_and_shrinks_while_another_is_paused() {
             add_node(simulation, NodeName::new(1, 3), &[3]);
             wait_until_moved(simulation, 3).await;
         }));
+        // Attempts that were open during a transfer were imported, and must not keep counting.
+        simulation.block_on(simulation.sleep(2 * MINUTE));
+        assert_eq!(count_rows(simulation, NodeName::new(1, 3), Table::Attempts), 0);
     }
 }
 
