@@ -28,7 +28,6 @@ pub(super) struct Driver {
     clients: [Client; 3],
     guesser: Guesser,
     native: Arc<dyn Platform>,
-    verifier: Verifier,
     application_key: ExchangeKey,
 }
 
@@ -81,9 +80,8 @@ impl Driver {
             },
         );
         let application_key = ExchangeKey::generate(&mut rand::rng());
-        let verifier = Verifier::new(Arc::clone(cluster), AUDIENCE);
         let guesser = Guesser::new(Arc::clone(cluster), Arc::clone(&native));
-        Self { clients, guesser, native, verifier, application_key }
+        Self { clients, guesser, native, application_key }
     }
 
     pub(super) fn get_client(&self) -> &Client {
@@ -108,7 +106,7 @@ impl Driver {
         let client = &self.clients[stretching as usize];
         let result = client.login(&username, &password, &request, user.device.as_mut()).await;
         let result = match result {
-            Ok(session) => (self.verify_session(&session, &username, &nonce))
+            Ok(session) => (self.verify_session(client, &session, &username, &nonce))
                 .map_err(|error| (Outcome::Invalid, error.to_string())),
             Err(ClientError::InvalidInput(InputError::Crypto(ABANDONMENT))) => {
                 Err((Outcome::Abandoned, String::new()))
@@ -164,11 +162,22 @@ impl Driver {
     }
 
     /// Checks the token and the proof as an application does, and returns the password generation.
-    fn verify_session(&self, session: &Session, username: &str, nonce: &Nonce) -> Result<u64> {
+    fn verify_session(
+        &self,
+        client: &Client,
+        session: &Session,
+        username: &str,
+        nonce: &Nonce,
+    ) -> Result<u64> {
         let (token, proof, now) =
             (session.encode_token(), session.compute_proof(), self.native.get_wall_time());
-        let verified =
-            self.verifier.verify(&token, &proof, &self.application_key, Some(nonce), now)?;
+        let verified = Verifier::new(client.get_cluster(), AUDIENCE).verify(
+            &token,
+            &proof,
+            &self.application_key,
+            Some(nonce),
+            now,
+        )?;
         let claims = &verified.certified.statement;
         ensure!(
             verified.session_key.expose_secret() == session.session_key.expose_secret(),
