@@ -31,3 +31,4 @@ pub use self::error::ServerError;
 pub use self::files::{check_config, force_rebuild, initialize_data_directory, read_private_file};
 pub use self::peer::PeerClient;
 pub use self::server::run;
+pub use self::sockets::reserve_descriptors;

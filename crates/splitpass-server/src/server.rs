@@ -85,8 +85,8 @@ impl Server {
         let pinned_cluster = load_cluster(&config)?;
         let credentials = Credentials::load(&config)?;
         credentials.verify_keys(&config, &pinned_cluster)?;
-        let descriptor_count = reserve_client_descriptors().map_err(ServerError::Runtime)?;
-        let max_connections = config.limits.max_connections.get().min(descriptor_count);
+        let max_connections = reserve_client_descriptors(config.limits.max_connections.get())
+            .map_err(ServerError::Runtime)?;
         let store = Arc::new(DiskStore::open(&build_store_options(&config))?);
 
         // Until here connections are refused, which clients and peers handle faster than silence.

@@ -58,10 +58,22 @@ impl Drop for ConnectionPermit {
     }
 }
 
-/// Raises the soft descriptor limit and returns how many descriptors client connections may use.
-pub(crate) fn reserve_client_descriptors() -> io::Result<usize> {
-    let limit = rlimit::increase_nofile_limit(1 << 20)?;
-    Ok((limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 4)).try_into().unwrap_or(usize::MAX))
+/// Makes room for up to `count` descriptors in this process, and returns how many it may open.
+///
+/// Linux doubles a descriptor table on demand, and every thread that opens a socket meanwhile waits
+/// for an RCU grace period. Growing the table here keeps those stalls out of a burst of connections.
+pub fn reserve_descriptors(count: u64) -> io::Result<u64> {
+    let count = rlimit::increase_nofile_limit(count)?.min(count);
+    let highest_descriptor = i32::try_from(count - 1).map_err(io::Error::other)?;
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor)?;
+    Ok(count)
+}
+
+/// Returns how many client connections the descriptor limit allows, at most `max_connections`.
+pub(crate) fn reserve_client_descriptors(max_connections: usize) -> io::Result<usize> {
+    let count =
+        reserve_descriptors(RESERVED_DESCRIPTOR_COUNT * 4 + max_connections.min(1 << 20) as u64)?;
+    Ok(max_connections.min((count - RESERVED_DESCRIPTOR_COUNT.min(count / 4)) as usize))
 }
 
 /// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.

@@ -49,9 +49,8 @@ impl Generator {
         workload.validate(shard.count)?;
         let thread_count =
             thread_count.map_or_else(|| choose_thread_count(&workload, shard), u32::from);
-        let descriptor_count = rlimit::increase_nofile_limit(MAX_DESCRIPTOR_COUNT)?;
-        let socket_count = (descriptor_count.min(MAX_DESCRIPTOR_COUNT)
-            / (u64::from(thread_count) + 1))
+        let descriptor_count = splitpass_server::reserve_descriptors(MAX_DESCRIPTOR_COUNT)?;
+        let socket_count = (descriptor_count / (u64::from(thread_count) + 1))
             .saturating_sub(RESERVED_DESCRIPTOR_COUNT);
         let max_concurrency = socket_count as usize / OPERATOR_COUNT;
         ensure!(

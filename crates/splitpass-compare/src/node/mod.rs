@@ -13,6 +13,8 @@ use self::subjects::{Connections, NodeCluster, PeerProcess, Sample};
 
 const CALIBRATION_RUN_COUNT: usize = 4;
 const CALIBRATION_DURATION_S: u32 = 2;
+/// For the peer server and for its load generator.
+const PEER_DESCRIPTOR_COUNT: u64 = 1 << 16;
 const INITIAL_RATE_PER_THREAD: f64 = 1000.0;
 
 /// Command-line options of the comparison of whole nodes.
@@ -78,6 +80,7 @@ pub fn run(arguments: &NodeArguments, is_json: bool) -> Result<()> {
 }
 
 fn measure_rows(arguments: &NodeArguments) -> Result<[Row; 4]> {
+    splitpass_server::reserve_descriptors(PEER_DESCRIPTOR_COUNT)?;
     eprintln!("registering {} accounts in each server", arguments.accounts);
     let (cluster, peer) = (NodeCluster::start(arguments)?, PeerProcess::start(arguments)?);
     let subjects: [&dyn Fn(f64, u32) -> Result<Sample>; 3] = [

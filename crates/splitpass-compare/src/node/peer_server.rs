@@ -56,6 +56,7 @@ struct Server {
 
 /// Serves until standard input ends. An account's username and password are both its index.
 pub fn run_peer_server(arguments: PeerServerArguments) -> Result<()> {
+    splitpass_server::reserve_descriptors(super::PEER_DESCRIPTOR_COUNT)?;
     let setup = ServerSetup::new(&mut create_rng());
     let records = (0..arguments.account_count)
         .into_par_iter()
