@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use super::peer_server::{Endpoint, LOGIN_ID_BYTES, SERVER_NAME};
+use super::subjects::Step;
 use crate::PeerSuite;
 use crate::peer::create_rng;
 
@@ -46,16 +47,19 @@ impl PeerClient {
     }
 
     /// Returns the number of logins, each on a new connection. Fails if any login fails.
-    pub(super) fn run_load(&self, rate: f64, duration_s: u32) -> Result<u64> {
-        let login_count = (rate * f64::from(duration_s)) as u64;
+    pub(super) fn run_load(&self, steps: &[Step]) -> Result<u64> {
+        let intervals = steps.iter().flat_map(|&(rate, duration_s)| {
+            let login_count = (rate * f64::from(duration_s)) as usize;
+            std::iter::repeat_n(Duration::from_secs_f64(1.0 / rate), login_count)
+        });
         tokio::runtime::Runtime::new()?.block_on(async {
-            let (start_time, mut logins) = (Instant::now(), JoinSet::new());
-            for index in 0..login_count {
-                sleep_until(start_time + Duration::from_secs_f64(index as f64 / rate)).await;
+            let (mut time, mut logins) = (Instant::now(), JoinSet::new());
+            for interval in intervals {
+                time += interval;
+                sleep_until(time).await;
                 logins.spawn(self.clone().run_login());
             }
-            logins.join_all().await.into_iter().collect::<Result<()>>()?;
-            Ok(login_count)
+            logins.join_all().await.into_iter().map(|result| result.map(|()| 1)).sum()
         })
     }
 

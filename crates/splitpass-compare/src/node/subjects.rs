@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -14,6 +14,13 @@ use super::peer_client::PeerClient;
 use crate::peer::Peer;
 
 const CRYPTOGRAPHY_LOGIN_COUNT: u32 = 4000;
+/// The rates of the seconds before a measurement.
+const RAMP_FRACTIONS: [f64; 4] = [0.25, 0.5, 0.75, 1.0];
+/// Leaves a load generator at least 1 s to start.
+const START_DELAY_S: u64 = 2;
+
+/// Logins per second, and the duration in seconds.
+pub(super) type Step = (f64, u32);
 
 /// The result of one run.
 pub(super) struct Sample {
@@ -80,10 +87,16 @@ impl NodeCluster {
             Connections::Reused => "--connections=reused",
         };
         let get_id = |operator| self.cluster.with_node(operator, 1, |node| Ok(node.get_id()));
-        measure_processes(&[1, 2, 3, 4, 5].map(get_id), || {
-            let (rate, duration) = (format!("--rate={rate}"), format!("--duration={duration_s}"));
-            let output = self.run_bench(&["load", "--json", connections, &rate, &duration])?;
-            Ok(serde_json::from_slice(&output)?)
+        measure_processes(&[1, 2, 3, 4, 5].map(get_id), rate, duration_s, |start_time, steps| {
+            let start_s = start_time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
+            let mut arguments = vec![format!("--start-at={start_s}")];
+            for (rate, duration_s) in steps {
+                arguments.extend([format!("--rate={rate}"), format!("--duration={duration_s}")]);
+            }
+            let arguments = arguments.iter().map(String::as_str);
+            let arguments: Vec<_> =
+                ["load", "--json", connections].into_iter().chain(arguments).collect();
+            Ok(serde_json::from_slice(&self.run_bench(&arguments)?)?)
         })
     }
 
@@ -114,23 +127,43 @@ impl PeerProcess {
     }
 
     pub(super) fn measure_load(&self, rate: f64, duration_s: u32) -> Result<Sample> {
-        measure_processes(&[self.child.id()], || {
-            let ok_count = self.client.run_load(rate, duration_s)?;
+        measure_processes(&[self.child.id()], rate, duration_s, |start_time, steps| {
+            sleep_until(start_time);
+            let ok_count = self.client.run_load(steps)?;
             Ok(LoadSummary { scheduled_count: ok_count, ok_count })
         })
     }
 }
 
+/// Ramps the load up, so that connection pools fill gradually, and measures only the last step.
 fn measure_processes(
     process_ids: &[u32],
-    run_load: impl FnOnce() -> Result<LoadSummary>,
+    rate: f64,
+    duration_s: u32,
+    run_load: impl FnOnce(SystemTime, &[Step]) -> Result<LoadSummary> + Send,
 ) -> Result<Sample> {
-    let read_total = || process_ids.iter().map(|id| read_cpu_us(*id)).sum::<Result<f64>>();
-    let start_us = read_total()?;
-    let LoadSummary { scheduled_count, ok_count } = run_load()?;
-    ensure!(ok_count > 0, "none of {scheduled_count} logins succeeded");
-    let cpu_us = (read_total()? - start_us) / process_ids.len() as f64 / ok_count as f64;
-    Ok(Sample { cpu_us, failed_count: scheduled_count - ok_count })
+    let ramp = RAMP_FRACTIONS.map(|fraction| (rate * fraction, 1));
+    let steps = [&ramp[..], &[(rate, duration_s)]].concat();
+    let start_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + START_DELAY_S;
+    let start_time = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
+    let read_total_at = |offset_s: u32| {
+        sleep_until(start_time + Duration::from_secs(ramp.len() as u64 + u64::from(offset_s)));
+        process_ids.iter().map(|id| read_cpu_us(*id)).sum::<Result<f64>>()
+    };
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| run_load(start_time, &steps));
+        let (start_us, end_us) = (read_total_at(0)?, read_total_at(duration_s)?);
+        let LoadSummary { scheduled_count, ok_count } = load.join().expect("the load panicked")?;
+        // Every failure is charged to the measured step.
+        let failed_count = scheduled_count - ok_count;
+        let login_count = rate * f64::from(duration_s) - failed_count as f64;
+        let cpu_us = (end_us - start_us) / process_ids.len() as f64 / login_count.max(1.0);
+        Ok(Sample { cpu_us, failed_count })
+    })
+}
+
+fn sleep_until(time: SystemTime) {
+    std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
 }
 
 /// Returns the user and system time of all threads of a process.
