@@ -42,6 +42,8 @@ pub struct Violation {
 pub struct Report {
     /// The number of operations checked.
     pub operation_count: u64,
+    /// The number of operations whose refusal no outage and no guess limit would have excused.
+    pub obligation_count: u64,
     /// The number of distinct accounts.
     pub account_count: u64,
     /// The most wrong guesses on one account in one window.
@@ -79,12 +81,15 @@ pub fn check(history: &mut History) -> Report {
             add_violation(Promise::Validity, format!("{operation:?}"));
         }
         let obligations = availability::Obligations::new(parameters, &outages, operations);
+        let mut obligation_count = 0;
         for operation in operations.iter() {
             let is_refused = matches!(
                 operation.outcome,
                 Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
             );
-            if is_refused && obligations.must_serve(operation) {
+            let must_serve = obligations.must_serve(operation);
+            obligation_count += u64::from(must_serve);
+            if is_refused && must_serve {
                 add_violation(Promise::Availability, format!("{operation:?}"));
             }
         }
@@ -101,6 +106,7 @@ pub fn check(history: &mut History) -> Report {
         if let Err(detail) = linearizability::check_account(parameters, &operations) {
             add_violation(Promise::Linearizability, detail);
         }
+        report.obligation_count += obligation_count;
     }
     report
 }
@@ -114,6 +120,7 @@ impl Report {
     /// Adds the report of a history of other accounts.
     pub fn merge(&mut self, other: Self) {
         self.operation_count += other.operation_count;
+        self.obligation_count += other.obligation_count;
         self.account_count += other.account_count;
         self.max_window_guess_count = self.max_window_guess_count.max(other.max_window_guess_count);
         for (promise, count) in other.violation_counts {

@@ -1,5 +1,7 @@
 //! The contents of a history. Times are microseconds on any clock that all its records share.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::client::ClientError;
@@ -134,6 +136,23 @@ impl History {
             initial_password,
         };
         Self { parameters, operations: Vec::new(), outages: Vec::new() }
+    }
+
+    /// Records every operator as faulty at all times, for a history whose outages are unknown.
+    pub fn excuse_all_refusals(&mut self) {
+        let build_outage = |operator| Outage { operator, start_us: 0, end_us: u64::MAX };
+        self.outages.extend(OperatorIndex::ALL.map(build_outage));
+    }
+
+    /// Returns the number of operations by kind of action and of outcome, such as `Login Ok`.
+    pub fn count_outcomes(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::new();
+        for Operation { action, outcome, .. } in &self.operations {
+            let names = [format!("{action:?}"), format!("{outcome:?}")];
+            let names = names.each_ref().map(|name| name.split(' ').next().unwrap_or_default());
+            *counts.entry(names.join(" ")).or_default() += 1;
+        }
+        counts
     }
 }
 

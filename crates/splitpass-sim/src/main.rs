@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use splitpass_history::Outcome;
 use splitpass_sim::scenario::run_scenario;
 
 /// Runs random fault scenarios and checks each history against the promises.
@@ -42,21 +41,10 @@ fn run_seed(seed: u64, verbose: bool) -> Counts {
     let Ok(result) = std::panic::catch_unwind(|| run_scenario(seed)) else {
         return Counts::from([("failed seeds".to_owned(), 1)]);
     };
-    let mut counts = Counts::new();
+    let mut counts = result.history.count_outcomes();
     if verbose {
         println!("{}", result.events.join("\n"));
-    }
-    for operation in &result.history.operations {
-        if verbose {
-            println!("{operation:?}");
-        }
-        let outcome = match operation.outcome {
-            Outcome::Ok { .. } => "Ok".to_owned(),
-            outcome => format!("{outcome:?}"),
-        };
-        let action = format!("{:?}", operation.action);
-        let action = action.split(' ').next().unwrap_or_default();
-        *counts.entry(format!("{action} {outcome}")).or_default() += 1;
+        result.history.operations.iter().for_each(|operation| println!("{operation:?}"));
     }
     if let Some(violation) = result.report.examples.first() {
         println!("seed {seed} violates {:?}: {}", violation.promise, violation.detail);

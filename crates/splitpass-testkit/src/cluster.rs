@@ -6,6 +6,7 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use splitpass_crypto::Argon2Profile;
 use splitpass_protocol::cluster::{Cluster, Settings, SignUp};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
@@ -18,7 +19,8 @@ use splitpass_setup::files::read_cluster;
 use tempfile::TempDir;
 
 use crate::{
-    CommandOutput, NodeProcess, PortRange, Signal, build_command, require, run_command, wait_until,
+    CommandOutput, NodeProcess, PortRange, Signal, build_command, get_binary_path, require,
+    run_command, wait_until,
 };
 
 /// The parameters of a [`TestCluster`].
@@ -98,6 +100,12 @@ impl TestCluster {
         }
     }
 
+    /// Keeps the files when the cluster is dropped, and prints their path.
+    pub fn keep_files(&mut self) {
+        self.temporary_directory.disable_cleanup(true);
+        eprintln!("the cluster's files and logs are kept in {}", self.directory.0.display());
+    }
+
     /// Returns the layout of the cluster's files.
     pub fn get_directory(&self) -> &DevelopmentDirectory {
         &self.directory
@@ -164,7 +172,9 @@ impl TestCluster {
 impl TestCluster {
     /// Starts a node that is not running, without waiting for it.
     pub fn spawn_node(&self, operator: u8, node: u16) {
-        let mut command = build_command(&[]);
+        // With SIGXFSZ ignored, a write past the file size limit fails, as on a full disk.
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(get_binary_path());
         command.envs(self.environment.iter().cloned());
         let process = require(NodeProcess::start(command, &self.get_config_path(operator, node)));
         self.nodes.lock().insert((operator, node), process);
@@ -248,6 +258,14 @@ impl TestCluster {
         self.signal_operator(operator, Signal::CONT);
     }
 
+    /// Makes every file write of a running node fail, or succeed again.
+    pub fn set_disk_full(&self, operator: u8, node: u16, is_full: bool) {
+        let process_id = self.with_node(operator, node, |process| Ok(process.get_id()));
+        let limit = getrlimit(Resource::Fsize);
+        let limit = Rlimit { current: is_full.then_some(0).or(limit.current), ..limit };
+        require(prlimit(Pid::from_raw(process_id as i32), Resource::Fsize, limit));
+    }
+
     /// Kills a node if it is running, and deletes its data directory.
     pub fn wipe_node(&self, operator: u8, node: u16) {
         self.kill_node(operator, node);
@@ -325,8 +343,7 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.temporary_directory.disable_cleanup(true);
-            eprintln!("the cluster's files and logs are kept in {}", self.directory.0.display());
+            self.keep_files();
         }
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use splitpass_history::{Action, Outcome};
 use splitpass_protocol::OperatorIndex;
 
 use super::Scenario;
@@ -25,22 +24,11 @@ impl Scenario {
         let is_honest = |subset: &&[OperatorIndex; 3]| {
             !self.malicious_operators.iter().any(|operator| subset.contains(operator))
         };
+        let subsets: Vec<_> = SUBSETS.iter().filter(is_honest).copied().collect();
+        let build_caller =
+            |operators: &_| self.build_caller(self.simulation.create_client_driver(), operators);
         for account in 0..self.workload.count_accounts() {
-            let mut candidates =
-                self.workload.list_candidate_passwords(account).into_iter().peekable();
-            for subset in SUBSETS.iter().filter(is_honest) {
-                while let Some(&password) = candidates.peek() {
-                    let caller = self.build_caller(self.simulation.create_client_driver(), subset);
-                    match self
-                        .workload
-                        .run_action(caller, account, Action::Login { password })
-                        .await
-                    {
-                        Outcome::Ok { .. } => break,
-                        _ => candidates.next(),
-                    };
-                }
-            }
+            self.workload.log_in_on_subsets(account, &subsets, build_caller).await;
         }
     }
 
@@ -87,12 +75,6 @@ impl Scenario {
     }
 
     fn build_caller(&self, driver: Arc<Driver>, operators: &[OperatorIndex]) -> Caller {
-        Caller {
-            cluster: self.simulation.get_cluster(),
-            platform: driver,
-            operators: operators.to_vec(),
-            stretch_delay: Duration::ZERO,
-            has_device_state: true,
-        }
+        Caller::new(self.simulation.get_cluster(), driver, operators)
     }
 }

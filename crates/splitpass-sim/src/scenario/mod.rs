@@ -17,7 +17,7 @@ use splitpass_protocol::node::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Timestamp};
 
 use crate::malicious::{Behavior, Coalition};
-use crate::workload::Workload;
+use crate::workload::{Workload, draw_duration};
 use crate::{Clock, Simulation, SimulationConfig};
 
 /// How long clients and faults run. Guess windows are shorter, so they slide within it.
@@ -147,9 +147,8 @@ impl Scenario {
         self.simulation.scheduler.draw_bool(probability)
     }
 
-    /// Draws a duration whose logarithm is uniform, so that short and long ones both occur.
     fn draw_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
-        Duration::from_secs_f64(self.draw_range(minimum_s.ln()..maximum_s.ln()).exp())
+        self.simulation.scheduler.draw(|rng| draw_duration(rng, minimum_s, maximum_s))
     }
 
     async fn sleep_randomly(&self, minimum_s: f64, maximum_s: f64) {

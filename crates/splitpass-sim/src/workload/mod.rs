@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
+use rand::{Rng, RngExt as _};
 use splitpass_history::{Action, Operation, Outcome, PasswordId};
 use splitpass_protocol::client::{
     Client, ClientError, DeviceState, Platform, PlatformRng, RecoveryCode, Session, SessionRequest,
     WriteReceipt,
 };
 use splitpass_protocol::cluster::{Cluster, Settings};
-use splitpass_protocol::{OperatorIndex, Timestamp};
+use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
 use splitpass_verifier::{ExchangeKey, Verifier};
 
 use self::account::Account;
@@ -55,6 +55,23 @@ struct Recording<'a> {
     operation: Operation,
 }
 
+/// Draws a duration whose logarithm is uniform, so that short and long ones both occur.
+pub fn draw_duration(rng: &mut impl Rng, minimum_s: f64, maximum_s: f64) -> Duration {
+    Duration::from_secs_f64(rng.random_range(minimum_s.ln()..maximum_s.ln()).exp())
+}
+
+impl Caller {
+    /// Returns the owner's usual device, with no added delay.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        operators: &[OperatorIndex],
+    ) -> Self {
+        let operators = operators.to_vec();
+        Self { cluster, platform, operators, stretch_delay: Duration::ZERO, has_device_state: true }
+    }
+}
+
 impl Workload {
     /// `get_time` returns the time since the Unix epoch. `application_key` verifies each session.
     pub fn new(
@@ -87,9 +104,23 @@ impl Workload {
         std::mem::take(&mut self.operations.lock())
     }
 
-    /// Returns the passwords that may be the account's current one, the most recently chosen first.
-    pub fn list_candidate_passwords(&self, account: usize) -> Vec<PasswordId> {
-        self.accounts[account].lock().list_candidates()
+    /// Finds the account's password among those that may be current, and uses it on each subset.
+    pub async fn log_in_on_subsets(
+        &self,
+        account: usize,
+        subsets: &[[OperatorIndex; THRESHOLD]],
+        build_caller: impl Fn(&[OperatorIndex]) -> Caller,
+    ) {
+        let mut candidates = self.accounts[account].lock().list_candidates().into_iter().peekable();
+        for subset in subsets {
+            while let Some(&password) = candidates.peek() {
+                let action = Action::Login { password };
+                match self.run_action(build_caller(subset), account, action).await {
+                    Outcome::Ok { .. } => break,
+                    _ => candidates.next(),
+                };
+            }
+        }
     }
 
     /// Draws the owner's next action, which sometimes uses an old or wrong password.

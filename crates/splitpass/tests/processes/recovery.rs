@@ -4,10 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
-use splitpass_testkit::{
-    ClusterOptions, NodeProcess, TIMEOUT, TestCluster, get_binary_path, run_command, wait_until,
-};
+use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 
 const OLD_PASSWORD: &str = "the first long password";
 const NEW_PASSWORD: &str = "the second long password";
@@ -158,25 +155,18 @@ fn operator_rebuilds_all_its_nodes_with_their_attempts() {
 #[test]
 fn full_disk_stops_answers_loses_nothing_and_resumes() {
     let cluster = start_with_account();
-    // With SIGXFSZ ignored, a file size limit of zero makes every write fail, without privileges.
-    cluster.stop_node(1, 1);
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(get_binary_path());
-    let mut process = NodeProcess::start(command, &cluster.get_config_path(1, 1)).unwrap();
-    process.wait_until_ready(TIMEOUT).unwrap();
-    let process_id = Pid::from_raw(process.get_id() as i32);
-    let original_limit = getrlimit(Resource::Fsize);
-    prlimit(process_id, Resource::Fsize, Rlimit { current: Some(0), ..original_limit }).unwrap();
-
+    cluster.set_disk_full(1, 1, true);
     let arguments = ["login", "alice", "--operators", "1,2,3", "--timeout", "2"];
     cluster.run_client(&arguments, &[OLD_PASSWORD]).assert_result("unavailable");
-    wait_until("the node reports that it is not ready", || !process.is_ready());
+    wait_until("the node reports that it is not ready", || {
+        cluster.with_node(1, 1, |process| Ok(!process.is_ready()))
+    });
     cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
 
-    prlimit(process_id, Resource::Fsize, original_limit).unwrap();
-    process.wait_until_ready(TIMEOUT).unwrap();
+    cluster.set_disk_full(1, 1, false);
+    cluster.wait_until_ready(1, 1);
     cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("ok");
-    drop(process);
+    cluster.kill_node(1, 1);
     cluster.start_node(1, 1);
     cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("ok");
     assert_eq!(read_metric(&cluster, "takeovers_total"), Some(0));
