@@ -1,0 +1,224 @@
+//! The user's side: the client's operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select;
+use js_sys::Array;
+use splitpass_crypto::Zeroizing;
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::client::{
+    Client, ClientConfig, Grant, PasswordPolicy, Platform, PlatformRng, RecoveryCode,
+    SessionRequest, Username, WriteReceipt,
+};
+use splitpass_protocol::cluster::{Cluster, ClusterDocument};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::Request;
+use wasm_bindgen::prelude::*;
+
+use crate::operation::Operation;
+use crate::platform::{Host, WebPlatform};
+use crate::values::{Error, build_object, export_json, export_key, export_recovery_code};
+
+const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client of one cluster.
+#[wasm_bindgen]
+pub struct Core {
+    pub(crate) client: Client,
+    pub(crate) platform: WebPlatform,
+    config: ClientConfig,
+}
+
+#[wasm_bindgen]
+impl Core {
+    /// Verifies `cluster_json`. An absent option takes the default of [`ClientConfig`].
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        host: Host,
+        cluster_json: &str,
+        timeout_ms: Option<u32>,
+        operators: Option<Vec<u8>>,
+        minimum_length: Option<usize>,
+        reject_common: Option<bool>,
+    ) -> Result<Self, Error> {
+        let cluster = Cluster::from_json(cluster_json)
+            .map_err(|error| Error::from_argument("cluster", error))?;
+        let mut config = ClientConfig::default();
+        config.timeout = timeout_ms.map_or(config.timeout, |ms| Duration::from_millis(ms.into()));
+        if let Some(operators) = operators {
+            config.operators = (operators.into_iter().map(OperatorIndex::try_from))
+                .collect::<Result<_, _>>()
+                .map_err(|error| Error::from_argument("operators", error))?;
+        }
+        config.password_policy = PasswordPolicy {
+            minimum_length: minimum_length.unwrap_or(config.password_policy.minimum_length),
+            reject_common: reject_common.unwrap_or(config.password_policy.reject_common),
+        };
+        let platform = WebPlatform::new(host);
+        let client = Client::new(Arc::new(cluster), Arc::new(platform.clone()), config.clone());
+        Ok(Self { client, platform, config })
+    }
+
+    /// Adopts the updates in a saved `cluster.json`, if they chain from the pinned one.
+    #[wasm_bindgen(js_name = restoreCluster)]
+    pub fn restore_cluster(&mut self, cluster_json: &str) {
+        let merged = ClusterDocument::from_json(cluster_json)
+            .and_then(|document| self.client.get_cluster().merge(&document));
+        if let Ok(Some(cluster)) = merged {
+            let platform = Arc::new(self.platform.clone());
+            self.client = Client::new(Arc::new(cluster), platform, self.config.clone());
+        }
+    }
+
+    /// Returns the latest `cluster.json`.
+    #[wasm_bindgen(js_name = encodeCluster)]
+    pub fn encode_cluster(&self) -> String {
+        self.client.get_cluster().get_document().to_json()
+    }
+
+    /// Returns the cluster's identifier in hexadecimal.
+    #[wasm_bindgen(js_name = getClusterId)]
+    pub fn get_cluster_id(&self) -> String {
+        self.client.get_cluster().get_id().to_string()
+    }
+
+    /// Returns the number of updates in the latest `cluster.json`.
+    #[wasm_bindgen(js_name = getClusterRevision)]
+    pub fn get_cluster_revision(&self) -> f64 {
+        self.client.get_cluster().get_revision() as f64
+    }
+
+    /// Returns the account identifier of `username` in hexadecimal.
+    #[wasm_bindgen(js_name = deriveAccount)]
+    pub fn derive_account(&self, username: &str) -> Result<String, Error> {
+        let cluster = self.client.get_cluster();
+        Ok(Username::parse(username)?.derive_account(cluster.get_id()).to_string())
+    }
+
+    /// Sends a status request to the nodes of `username`, which opens the connections to them.
+    pub fn preconnect(&self, username: &str) {
+        let (cluster, Ok(username)) = (self.client.get_cluster(), Username::parse(username)) else {
+            return;
+        };
+        let partition = cluster.get_partition(&username.derive_account(cluster.get_id()));
+        let platform: &dyn Platform = &self.platform;
+        let operation_id = u32::from_le_bytes(platform.generate_bytes());
+        for &operator in &self.config.operators {
+            let node = cluster.get_owner(operator, partition);
+            let channel = platform.open_channel(&cluster, operator, node, operation_id);
+            let reply = channel.send(encode(&Request::GetStatus));
+            let timeout = platform.sleep(PRECONNECT_TIMEOUT);
+            platform.spawn(Box::pin(async { drop(select(reply, timeout).await) }));
+        }
+    }
+
+    /// Returns a temporary recovery code, and the key that three operators must approve.
+    #[wasm_bindgen(js_name = requestReset)]
+    pub fn request_reset(&self, username: &str) -> Result<JsValue, Error> {
+        let account = Username::parse(username)?.derive_account(self.client.get_cluster().get_id());
+        let code = RecoveryCode::generate(&mut PlatformRng(&self.platform));
+        Ok(build_object(&[
+            ("resetKey", code.derive_key(&account).get_public_key().to_string().into()),
+            ("recoveryCode", export_recovery_code(Some(&code))),
+        ]))
+    }
+
+    /// Starts [`Client::register`].
+    pub fn register(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        password: String,
+        grant: Option<String>,
+    ) -> Operation {
+        let client = self.client.clone();
+        let (password, grant) = (Zeroizing::new(password), Zeroizing::new(grant));
+        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            let grant = grant.as_deref().map(Grant::parse).transpose()?;
+            Ok(export_receipt(client.register(&username, &password, grant.as_ref(), Some(device)).await?))
+        })
+    }
+
+    /// Starts [`Client::login`].
+    #[expect(clippy::too_many_arguments, reason = "only the package's `login` calls it")]
+    pub fn login(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        password: String,
+        recovery_code: Option<String>,
+        audience: Option<String>,
+        nonce: Option<String>,
+        application_key: Option<String>,
+    ) -> Result<Operation, Error> {
+        let client = self.client.clone();
+        let (password, code) = (Zeroizing::new(password), Zeroizing::new(recovery_code));
+        let request = SessionRequest {
+            audience: audience.unwrap_or(SessionRequest::default().audience),
+            nonce: (nonce.map(|text| text.parse()).transpose())
+                .map_err(|error| Error::from_argument("challenge.nonce", error))?,
+            application_key: (application_key.map(|text| text.parse()).transpose())
+                .map_err(|error| Error::from_argument("challenge.publicKey", error))?,
+        };
+        Ok(Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            device.recovery_code = code.as_deref().map(RecoveryCode::parse).transpose()?;
+            let session = client.login(&username, &password, &request, Some(device)).await?;
+            let operators = session.get_operators().map(|index| JsValue::from(u8::from(index)));
+            Ok(build_object(&[
+                ("sessionKey", export_key(&session.session_key)),
+                ("token", export_json(serde_json::to_string(&session.encode_token()))),
+                ("proof", session.compute_proof().to_string().into()),
+                ("operators", operators.iter().collect::<Array>().into()),
+            ]))
+        }))
+    }
+
+    /// Starts [`Client::change_password`].
+    #[wasm_bindgen(js_name = changePassword)]
+    pub fn change_password(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        old_password: String,
+        new_password: String,
+    ) -> Operation {
+        let client = self.client.clone();
+        let (old, new) = (Zeroizing::new(old_password), Zeroizing::new(new_password));
+        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            Ok(export_receipt(client.change_password(&username, &old, &new, Some(device)).await?))
+        })
+    }
+
+    /// Starts [`Client::reset`].
+    pub fn reset(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        recovery_code: String,
+        new_password: String,
+    ) -> Operation {
+        let client = self.client.clone();
+        let (password, code) = (Zeroizing::new(new_password), Zeroizing::new(recovery_code));
+        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            let code = RecoveryCode::parse(&code)?;
+            Ok(export_receipt(client.reset(&username, &code, &password, Some(device)).await?))
+        })
+    }
+
+    /// Starts [`Client::delete`].
+    #[wasm_bindgen(js_name = deleteAccount)]
+    pub fn delete_account(&self, device_state: Vec<u8>, username: String, password: String) -> Operation {
+        let (client, password) = (self.client.clone(), Zeroizing::new(password));
+        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            Ok(export_receipt(client.delete(&username, &password, Some(device)).await?))
+        })
+    }
+}
+
+fn export_receipt(receipt: WriteReceipt) -> JsValue {
+    build_object(&[
+        ("version", (receipt.version as f64).into()),
+        ("recoveryCode", export_recovery_code(receipt.recovery_code.as_ref())),
+    ])
+}

@@ -1,0 +1,33 @@
+//! The WebAssembly core of the npm package in `sdk/`, which `sdk/scripts/build` compiles.
+//!
+//! It binds `splitpass_protocol::client` and `splitpass_verifier` to JavaScript and has no protocol
+//! logic. The package's TypeScript is its only caller. On other targets the crate is empty.
+
+#![cfg(target_arch = "wasm32")]
+#![expect(clippy::arc_with_non_send_sync, reason = "the client's interface takes an `Arc`")]
+
+mod application;
+mod client;
+mod operation;
+mod platform;
+mod values;
+
+use splitpass_crypto::{Argon2Profile, OprfOutput};
+use wasm_bindgen::prelude::*;
+
+use crate::values::Error;
+
+/// Replaces the OPRF output in `bytes` with its Argon2id hash. A worker calls this.
+#[wasm_bindgen(js_name = stretchInPlace)]
+pub fn stretch_in_place(
+    bytes: &js_sys::Uint8Array,
+    memory_kib: u32,
+    iterations: u32,
+    parallelism: u32,
+) -> Result<(), Error> {
+    let input = OprfOutput::from_bytes(&*values::read_secret(bytes));
+    let profile = Argon2Profile { memory_kib, iterations, parallelism };
+    let output = splitpass_crypto::stretch(&input, &profile).map_err(Error::from_input)?;
+    bytes.copy_from(output.expose_secret());
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! A running client operation: its result, its device state and its cancellation.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use js_sys::{Promise, Uint8Array};
+use splitpass_protocol::client::{DeviceState, Platform};
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::Request;
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::future_to_promise;
+
+use crate::platform::WebPlatform;
+use crate::values::{Error, build_object};
+
+/// How long a cancelled operation continues, without writing. A correct password whose handshake
+/// was dropped halfway would count against the guess limit.
+const CANCELLATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// A registration, login, change, reset or deletion that has started.
+#[wasm_bindgen]
+pub struct Operation {
+    outcome: Promise,
+    cancellation: Rc<Cancellation>,
+}
+
+/// Ensures that an operation is either cancelled or sends its write, never both.
+pub struct Cancellation {
+    /// `None` once the operation is cancelled.
+    sender: RefCell<Option<oneshot::Sender<()>>>,
+    has_sent_write: Cell<bool>,
+}
+
+#[wasm_bindgen]
+impl Operation {
+    /// Resolves to `{value, deviceState}` or `{error, deviceState}`, unless it was cancelled.
+    /// `deviceState` is absent if it has not changed.
+    #[wasm_bindgen(getter)]
+    pub fn outcome(&self) -> Promise {
+        self.outcome.clone()
+    }
+
+    /// Returns `false`, and has no effect, if the operation has already sent its write.
+    pub fn cancel(&self) -> bool {
+        let is_cancellable = !self.cancellation.has_sent_write.get();
+        self.cancellation.sender.borrow_mut().take_if(|_| is_cancellable);
+        is_cancellable
+    }
+}
+
+impl Operation {
+    /// Starts `run` with the decoded `device_state`. An undecodable state counts as a new device.
+    pub fn start(
+        platform: &WebPlatform,
+        device_state: &[u8],
+        run: impl AsyncFnOnce(&mut DeviceState) -> Result<JsValue, Error> + 'static,
+    ) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        let sender = RefCell::new(Some(sender));
+        let cancellation = Rc::new(Cancellation { sender, has_sent_write: Cell::new(false) });
+        let mut device = DeviceState::decode(device_state).unwrap_or_default();
+        let operation = async move {
+            let initial_state = device.encode();
+            let result = match run(&mut device).await {
+                Ok(value) => ("value", value),
+                Err(error) => ("error", error.into()),
+            };
+            let state = Some(device.encode()).filter(|state| *state != initial_state);
+            build_object(&[
+                result,
+                ("deviceState", state.map(|state| Uint8Array::from(&state[..])).into()),
+            ])
+        };
+        let outcome = drive(operation.boxed_local(), platform.clone(), cancellation.clone(), receiver);
+        Self { outcome: future_to_promise(outcome.map(Ok)), cancellation }
+    }
+}
+
+impl Cancellation {
+    /// Returns whether the operation may send the encoded `request`.
+    pub fn admit_request(&self, request: &[u8]) -> bool {
+        if !matches!(decode(request), Ok(Request::Write(_))) {
+            return true;
+        }
+        self.has_sent_write.set(self.sender.borrow().is_some());
+        self.has_sent_write.get()
+    }
+}
+
+/// Polls `operation` as the platform's current operation, until its end or that of the grace period.
+async fn drive(
+    mut operation: futures::future::LocalBoxFuture<'static, JsValue>,
+    platform: WebPlatform,
+    cancellation: Rc<Cancellation>,
+    cancelled: oneshot::Receiver<()>,
+) -> JsValue {
+    let mut grace_period = pin!(cancelled.then(|_| platform.sleep(CANCELLATION_GRACE_PERIOD)));
+    poll_fn(|context| {
+        if grace_period.as_mut().poll(context).is_ready() {
+            return Poll::Ready(JsValue::UNDEFINED);
+        }
+        platform.current_operation.replace(Some(Rc::clone(&cancellation)));
+        let poll = operation.poll_unpin(context);
+        platform.current_operation.replace(None);
+        poll
+    })
+    .await
+}

@@ -1,0 +1,162 @@
+//! A [`Platform`] over the JavaScript host's timers, transport and Argon2 workers.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use js_sys::{Promise, Uint8Array};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_protocol::client::{Channel, ChannelError, Platform, PlatformFuture};
+use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
+use splitpass_protocol::message::{MAX_REPLY_BYTES, REQUEST_PATH};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::{JsFuture, spawn_local};
+
+use crate::operation::Cancellation;
+use crate::values::{build_object, read_secret};
+
+// `sdk/src/host.ts` defines and documents these interfaces.
+#[wasm_bindgen]
+extern "C" {
+    /// The services of a browser or of Node.js.
+    #[derive(Clone)]
+    pub type Host;
+    #[wasm_bindgen(method)]
+    fn sleep(this: &Host, duration_ms: f64) -> Task;
+    #[wasm_bindgen(method, js_name = postRequest)]
+    fn post_request(this: &Host, target: &JsValue, body: Uint8Array) -> Task;
+    #[wasm_bindgen(method)]
+    fn stretch(this: &Host, bytes: Uint8Array, memory_kib: u32, passes: u32, lanes: u32) -> Task;
+
+    type Task;
+    #[wasm_bindgen(method, getter)]
+    fn result(this: &Task) -> Promise;
+    #[wasm_bindgen(method)]
+    fn cancel(this: &Task);
+
+    type TransportError;
+    #[wasm_bindgen(method, getter)]
+    fn message(this: &TransportError) -> String;
+    #[wasm_bindgen(method, getter, js_name = isNotSent)]
+    fn is_not_sent(this: &TransportError) -> bool;
+
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn get_monotonic_ms() -> f64;
+    #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
+    fn get_random_values(bytes: &mut [u8]);
+}
+
+/// The platform of one client. Clones share their state.
+#[derive(Clone)]
+pub struct WebPlatform {
+    host: Host,
+    /// The cancellation state of the operation that is being polled.
+    pub current_operation: Rc<RefCell<Option<Rc<Cancellation>>>>,
+}
+
+struct WebChannel {
+    platform: WebPlatform,
+    target: JsValue,
+}
+
+/// Releases the timer, request or queue entry of a task whose future is dropped.
+struct CancelOnDrop(Task);
+
+impl WebPlatform {
+    pub fn new(host: Host) -> Self {
+        Self { host, current_operation: Rc::default() }
+    }
+}
+
+impl Platform for WebPlatform {
+    fn get_monotonic_time(&self) -> Duration {
+        Duration::from_micros((get_monotonic_ms() * 1e3) as u64)
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(js_sys::Date::now() as u64)
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        get_random_values(bytes);
+    }
+
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
+        let task = run_task(self.host.sleep(duration.as_secs_f64() * 1e3));
+        Box::pin(async { drop(task.await) })
+    }
+
+    fn spawn(&self, task: PlatformFuture<()>) {
+        spawn_local(task);
+    }
+
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+        let Argon2Profile { memory_kib, iterations, parallelism } = profile;
+        let input = Uint8Array::from(&oprf_output.expose_secret()[..]);
+        let task = run_task(self.host.stretch(input, memory_kib, iterations, parallelism));
+        Box::pin(async move {
+            let bytes = task.await.map_err(|_| CryptoError::InvalidArgon2Profile(profile))?;
+            let bytes: Uint8Array = bytes.unchecked_into();
+            let output = StretchedOutput::from_bytes(&read_secret(&bytes));
+            bytes.fill(0, 0, bytes.length());
+            Ok(output)
+        })
+    }
+
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        operation_id: u32,
+    ) -> Box<dyn Channel> {
+        let roots = cluster.get_operator(operator).iter_tls_roots().map(Uint8Array::from);
+        let target = build_object(&[
+            ("operator", u8::from(operator).into()),
+            ("address", node.client_address.as_str().into()),
+            ("path", REQUEST_PATH.into()),
+            ("tlsName", build_operator_tls_name(operator).into()),
+            ("tlsRoots", roots.collect::<js_sys::Array>().into()),
+            ("operationId", operation_id.into()),
+            ("maxReplyBytes", (MAX_REPLY_BYTES as u32).into()),
+        ]);
+        Box::new(WebChannel { platform: self.clone(), target })
+    }
+}
+
+impl Channel for WebChannel {
+    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
+        let operation = self.platform.current_operation.borrow().clone();
+        if operation.is_some_and(|operation| !operation.admit_request(&request)) {
+            return Box::pin(std::future::pending());
+        }
+        let task = run_task(self.platform.host.post_request(&self.target, request[..].into()));
+        Box::pin(async {
+            match task.await.map_err(JsValue::unchecked_into::<TransportError>) {
+                Ok(reply) => Ok(reply.unchecked_into::<Uint8Array>().to_vec()),
+                Err(error) if error.is_not_sent() => Err(ChannelError::NotSent(error.message())),
+                Err(error) => Err(ChannelError::Interrupted(error.message())),
+            }
+        })
+    }
+}
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+fn run_task(task: Task) -> impl Future<Output = Result<JsValue, JsValue>> {
+    let (result, guard) = (JsFuture::from(task.result()), CancelOnDrop(task));
+    async move {
+        let _guard = guard;
+        result.await
+    }
+}

@@ -1,0 +1,59 @@
+import { BaseClient } from "../client.js";
+import { createFetchTransport } from "../fetch-transport.js";
+import type { Environment } from "../runtime.js";
+import type { ClientOptions } from "../types.js";
+
+export * from "../error.js";
+export type * from "../types.js";
+
+const environment: Environment = {
+  // Bundlers recognize the two `new URL` expressions, and emit the files that they name.
+  async compileModule(url = new URL("../generated/splitpass_bg.wasm", import.meta.url)) {
+    const response = await fetch(url);
+    if (!response.ok) throw new Error(`cannot load ${url.href}: status ${response.status}`);
+    return response.headers.get("content-type") === "application/wasm"
+      ? WebAssembly.compileStreaming(response)
+      : WebAssembly.compile(await response.arrayBuffer());
+  },
+
+  startWorker(module) {
+    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    const failure = new Promise<never>((_, reject) => {
+      worker.onerror = (event) => reject(new Error(event.message || "its script did not load"));
+    });
+    failure.catch(() => undefined);
+    worker.postMessage(module);
+    return {
+      run(job) {
+        const output = new Promise<Uint8Array>((resolve) => {
+          worker.onmessage = (event: MessageEvent<Uint8Array>) => resolve(event.data);
+        });
+        worker.postMessage(job, [job.bytes.buffer]);
+        return Promise.race([output, failure]);
+      },
+      terminate: () => worker.terminate(),
+    };
+  },
+
+  maxWorkerCount: 2,
+
+  transport: createFetchTransport(({ address, path }) => new URL(`https://${address}${path}`)),
+
+  createStorage: () => ({
+    get(key) {
+      const text = localStorage.getItem(`splitpass/${key}`);
+      return text === null ? undefined : Uint8Array.from(text, (unit) => unit.charCodeAt(0));
+    },
+    set(key, value) {
+      const text = Array.from(value, (byte) => String.fromCharCode(byte)).join("");
+      localStorage.setItem(`splitpass/${key}`, text);
+    },
+  }),
+};
+
+export class Client extends BaseClient {
+  /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
+  static create(options: ClientOptions): Promise<Client> {
+    return BaseClient.open(environment, options, (runtime, storage) => new Client(runtime, storage));
+  }
+}

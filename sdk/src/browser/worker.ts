@@ -1,0 +1,6 @@
+import { handleMessage } from "../stretch.js";
+import type { Job } from "../worker-pool.js";
+
+onmessage = ({ data }: MessageEvent<WebAssembly.Module | Job>) => {
+  handleMessage(data, (bytes, transfer) => postMessage(bytes, { transfer }));
+};

@@ -1,0 +1,202 @@
+import { checkOptionalText, checkText } from "./arguments.js";
+import type { SplitpassError } from "./error.js";
+import type { Operation } from "./generated/splitpass.js";
+import { createRuntime, type Environment, type Runtime } from "./runtime.js";
+import type {
+  ClientOptions,
+  DeviceStorage,
+  LoginOptions,
+  OperationOptions,
+  RecoveryReceipt,
+  RegisterOptions,
+  Session,
+  WriteReceipt,
+} from "./types.js";
+
+/** Nodes close a connection after 60 s without a request. */
+const PRECONNECT_INTERVAL_MS = 20_000;
+
+interface Outcome<T> {
+  value: T;
+  error?: SplitpassError;
+  deviceState?: Uint8Array;
+}
+
+/** A user's client of one cluster. Operations reject with a `SplitpassError`, and may overlap. */
+export abstract class BaseClient {
+  readonly #runtime: Runtime;
+  readonly #storage: DeviceStorage;
+  #savedRevision = 0;
+  #lastPreconnect = { username: "", time: 0 };
+
+  /** @internal */
+  protected constructor(runtime: Runtime, storage: DeviceStorage) {
+    this.#runtime = runtime;
+    this.#storage = storage;
+  }
+
+  /** @internal */
+  protected static async open<T extends BaseClient>(
+    environment: Environment,
+    options: ClientOptions,
+    construct: (runtime: Runtime, storage: DeviceStorage) => T,
+  ): Promise<T> {
+    const runtime = await createRuntime(environment, options);
+    const client = construct(runtime, options.storage ?? environment.createStorage());
+    const savedCluster = await client.#loadItem("cluster.json");
+    if (savedCluster) runtime.core.restoreCluster(new TextDecoder().decode(savedCluster));
+    client.#savedRevision = runtime.core.getClusterRevision();
+    return client;
+  }
+
+  /**
+   * Starts the Argon2 worker and opens the connections that a login of `username` will use.
+   * Call it while the user types the password, as often as convenient. It costs no guess.
+   */
+  preconnect(username: string): void {
+    const [last, time] = [this.#lastPreconnect, performance.now()];
+    this.#runtime.workers.prepareWorker();
+    if (username !== last.username || time > last.time + PRECONNECT_INTERVAL_MS) {
+      this.#lastPreconnect = { username, time };
+      this.#runtime.core.preconnect(checkText("username", username));
+    }
+  }
+
+  /** Registers a free username. */
+  register(username: string, password: string, options?: RegisterOptions): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.register(
+        device,
+        username,
+        checkText("password", password),
+        checkOptionalText("grant", options?.grant),
+      ),
+    );
+  }
+
+  /** Logs in through the first three operators that agree. */
+  login(username: string, password: string, options?: LoginOptions): Promise<Session> {
+    const challenge = options?.challenge;
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.login(
+        device,
+        username,
+        checkText("password", password),
+        checkOptionalText("recoveryCode", options?.recoveryCode),
+        checkOptionalText("audience", options?.audience ?? challenge?.audience),
+        challenge && checkText("challenge.nonce", challenge.nonce),
+        challenge && checkText("challenge.publicKey", challenge.publicKey),
+      ),
+    );
+  }
+
+  /** Replaces the password. The recovery code stays valid. */
+  changePassword(
+    username: string,
+    oldPassword: string,
+    newPassword: string,
+    options?: OperationOptions,
+  ): Promise<WriteReceipt> {
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.changePassword(
+        device,
+        username,
+        checkText("oldPassword", oldPassword),
+        checkText("newPassword", newPassword),
+      ),
+    );
+  }
+
+  /** Sets a new password and a new recovery code. */
+  reset(
+    username: string,
+    recoveryCode: string,
+    newPassword: string,
+    options?: OperationOptions,
+  ): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.reset(
+        device,
+        username,
+        checkText("recoveryCode", recoveryCode),
+        checkText("newPassword", newPassword),
+      ),
+    );
+  }
+
+  /**
+   * For a user without a recovery code. `recoveryCode` works in `reset` once three operators have
+   * approved the public `resetKey`.
+   */
+  requestReset(username: string): { resetKey: string; recoveryCode: string } {
+    const request: unknown = this.#runtime.core.requestReset(checkText("username", username));
+    return request as { resetKey: string; recoveryCode: string };
+  }
+
+  /** Deletes the account. The username can then be registered under a new subject. */
+  delete(username: string, password: string, options?: OperationOptions): Promise<WriteReceipt> {
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.deleteAccount(device, username, checkText("password", password)),
+    );
+  }
+
+  async #runOperation<T>(
+    username: string,
+    { signal }: OperationOptions = {},
+    start: (deviceState: Uint8Array) => Operation,
+  ): Promise<T> {
+    const { core, host, workers } = this.#runtime;
+    const deviceItem = `${core.deriveAccount(checkText("username", username))}.device`;
+    const deviceState = await this.#loadItem(deviceItem);
+    signal?.throwIfAborted();
+    const earlierWorkerError = host.workerError;
+    const operation = start(deviceState ?? new Uint8Array());
+    workers.prepareWorker();
+
+    const outcome = await waitForOutcome<T>(operation, signal);
+    if (outcome.deviceState) await this.#saveItem(deviceItem, outcome.deviceState);
+    if (core.getClusterRevision() > this.#savedRevision) {
+      this.#savedRevision = core.getClusterRevision();
+      await this.#saveItem("cluster.json", new TextEncoder().encode(core.encodeCluster()));
+    }
+    if (outcome.error?.code === "invalid_input" && host.workerError !== earlierWorkerError) {
+      throw host.workerError ?? outcome.error;
+    }
+    if (outcome.error) throw outcome.error;
+    return outcome.value;
+  }
+
+  /** The stored items can be obtained again, so a storage failure must not fail an operation. */
+  async #loadItem(name: string): Promise<Uint8Array | undefined> {
+    try {
+      return await this.#storage.get(`${this.#runtime.core.getClusterId()}/${name}`);
+    } catch (error) {
+      console.warn(`splitpass: cannot load ${name}:`, error);
+      return undefined;
+    }
+  }
+
+  async #saveItem(name: string, value: Uint8Array): Promise<void> {
+    try {
+      await this.#storage.set(`${this.#runtime.core.getClusterId()}/${name}`, value);
+    } catch (error) {
+      console.warn(`splitpass: cannot save ${name}:`, error);
+    }
+  }
+}
+
+async function waitForOutcome<T>(operation: Operation, signal?: AbortSignal): Promise<Outcome<T>> {
+  const listener = new AbortController();
+  try {
+    return await new Promise<Outcome<T>>((resolve, reject) => {
+      const cancel = () => {
+        if (operation.cancel()) reject(signal?.reason as Error);
+      };
+      signal?.addEventListener("abort", cancel, { signal: listener.signal });
+      operation.outcome.then(resolve, reject);
+    });
+  } finally {
+    listener.abort();
+    operation.free();
+  }
+}

@@ -1,0 +1,35 @@
+/** The `result` that the command line prints for the same failure. */
+export type ErrorCode =
+  /** A wrong password, recovery code or grant, an unknown username, or a rejected token. */
+  | "invalid_credentials"
+  /** An argument was rejected before any request. */
+  | "invalid_input"
+  /** The account is at its guess limit. See `retryAfterSeconds`. */
+  | "throttled"
+  /** No three operators completed the request. Nothing changed. */
+  | "unavailable"
+  /** The write may or may not take effect. The operators decide it within seconds. */
+  | "outcome_unknown"
+  /** The username is taken, or another write won. */
+  | "conflict";
+
+/** The failure of any operation. Its message contains no secret. */
+export class SplitpassError extends Error {
+  override readonly name = "SplitpassError";
+  readonly code: ErrorCode;
+  /** With `throttled`: the time until three operators accept a login. */
+  declare readonly retryAfterSeconds?: number;
+  /** With `outcome_unknown`: the account's recovery code if the write takes effect. Not enumerable. */
+  declare readonly recoveryCode?: string;
+
+  constructor(
+    code: ErrorCode,
+    message: string,
+    { recoveryCode, ...details }: { retryAfterSeconds?: number; recoveryCode?: string } = {},
+  ) {
+    super(message);
+    this.code = code;
+    Object.assign(this, details);
+    Object.defineProperty(this, "recoveryCode", { value: recoveryCode });
+  }
+}

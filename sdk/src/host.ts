@@ -1,0 +1,125 @@
+// The services that the WebAssembly core imports: see `crates/splitpass-wasm/src/platform.rs`.
+
+import { SplitpassError } from "./error.js";
+import type { OperatorReply } from "./types.js";
+import type { WorkerPool } from "./worker-pool.js";
+
+/** One operation's route to one node. */
+export interface Target {
+  operator: number;
+  /** `HOST:PORT`. */
+  address: string;
+  path: string;
+  /** The name in the node's pinned certificate. */
+  tlsName: string;
+  /** The operator's root certificates, in DER. */
+  tlsRoots: Uint8Array[];
+  operationId: number;
+  maxReplyBytes: number;
+}
+
+/** Posts `body`, and returns the body of the response, whatever its status. */
+export type Transport = (
+  target: Target,
+  body: Uint8Array<ArrayBuffer>,
+  signal: AbortSignal,
+) => Promise<Uint8Array>;
+
+/** A transport's failure before any byte of the request was sent. */
+export class ConnectError extends Error {}
+
+/** The core calls `cancel` when it drops the task, also after `result` has settled. */
+interface Task<T> {
+  result: Promise<T>;
+  cancel(): void;
+}
+
+/** `setTimeout` fires at once for a longer delay. */
+const MAX_DELAY_MS = 2 ** 31 - 1;
+
+export class Host {
+  constructor(
+    private readonly transport: Transport,
+    private readonly workers: WorkerPool,
+    private readonly onReply?: (reply: OperatorReply) => void,
+  ) {}
+
+  sleep(durationMs: number): Task<void> {
+    let timer: ReturnType<typeof setTimeout>;
+    let wake: () => void;
+    const result = new Promise<void>((resolve) => {
+      wake = resolve;
+      timer = setTimeout(resolve, Math.min(Math.ceil(durationMs), MAX_DELAY_MS));
+    });
+    // The core frees a promise's callbacks only when it settles.
+    const cancel = () => {
+      clearTimeout(timer);
+      wake();
+    };
+    return { result, cancel };
+  }
+
+  postRequest(target: Target, body: Uint8Array<ArrayBuffer>): Task<Uint8Array> {
+    const startTime = performance.now();
+    return startTask(async (signal) => {
+      const report = (error?: string) => {
+        const reply = { operator: target.operator, durationMs: performance.now() - startTime, error };
+        // An exception in the listener must not fail the request.
+        queueMicrotask(() => this.onReply?.(reply));
+      };
+      try {
+        const reply = await this.transport(target, body, signal);
+        report();
+        return reply;
+      } catch (error) {
+        const message = `${target.address}: ${error instanceof Error ? error.message : "failed"}`;
+        if (!signal.aborted) report(message);
+        throw Object.assign(new Error(message), { isNotSent: error instanceof ConnectError });
+      }
+    });
+  }
+
+  /** The latest failure of a worker. The core reports it only as an unusable Argon2 profile. */
+  workerError?: SplitpassError;
+
+  stretch(bytes: Uint8Array<ArrayBuffer>, ...profile: [number, number, number]): Task<Uint8Array> {
+    return startTask(async (signal) => {
+      try {
+        return await this.workers.run({ bytes, profile }, signal);
+      } catch (error) {
+        const reason = error instanceof Error ? error.message : "unknown error";
+        const message = `the Argon2 worker failed: ${reason}`;
+        if (!signal.aborted) this.workerError = new SplitpassError("unavailable", message);
+        throw error;
+      }
+    });
+  }
+}
+
+/** Concatenates the `chunks` of a reply, and fails as soon as they exceed `maxByteCount`. */
+export async function readReply(
+  chunks: AsyncIterable<Uint8Array>,
+  maxByteCount: number,
+): Promise<Uint8Array> {
+  const parts: Uint8Array[] = [];
+  let byteCount = 0;
+  for await (const chunk of chunks) {
+    byteCount += chunk.length;
+    if (byteCount > maxByteCount) throw new Error(`the reply exceeds ${maxByteCount} bytes`);
+    parts.push(chunk);
+  }
+  const reply = new Uint8Array(byteCount);
+  parts.reduce((offset, part) => (reply.set(part, offset), offset + part.length), 0);
+  return reply;
+}
+
+function startTask<T>(run: (signal: AbortSignal) => Promise<T>): Task<T> {
+  const controller = new AbortController();
+  let isSettled = false;
+  return {
+    result: run(controller.signal).finally(() => (isSettled = true)),
+    cancel() {
+      if (!isSettled) controller.abort();
+    },
+  };
+}

@@ -1,0 +1,16 @@
+import { BaseClient } from "../client.js";
+import type { ClientOptions } from "../types.js";
+import { environment } from "./environment.js";
+
+export * from "../error.js";
+export type * from "../types.js";
+export type { ExpiringStore } from "./expiring-store.js";
+export { createFileStorage } from "./file-storage.js";
+export * from "./verifier.js";
+
+export class Client extends BaseClient {
+  /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
+  static create(options: ClientOptions): Promise<Client> {
+    return BaseClient.open(environment, options, (runtime, storage) => new Client(runtime, storage));
+  }
+}

@@ -1,0 +1,103 @@
+/** The WebAssembly module, or its bytes or location. */
+export type WasmSource = WebAssembly.Module | BufferSource | URL;
+
+/** The options of both a client and a verifier. */
+export interface CommonOptions {
+  /** The parsed `cluster.json`, or its text. */
+  cluster: object | string;
+  /** The longest that one operation waits for operators. Default: 10,000. */
+  timeoutMs?: number;
+  /** The operators to contact, from 1 to 5. Default: all. */
+  operators?: number[];
+  /** Replaces the package's own `splitpass/splitpass.wasm`. The first `create` call decides. */
+  wasm?: WasmSource;
+  /**
+   * The loopback URL that `splitpass dev` prints for browsers, which do not trust a development
+   * cluster's certificates. Node.js does not need it.
+   */
+  developmentRelay?: string;
+  /** Called when an operator replies or a request to it fails. */
+  onReply?: (reply: OperatorReply) => void;
+}
+
+export interface ClientOptions extends CommonOptions {
+  /** Applies only when a password is set. The cluster's `min_password_length` is a lower bound. */
+  passwordPolicy?: {
+    /** In Unicode code points. Default: 8. */
+    minimumLength?: number;
+    /** Whether to reject commonly used passwords. Default: `true`. */
+    rejectCommon?: boolean;
+  };
+  /** Default: `localStorage` in a browser, and the command line's state directory in Node.js. */
+  storage?: DeviceStorage;
+}
+
+/** Holds device keys and updates to `cluster.json`. Both can be obtained again. */
+export interface DeviceStorage {
+  /** `key` has the form `HEX/NAME.EXTENSION`. */
+  get(key: string): Uint8Array | undefined | Promise<Uint8Array | undefined>;
+  set(key: string, value: Uint8Array): void | Promise<void>;
+}
+
+export interface OperatorReply {
+  operator: number;
+  /** The time since the request was sent. */
+  durationMs: number;
+  /** Why there is no reply. */
+  error?: string | undefined;
+}
+
+export interface OperationOptions {
+  /**
+   * Rejects the call with the signal's reason, and guarantees that the account does not change.
+   * Once a write has been sent, the signal has no effect and the call reports the write's outcome.
+   */
+  signal?: AbortSignal;
+}
+
+export interface RegisterOptions extends OperationOptions {
+  /** The result of `Verifier.issueGrant` or `splitpass grant`. Required unless sign-up is open. */
+  grant?: string;
+}
+
+export interface LoginOptions extends OperationOptions {
+  /** From the back end. Without it, the login is for the audience's static key in `cluster.json`. */
+  challenge?: Challenge;
+  /** The application's name. Default: the challenge's, or `"default"`. */
+  audience?: string;
+  /** Admits a new device while other people's guesses throttle the account. */
+  recoveryCode?: string;
+}
+
+/** An application's one-time nonce and public key, in hexadecimal. It is not secret. */
+export interface Challenge {
+  audience: string;
+  nonce: string;
+  publicKey: string;
+}
+
+/** A JWS in general JSON serialization (RFC 7515), with three EdDSA signatures. */
+export interface Token {
+  payload: string;
+  signatures: { protected: string; signature: string }[];
+}
+
+export interface Session {
+  /** The 32 bytes that the back end also derives. Never send them. */
+  sessionKey: Uint8Array<ArrayBuffer>;
+  /** Send `token` and `proof` to the back end. Operators see the token, so it is not enough. */
+  token: Token;
+  proof: string;
+  /** The three operators that signed, in ascending order. */
+  operators: number[];
+}
+
+/** A write that three operators have stored. */
+export interface WriteReceipt {
+  version: number;
+}
+
+export interface RecoveryReceipt extends WriteReceipt {
+  /** Resets the password. Show it to the user once; nobody can retrieve it later. */
+  recoveryCode: string;
+}
