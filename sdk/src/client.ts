@@ -63,7 +63,11 @@ export abstract class BaseClient {
   }
 
   /** Registers a free username. */
-  register(username: string, password: string, options?: RegisterOptions): Promise<RecoveryReceipt> {
+  register(
+    username: string,
+    password: string,
+    options?: RegisterOptions,
+  ): Promise<RecoveryReceipt> {
     return this.#runOperation(username, options, (device) =>
       this.#runtime.core.register(
         device,

@@ -20,7 +20,7 @@ export function createFetchTransport(buildUrl: (target: Target) => URL): Transpo
 async function* iterateChunks({ body }: Response): AsyncGenerator<Uint8Array> {
   const reader = body?.getReader();
   try {
-    for (let chunk; (chunk = await reader?.read()) && !chunk.done; ) yield chunk.value;
+    for (let chunk; (chunk = await reader?.read()) && !chunk.done;) yield chunk.value;
   } finally {
     await reader?.cancel();
   }

@@ -63,7 +63,11 @@ export class Host {
     const startTime = performance.now();
     return startTask(async (signal) => {
       const report = (error?: string) => {
-        const reply = { operator: target.operator, durationMs: performance.now() - startTime, error };
+        const reply = {
+          operator: target.operator,
+          durationMs: performance.now() - startTime,
+          error,
+        };
         // An exception in the listener must not fail the request.
         queueMicrotask(() => this.onReply?.(reply));
       };

@@ -31,12 +31,15 @@ export async function createRuntime(
   options: ClientOptions,
 ): Promise<Runtime> {
   const { cluster, developmentRelay, operators, passwordPolicy } = options;
-  if (!cluster) throw new SplitpassError("invalid_input", "cluster must be the parsed cluster.json");
+  if (!cluster)
+    throw new SplitpassError("invalid_input", "cluster must be the parsed cluster.json");
   operators?.forEach((operator) => checkInteger("each of operators", operator, 1, 5));
   if (operators && new Set(operators).size < 3) {
     throw new SplitpassError("invalid_input", "operators must list at least three operators");
   }
-  const transport = developmentRelay ? createRelayTransport(developmentRelay) : environment.transport;
+  const transport = developmentRelay
+    ? createRelayTransport(developmentRelay)
+    : environment.transport;
 
   const workers = await (sharedWorkers ??= loadModule(environment, options).catch(
     (error: unknown) => {

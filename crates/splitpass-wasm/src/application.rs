@@ -112,7 +112,10 @@ impl Core {
         }
         let expiry = self.platform.get_wall_time() + Duration::from_secs(lifetime_s.into());
         let rng = &mut PlatformRng(&self.platform);
-        Ok(Grant::issue(cluster.get_id(), &username, &key, expiry, rng).expose_text().as_str().into())
+        Ok(Grant::issue(cluster.get_id(), &username, &key, expiry, rng)
+            .expose_text()
+            .as_str()
+            .into())
     }
 }
 

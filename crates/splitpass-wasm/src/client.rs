@@ -136,7 +136,9 @@ impl Core {
         let (password, grant) = (Zeroizing::new(password), Zeroizing::new(grant));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             let grant = grant.as_deref().map(Grant::parse).transpose()?;
-            Ok(export_receipt(client.register(&username, &password, grant.as_ref(), Some(device)).await?))
+            Ok(export_receipt(
+                client.register(&username, &password, grant.as_ref(), Some(device)).await?,
+            ))
         })
     }
 
@@ -208,7 +210,12 @@ impl Core {
 
     /// Starts [`Client::delete`].
     #[wasm_bindgen(js_name = deleteAccount)]
-    pub fn delete_account(&self, device_state: Vec<u8>, username: String, password: String) -> Operation {
+    pub fn delete_account(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        password: String,
+    ) -> Operation {
         let (client, password) = (self.client.clone(), Zeroizing::new(password));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             Ok(export_receipt(client.delete(&username, &password, Some(device)).await?))

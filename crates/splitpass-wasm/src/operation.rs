@@ -77,7 +77,8 @@ impl Operation {
                 ("deviceState", state.map(|state| Uint8Array::from(&state[..])).into()),
             ])
         };
-        let outcome = drive(operation.boxed_local(), platform.clone(), cancellation.clone(), receiver);
+        let outcome =
+            drive(operation.boxed_local(), platform.clone(), cancellation.clone(), receiver);
         Self { outcome: future_to_promise(outcome.map(Ok)), cancellation }
     }
 }

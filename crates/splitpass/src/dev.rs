@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use splitpass_protocol::cluster::{Settings, SignUp};
+use splitpass_protocol::cluster::{Cluster, Settings, SignUp};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Placement};
 use splitpass_setup::files::{Access, parse_file};
@@ -31,6 +31,9 @@ pub struct DevArguments {
     /// Write the files and start nothing
     #[arg(long)]
     init_only: bool,
+    /// Also relay browsers' requests from this plain HTTP port, so that they need no certificate
+    #[arg(long, value_name = "PORT", conflicts_with = "init_only")]
+    browser_relay: Option<u16>,
     /// Place the nodes on other machines: one line `OPERATOR HOST` per node
     #[arg(
         long,
@@ -62,6 +65,11 @@ pub fn run(arguments: DevArguments) -> Result<()> {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let mut nodes = start_nodes(&directory)?;
+        if let Some(port) = arguments.browser_relay {
+            let cluster = parse_file(&cluster_path, Access::Public, Cluster::from_json)?;
+            let url = crate::relay::start_relay(cluster.into(), port).await?;
+            println!("Browsers need the option developmentRelay: \"{url}\"");
+        }
         println!("{} nodes are ready. Press Ctrl-C to stop them.", nodes.len());
         println!("In another terminal:");
         if arguments.dir != get_default_dev_directory() {

@@ -12,6 +12,7 @@ mod enrollment;
 mod node;
 mod operator;
 mod probe;
+mod relay;
 mod settings;
 mod setup;
 mod status;

@@ -54,6 +54,10 @@ const environment: Environment = {
 export class Client extends BaseClient {
   /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
   static create(options: ClientOptions): Promise<Client> {
-    return BaseClient.open(environment, options, (runtime, storage) => new Client(runtime, storage));
+    return BaseClient.open(
+      environment,
+      options,
+      (runtime, storage) => new Client(runtime, storage),
+    );
   }
 }

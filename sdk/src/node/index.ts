@@ -11,6 +11,10 @@ export * from "./verifier.js";
 export class Client extends BaseClient {
   /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
   static create(options: ClientOptions): Promise<Client> {
-    return BaseClient.open(environment, options, (runtime, storage) => new Client(runtime, storage));
+    return BaseClient.open(
+      environment,
+      options,
+      (runtime, storage) => new Client(runtime, storage),
+    );
   }
 }

@@ -4,7 +4,12 @@ import type { ConnectionOptions } from "node:tls";
 import { ConnectError, readReply, type Transport } from "../host.js";
 
 /** Pools by address, name and roots. Nodes close an idle connection after 60 s. */
-const agent = new Agent({ keepAlive: true, timeout: 50_000, maxSockets: 128, maxCachedSessions: 0 });
+const agent = new Agent({
+  keepAlive: true,
+  timeout: 50_000,
+  maxSockets: 128,
+  maxCachedSessions: 0,
+});
 
 /** Accepts only a certificate under the operator's own roots in `cluster.json`. */
 export const postOverPinnedTls: Transport = (target, body, signal) =>
@@ -30,6 +35,8 @@ export const postOverPinnedTls: Transport = (target, body, signal) =>
   });
 
 function encodePem(certificate: Uint8Array): string {
-  const lines = Buffer.from(certificate).toString("base64").replace(/.{1,64}/g, "$&\n");
+  const lines = Buffer.from(certificate)
+    .toString("base64")
+    .replace(/.{1,64}/g, "$&\n");
   return `-----BEGIN CERTIFICATE-----\n${lines}-----END CERTIFICATE-----\n`;
 }

@@ -115,7 +115,8 @@ export class Verifier {
     const challengeItem = `challenge/${claims.nonce}`;
     const challengeKey = await this.#challenges.get(challengeItem);
     const key = challengeKey ?? this.#options.applicationKey;
-    if (key === undefined) throw createRejection("the token's challenge is used, expired or unknown");
+    if (key === undefined)
+      throw createRejection("the token's challenge is used, expired or unknown");
 
     const tolerance = this.#options.clockToleranceMs;
     const getVerdict = () =>
@@ -162,7 +163,10 @@ export class Verifier {
   }
 
   /** Permits one registration of `username`. `registrarKey` is the text of a registrar's key file. */
-  issueGrant(username: string, options: { registrarKey: string; lifetimeSeconds?: number }): string {
+  issueGrant(
+    username: string,
+    options: { registrarKey: string; lifetimeSeconds?: number },
+  ): string {
     return this.#core.issueGrant(
       checkText("registrarKey", options.registrarKey),
       checkText("username", username),

@@ -2,6 +2,8 @@
 //!
 //! Every step checks its result, and the command fails if one is not as narrated.
 
+mod web;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,6 +15,7 @@ use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Pla
 use splitpass_setup::files::{Access, parse_file};
 use splitpass_setup::{NodeProcess, PortRange, Signal};
 use splitpass_verifier::Verifier;
+use tokio::signal::unix::{SignalKind, signal};
 
 const USERNAME: &str = "alice";
 const PASSWORD: &str = "correct horse battery staple";
@@ -21,21 +24,38 @@ const NEW_PASSWORD: &str = "a new password for a new year";
 
 /// The options of `splitpass demo`.
 #[derive(clap::Args)]
-pub struct DemoArguments {}
-
-/// Runs the demo. Its processes and files are gone afterwards, also after Ctrl-C.
-pub async fn run(_: DemoArguments) -> Result<()> {
-    let temporary_directory = tempfile::TempDir::with_prefix("splitpass-demo-")?;
-    let directory = DevelopmentDirectory(temporary_directory.path().to_owned());
-    tokio::select! {
-        biased;
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        result = run_steps(&directory) => result,
-    }
+pub struct DemoArguments {
+    /// Serve an example web application with a live view of the operators, until Ctrl-C
+    #[arg(long)]
+    web: bool,
+    #[command(flatten)]
+    web_arguments: web::WebArguments,
 }
 
-async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
-    println!("1. Five operators each generate their own keys and start a node.");
+/// Five running nodes, ordered by operator.
+struct DemoCluster {
+    cluster: Arc<Cluster>,
+    nodes: Vec<NodeProcess>,
+    ports: PortRange,
+}
+
+/// Runs the demo. Its processes and files are gone afterwards, also after Ctrl-C.
+pub async fn run(arguments: DemoArguments) -> Result<()> {
+    let temporary_directory = tempfile::TempDir::with_prefix("splitpass-demo-")?;
+    let directory = DevelopmentDirectory(temporary_directory.path().to_owned());
+    let mut terminations = signal(SignalKind::terminate())?;
+    tokio::select! {
+        biased;
+        _ = tokio::signal::ctrl_c() => {}
+        _ = terminations.recv() => {}
+        result = web::serve(&arguments.web_arguments, &directory), if arguments.web => return result,
+        result = run_steps(&directory), if !arguments.web => return result,
+    }
+    ensure!(arguments.web, "interrupted");
+    Ok(())
+}
+
+fn start_cluster(directory: &DevelopmentDirectory) -> Result<DemoCluster> {
     let ports = PortRange::reserve()?;
     let cluster = Arc::new(directory.create_cluster(&DevelopmentOptions {
         placement: Placement::Loopback([1; OPERATOR_COUNT]),
@@ -43,7 +63,12 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
         settings: Settings { sign_up: SignUp::Open, ..Settings::default() },
         node_template: toml::Table::new(),
     })?);
-    let mut nodes = crate::dev::start_nodes(directory)?;
+    Ok(DemoCluster { cluster, nodes: crate::dev::start_nodes(directory)?, ports })
+}
+
+async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
+    println!("1. Five operators each generate their own keys and start a node.");
+    let DemoCluster { cluster, mut nodes, ports: _ports } = start_cluster(directory)?;
     for ((operator, address), node) in
         crate::probe::list_targets(&cluster, 1).into_iter().zip(&nodes)
     {

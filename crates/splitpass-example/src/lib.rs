@@ -1,0 +1,138 @@
+//! An example web application that logs its users in with Splitpass. `splitpass demo --web` runs it.
+//!
+//! The page in `page/` talks to the operators itself, so this back end never sees a password.
+//!
+//! | Request | Purpose |
+//! |---|---|
+//! | `POST /api/challenge` | A fresh nonce and key for one login |
+//! | `POST /api/login` | Verifies a token and its proof once, and sets a session cookie |
+//! | `GET /api/session` | The cookie's user, after a revocation check |
+//! | `PUT /api/note` | A request that also needs a MAC under the session key |
+//! | `DELETE /api/session` | Logs out |
+
+mod expiring_map;
+mod login;
+mod session;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use serde_json::json;
+use splitpass_client::{Client, ClientConfig, create_client};
+use splitpass_verifier::{Cluster, ExchangeKey, Nonce, Subject};
+use tower_http::services::ServeDir;
+use tower_http::set_header::SetResponseHeaderLayer;
+
+use crate::expiring_map::ExpiringMap;
+use crate::session::Session;
+
+const AUDIENCE: &str = "example";
+const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
+const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 3600);
+const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_ENTRY_COUNT: usize = 100_000;
+const MAX_BODY_BYTES: usize = 8192;
+
+/// The options of [`build_router`].
+pub struct Config {
+    /// The pinned `cluster.json`.
+    pub cluster: Arc<Cluster>,
+    /// The `dist` directory of the npm package.
+    pub sdk_directory: PathBuf,
+    /// The SDK's `developmentRelay`. Without it, the page must be served over HTTPS.
+    pub development_relay: Option<String>,
+    /// Trusted HTML to show next to the forms.
+    pub side_panel: &'static str,
+}
+
+/// The state that a real application keeps in its database.
+struct Application {
+    client: Client,
+    development_relay: Option<String>,
+    challenges: Mutex<ExpiringMap<Nonce, Arc<ExchangeKey>>>,
+    sessions: Mutex<ExpiringMap<String, Arc<Session>>>,
+    notes: Mutex<HashMap<Subject, String>>,
+}
+
+/// A failed request, as `{"message": ...}`.
+struct ApiError(StatusCode, String);
+
+/// Returns the page and its API. Needs a Tokio runtime.
+///
+/// # Panics
+///
+/// If `development_relay` is not valid in an HTTP header.
+pub fn build_router(config: Config) -> Router {
+    // `form-action` keeps a password out of a request even if the page's script fails to load.
+    let policy = format!(
+        "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' {}; \
+         form-action 'none'; frame-ancestors 'none'; base-uri 'none'",
+        config.development_relay.as_deref().unwrap_or("https:")
+    );
+    let policy = HeaderValue::try_from(policy).expect("development_relay is a URL");
+    let page = include_str!("../page/index.html").replace("<!-- side panel -->", config.side_panel);
+    let application = Arc::new(Application {
+        client: create_client(config.cluster, ClientConfig::default()),
+        development_relay: config.development_relay,
+        challenges: Mutex::new(ExpiringMap::new(CHALLENGE_LIFETIME, MAX_ENTRY_COUNT)),
+        sessions: Mutex::new(ExpiringMap::new(SESSION_LIFETIME, MAX_ENTRY_COUNT)),
+        notes: Mutex::default(),
+    });
+    tokio::spawn(follow_cluster_updates(Arc::downgrade(&application)));
+
+    let serve = |content_type, text| get(([(header::CONTENT_TYPE, content_type)], text));
+    Router::new()
+        .route("/", get(Html(page)))
+        .route("/app.js", serve("text/javascript", include_str!("../page/app.js")))
+        .route("/api.js", serve("text/javascript", include_str!("../page/api.js")))
+        .route("/style.css", serve("text/css", include_str!("../page/style.css")))
+        .route("/icon.svg", serve("image/svg+xml", include_str!("../page/icon.svg")))
+        .nest_service("/splitpass", ServeDir::new(config.sdk_directory))
+        .route("/api/config", get(get_client_options))
+        .route("/api/challenge", post(login::create_challenge))
+        .route("/api/login", post(login::log_in))
+        .route("/api/session", get(session::get_session).delete(session::log_out))
+        .route("/api/note", put(session::save_note))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(SetResponseHeaderLayer::overriding(header::CONTENT_SECURITY_POLICY, policy))
+        .layer(SetResponseHeaderLayer::overriding(
+            header::CACHE_CONTROL,
+            HeaderValue::from_static("private, no-cache"),
+        ))
+        .with_state(application)
+}
+
+async fn get_client_options(State(application): State<Arc<Application>>) -> impl IntoResponse {
+    Json(json!({
+        "cluster": application.client.get_cluster().get_document().to_json(),
+        "developmentRelay": application.development_relay,
+    }))
+}
+
+/// Learns the operators' new keys, and stops accepting those that they retire.
+async fn follow_cluster_updates(application: Weak<Application>) {
+    while let Some(client) = application.upgrade().map(|application| application.client.clone()) {
+        client.update_cluster().await;
+        tokio::time::sleep(CLUSTER_UPDATE_INTERVAL).await;
+    }
+}
+
+impl ApiError {
+    fn build_unauthorized(reason: impl ToString) -> Self {
+        Self(StatusCode::UNAUTHORIZED, reason.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(json!({ "message": self.1 }))).into_response()
+    }
+}

@@ -1,0 +1,211 @@
+// The client in Node.js, against five node processes.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, statSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
+
+import { Client, createFileStorage, SplitpassError } from "splitpass";
+
+import {
+  BINARY,
+  createTemporaryDirectory,
+  NEW_PASSWORD,
+  PASSWORD,
+  runCommand,
+  TestCluster,
+  TIMEOUT_MS,
+  waitUntil,
+} from "./support/processes.js";
+
+let cluster, client;
+
+function createClient(options) {
+  const storage = createFileStorage(createTemporaryDirectory());
+  return Client.create({ cluster: cluster.document, timeoutMs: TIMEOUT_MS, storage, ...options });
+}
+
+function expectCode(code, promise, message = /./) {
+  return assert.rejects(promise, { name: "SplitpassError", code, message });
+}
+
+before(async () => {
+  cluster = await TestCluster.start("--argon2=minimal");
+  client = await createClient();
+});
+after(() => cluster.stop());
+
+test("register, change, reset and delete", async () => {
+  const { recoveryCode } = await client.register("alice", PASSWORD);
+  await expectCode("conflict", client.register("Alice", NEW_PASSWORD));
+  assert.deepEqual(await client.changePassword("alice", PASSWORD, NEW_PASSWORD), { version: 2 });
+  await expectCode("invalid_credentials", client.login("alice", PASSWORD));
+  assert.equal((await client.login("alice", NEW_PASSWORD)).sessionKey.length, 32);
+  assert.notEqual((await client.reset("alice", recoveryCode, PASSWORD)).recoveryCode, recoveryCode);
+  await expectCode("invalid_credentials", client.reset("alice", recoveryCode, NEW_PASSWORD));
+  assert.deepEqual(await client.delete("alice", PASSWORD), { version: 4 });
+  await expectCode("invalid_credentials", client.login("alice", PASSWORD));
+});
+
+test("three operators approve a reset", async () => {
+  await client.register("bob", PASSWORD);
+  const { resetKey, recoveryCode } = client.requestReset("bob");
+  await expectCode("invalid_credentials", client.reset("bob", recoveryCode, NEW_PASSWORD));
+  for (const operator of [1, 2, 3]) {
+    const directory = join(cluster.directory, `operator-${operator}`);
+    runCommand(BINARY, [
+      "operator",
+      "--dir",
+      directory,
+      "approve-reset",
+      "bob",
+      "--reset-key",
+      resetKey,
+    ]);
+  }
+  assert.equal((await client.reset("bob", recoveryCode, NEW_PASSWORD)).version, 2);
+});
+
+test("the policy applies only to a new password, and nothing is truncated", async () => {
+  const password = "x1".repeat(36);
+  await client.register("carol", `${password}a`);
+  await expectCode("invalid_credentials", client.login("carol", `${password}b`));
+  const strict = await createClient({ passwordPolicy: { minimumLength: 256 } });
+  await expectCode("invalid_input", strict.register("carol2", password), /fewer than 256/);
+  await strict.changePassword("carol", `${password}a`, "\u{1f9e0}".repeat(256));
+
+  await expectCode("invalid_input", client.register("carol2", "password1"), /commonly used/);
+  await (
+    await createClient({ passwordPolicy: { rejectCommon: false } })
+  ).register("carol2", "password1");
+  await client.login("carol2", "password1");
+});
+
+test("invalid arguments are refused before any request", async () => {
+  const replies = [];
+  const client = await createClient({ onReply: (reply) => replies.push(reply) });
+  for (const password of [
+    "",
+    "x".repeat(1 << 20),
+    "lone \ud800 surrogate",
+    "a\0b",
+    undefined,
+    12345678,
+  ]) {
+    await expectCode("invalid_input", client.login("alice", password), /password/);
+  }
+  for (const username of ["", "a b", null]) {
+    await expectCode("invalid_input", client.login(username, PASSWORD), /username/);
+  }
+  await expectCode("invalid_input", client.login("alice", PASSWORD, { challenge: {} }), /nonce/);
+  await expectCode("invalid_input", client.login("alice", PASSWORD, { audience: "x" }), /audience/);
+  await expectCode("invalid_input", client.reset("alice", "123", PASSWORD), /recovery code/);
+  assert.deepEqual(replies, []);
+});
+
+test("invalid options are refused by name", async () => {
+  const { genesis, ...others } = cluster.document;
+  for (const [options, message] of [
+    [{ cluster: undefined }, /cluster/],
+    [{ cluster: { ...others, genesys: genesis } }, /genesys/],
+    [{ cluster: { ...cluster.document, format_version: 99 } }, /version 99/],
+    [{ timeoutMs: -1 }, /timeoutMs/],
+    [{ operators: [1, 2, 259] }, /operators/],
+    [{ operators: [1, 2, 2] }, /operators/],
+    [{ developmentRelay: "http://localhost.example:80" }, /developmentRelay/],
+  ]) {
+    await expectCode("invalid_input", createClient(options), message);
+  }
+  await createClient({
+    cluster: `\ufeff${cluster.readFile("cluster.json").replaceAll("\n", "\r\n")}`,
+  });
+});
+
+test("the device key is saved privately, in the CLI's format", async () => {
+  const directory = createTemporaryDirectory();
+  await (await createClient({ storage: createFileStorage(directory) })).register("dave", PASSWORD);
+  const [name] = readdirSync(join(directory, cluster.document.cluster_id));
+  assert.equal(statSync(join(directory, cluster.document.cluster_id, name)).mode & 0o777, 0o600);
+
+  let error;
+  for (let count = 0; count <= 20 && error?.code !== "throttled"; count++) {
+    error = await client.login("dave", `wrong password ${count}`).catch((error) => error);
+  }
+  await expectCode("throttled", client.login("dave", PASSWORD));
+  await (await createClient({ storage: createFileStorage(directory) })).login("dave", PASSWORD);
+  const options = ["--cluster", cluster.clusterPath, "--state-dir", directory, "--password-stdin"];
+  runCommand(BINARY, ["login", "dave", ...options], { input: PASSWORD });
+});
+
+test("concurrent operations share the workers", async () => {
+  const usernames = Array.from({ length: 24 }, (_, index) => `user${index}`);
+  await Promise.all(
+    usernames.map((username) => client.register(username, `${username} ${PASSWORD}`)),
+  );
+  await Promise.all(usernames.map((username) => client.login(username, `${username} ${PASSWORD}`)));
+});
+
+test("an aborted call rejects while operators are paused", async (context) => {
+  const reason = new Error("the user left");
+  await assert.rejects(
+    client.login("erin", PASSWORD, { signal: AbortSignal.abort(reason) }),
+    reason,
+  );
+  cluster.sendSignal("SIGSTOP", 1, 2, 3);
+  context.after(() => cluster.sendSignal("SIGCONT", 1, 2, 3));
+  await assert.rejects(client.login("erin", PASSWORD, { signal: AbortSignal.timeout(100) }), {
+    name: "TimeoutError",
+  });
+});
+
+test("an abort at any reply either prevents the write or is ignored, and costs no guess", async () => {
+  await client.register("frank", "password number 0");
+  const outcomes = new Set();
+  let [version, controller, remainingCount] = [1];
+  const onReply = () => --remainingCount === 0 && controller.abort();
+  const aborting = await createClient({ onReply });
+  // A change has 15 replies. The first ten aborts would exhaust the guess limit.
+  for (let replyCount = 1; replyCount <= 14; replyCount++) {
+    [controller, remainingCount] = [new AbortController(), replyCount];
+    const passwords = [version - 1, version].map((number) => `password number ${number}`);
+    const change = aborting.changePassword("frank", ...passwords, { signal: controller.signal });
+    const outcome = await change.then(
+      () => "ok",
+      ({ name }) => name,
+    );
+    outcomes.add(outcome);
+    version += Number(outcome === "ok");
+    await sleep(200);
+    await (await createClient()).login("frank", `password number ${version - 1}`);
+  }
+  assert.deepEqual([...outcomes], ["AbortError", "ok"]);
+});
+
+test("a node with another cluster's certificate gets no request", async (context) => {
+  const directory = join(createTemporaryDirectory(), "cluster");
+  runCommand(BINARY, ["dev", "--init-only", "--dir", directory, `--base-port=${cluster.basePort}`]);
+  const [controller, replies] = [new AbortController(), []];
+  context.after(() => controller.abort());
+  const document = readFileSync(join(directory, "cluster.json"), "utf8");
+  const other = await createClient({ cluster: document, onReply: (reply) => replies.push(reply) });
+  other.login("alice", PASSWORD, { signal: controller.signal }).catch(() => {});
+  await waitUntil("five requests fail", () => replies.length >= 5);
+  for (const { error } of replies) assert.match(error, /certificate/);
+});
+
+test("a logged error does not show its recovery code", () => {
+  const error = new SplitpassError("outcome_unknown", "message", { recoveryCode: "SECRET" });
+  assert.equal(error.recoveryCode, "SECRET");
+  assert.doesNotMatch(inspect(error) + JSON.stringify(error), /SECRET/);
+});
+
+test("two stopped operators do not stop a login, and three give `unavailable`", async () => {
+  await client.register("grace", PASSWORD);
+  await cluster.stopOperators(1, 4);
+  assert.deepEqual((await client.login("grace", PASSWORD)).operators, [2, 3, 5]);
+  await cluster.stopOperators(5);
+  const login = (await createClient({ timeoutMs: 2000 })).login("grace", PASSWORD);
+  await expectCode("unavailable", login, /operator 1: .*ECONNREFUSED/);
+});

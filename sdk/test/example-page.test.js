@@ -1,0 +1,207 @@
+// The example application in Chromium, as `splitpass demo --web` serves it: five node processes,
+// the default Argon2 profile, and no exception for any certificate.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import axe from "axe-core";
+
+import { launchBrowser, openPage, submitForm } from "./support/browser.js";
+import { NEW_PASSWORD, PASSWORD, startWebDemo } from "./support/processes.js";
+
+const LOGGED_IN = "You are logged in.";
+const INCORRECT = "The username, password or recovery code is incorrect.";
+let demo, browser;
+
+before(async () => ([demo, browser] = await Promise.all([startWebDemo(), launchBrowser()])));
+after(() => Promise.all([browser.close(), demo.stop()]));
+
+async function signUp(username, options) {
+  const page = await openPage(browser, `${demo.url}/#sign-up`, options);
+  const message = await submitForm(page, "Sign up", { Username: username, Password: PASSWORD });
+  assert.equal(message, "Your account is created.");
+  return page;
+}
+
+function logIn(page, username, password) {
+  return submitForm(page, "Log in", { Username: username, Password: password });
+}
+
+async function controlOperators(page, action, operators, expectedRunningCount) {
+  for (const operator of operators) {
+    await page.getByRole("button", { name: `${action} operator ${operator}` }).click();
+  }
+  await page.getByText(`${expectedRunningCount} of 5 running`).waitFor();
+}
+
+function listSigners(page) {
+  return page.locator(".signed .index").allTextContents();
+}
+
+test("sign-up, logout, a wrong password and a login", async () => {
+  const page = await signUp("alice");
+  const subject = await page.locator("#account-subject").textContent();
+  assert.equal(await submitForm(page, "Log out"), "You are logged out.");
+  assert.equal(await logIn(page, "alice", NEW_PASSWORD), INCORRECT);
+  assert.equal(await logIn(page, "nobody", PASSWORD), INCORRECT);
+  assert.equal(await logIn(page, "ALICE", PASSWORD), LOGGED_IN);
+  assert.equal(await page.locator("#account-name").textContent(), "alice");
+  assert.equal(await page.locator("#account-subject").textContent(), subject);
+  assert.equal((await listSigners(page)).length, 3);
+  assert.deepEqual(page.errors, []);
+});
+
+test("sign-up explains a taken username, a short password and a common one", async () => {
+  await signUp("bob");
+  const page = await openPage(browser, `${demo.url}/#sign-up`);
+  const submit = (Username, Password) => submitForm(page, "Sign up", { Username, Password });
+  assert.equal(await submit("Bob", NEW_PASSWORD), "The username is taken.");
+  assert.match(await submit("bob2", "short"), /fewer than 8 characters/);
+  assert.match(await submit("bob2", "Password1"), /commonly used/);
+});
+
+test("wrong guesses throttle a new device, but not the owner's after a reload", async () => {
+  const [owner, guesser] = [await signUp("carol"), await openPage(browser, demo.url)];
+  await submitForm(owner, "Log out");
+  let [message, guessCount] = [INCORRECT, 0];
+  while (message === INCORRECT && guessCount <= 20) {
+    message = await logIn(guesser, "carol", `wrong password ${guessCount++}`);
+  }
+  assert.match(message, /^Too many wrong guesses. Try again in \d+ min.$/);
+  assert.match(await logIn(guesser, "carol", PASSWORD), /^Too many wrong guesses/);
+  await owner.reload();
+  assert.equal(await logIn(owner, "carol", PASSWORD), LOGGED_IN);
+});
+
+test("a change revokes the old password and the other sessions", async () => {
+  const [page, other] = [await signUp("dave"), await openPage(browser, demo.url)];
+  assert.equal(await logIn(other, "dave", PASSWORD), LOGGED_IN);
+  await page.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  assert.match(await submitForm(page, "Change password", fields), /^Your password is changed/);
+  assert.match(await submitForm(page, "Save"), /^Saved/);
+  assert.match(await submitForm(other, "Save"), /the session has ended/);
+  assert.equal(await logIn(other, "dave", PASSWORD), INCORRECT);
+  assert.equal(await logIn(other, "dave", NEW_PASSWORD), LOGGED_IN);
+});
+
+test("the recovery code resets the password", async () => {
+  const code = await (await signUp("erin")).locator("#recovery-code").textContent();
+  const page = await openPage(browser, demo.url);
+  await page.getByRole("link", { name: "Forgot your password?" }).click();
+  const fields = { Username: "erin", "Recovery code": code, "New password": NEW_PASSWORD };
+  assert.match(await submitForm(page, "Reset password", fields), /^Your password is reset/);
+  assert.notEqual(await page.locator("#recovery-code").textContent(), code);
+});
+
+test("logins continue with one operator paused and with two stopped, but not with three", async () => {
+  const page = await signUp("frank");
+  const logInAgain = async () => {
+    await submitForm(page, "Log out");
+    return logIn(page, "frank", PASSWORD);
+  };
+  await controlOperators(page, "Pause", [1], 4);
+  assert.equal(await logInAgain(), LOGGED_IN);
+  assert.ok(!(await listSigners(page)).includes("1"));
+  assert.equal(await page.locator(".result").first().textContent(), "No reply");
+  await controlOperators(page, "Resume", [1], 5);
+
+  await controlOperators(page, "Stop", [2, 4], 3);
+  assert.equal(await logInAgain(), LOGGED_IN);
+  assert.deepEqual(await listSigners(page), ["1", "3", "5"]);
+  await controlOperators(page, "Stop", [5], 2);
+  assert.match(await logInAgain(), /^Fewer than three operators answered/);
+  await controlOperators(page, "Start", [2, 4, 5], 5);
+  assert.equal(await logIn(page, "frank", PASSWORD), LOGGED_IN);
+});
+
+test("a username and a note that contain HTML stay text", async () => {
+  const text = `<img/src=x/onerror=alert(1)><b>"&amp;'</b>`;
+  const page = await signUp(text);
+  await submitForm(page, "Save", { "Private note": text });
+  await page.reload();
+  assert.equal(await page.locator("#account-name:not(:empty)").textContent(), text);
+  assert.equal(await page.getByLabel("Private note").inputValue(), text);
+  assert.equal(await page.locator("main img, main b").count(), 0);
+  assert.match(await submitForm(page, "Save"), /^Saved/);
+  assert.deepEqual(page.errors, []);
+});
+
+test("the back end never sees the password, and refuses replayed and altered requests", async () => {
+  const page = await signUp("grace");
+  await submitForm(page, "Log out");
+  const requests = [];
+  page.on("request", (request) => requests.push(request));
+  const findRequest = (path) => requests.findLast((request) => request.url().endsWith(path));
+  const resend = async (request, changes) => (await page.request.fetch(request, changes)).status();
+
+  // Before the page's own request: an operator has the token but not the proof.
+  const statuses = [];
+  await page.route("**/api/login", async (route) => {
+    const login = route.request().postDataJSON();
+    for (const changes of [{ proof: "0".repeat(64) }, { username: "alice" }]) {
+      statuses.push(await resend(route.request(), { data: { ...login, ...changes } }));
+    }
+    await route.continue();
+  });
+  assert.equal(await logIn(page, "grace", PASSWORD), LOGGED_IN);
+  assert.deepEqual(statuses, [401, 401]);
+  assert.equal(await resend(findRequest("/api/login")), 401);
+
+  assert.match(await submitForm(page, "Save", { "Private note": "first" }), /^Saved/);
+  const note = findRequest("/api/note");
+  const headers = { ...note.headers(), "x-counter": `${Number(note.headers()["x-counter"]) + 1}` };
+  assert.equal(await resend(note), 403);
+  assert.equal(await resend(note, { headers }), 403);
+  assert.equal(await resend(note, { headers: {} }), 403);
+
+  const [cookie] = await page.context().cookies();
+  assert.deepEqual([cookie.httpOnly, cookie.sameSite], [true, "Strict"]);
+  await submitForm(page, "Log out");
+  assert.equal(
+    (await fetch(`${demo.url}/api/session`, { headers: { cookie: `session=${cookie.value}` } }))
+      .status,
+    401,
+  );
+  assert.ok(requests.every((request) => !request.postDataBuffer()?.includes(PASSWORD)));
+});
+
+test("each challenge has a new nonce and key", async () => {
+  const create = async () => (await fetch(`${demo.url}/api/challenge`, { method: "POST" })).json();
+  const [first, second] = [await create(), await create()];
+  assert.notEqual(first.nonce, second.nonce);
+  assert.notEqual(first.publicKey, second.publicKey);
+});
+
+for (const [colorScheme, width] of [
+  ["light", 1200],
+  ["dark", 320],
+]) {
+  test(`every view passes axe and suits password managers: ${colorScheme}, ${width} px`, async () => {
+    const page = await signUp(colorScheme, { colorScheme, viewport: { width, height: 900 } });
+    await page.evaluate(axe.source);
+    const checkView = async (...expectedFields) => {
+      const { violations } = await page.evaluate(() => globalThis.axe.run());
+      assert.deepEqual(
+        violations.map(({ id, nodes }) => [id, nodes.map(({ html }) => html)]),
+        [],
+      );
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+      const inputs = page.locator("section:not([hidden]) input:not([autocomplete=off])");
+      assert.deepEqual(
+        await inputs.evaluateAll((all) => all.map((input) => input.autocomplete)),
+        expectedFields,
+      );
+    };
+    await page.locator("summary").click();
+    await checkView("username", "current-password", "new-password");
+    await submitForm(page, "Log out");
+    await logIn(page, colorScheme, NEW_PASSWORD);
+    await checkView("username", "current-password");
+    for (const id of ["sign-up", "reset"]) {
+      await page.goto(`${demo.url}/#${id}`);
+      await page.locator(`#${id}-username:focus`).waitFor();
+      await checkView("username", "new-password");
+    }
+  });
+}

@@ -1,0 +1,125 @@
+// The packed archive outside the checkout, installed and used as `docs/integration.md` says.
+
+import assert from "node:assert/strict";
+import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { delimiter, dirname, join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { launchBrowser, openPage } from "./support/browser.js";
+import {
+  BINARY,
+  createTemporaryDirectory,
+  PASSWORD,
+  reservePorts,
+  runCommand,
+  SDK_DIRECTORY,
+  startServer,
+} from "./support/processes.js";
+
+const MAX_PACKAGE_BYTES = 200_000;
+const cwd = createTemporaryDirectory();
+const env = {
+  ...process.env,
+  PATH: `${dirname(BINARY)}${delimiter}${process.env.PATH}`,
+  XDG_STATE_HOME: createTemporaryDirectory(),
+  npm_config_prefer_offline: "true",
+};
+const servers = [];
+let browser, basePort, pageUrl;
+
+/** Runs the lines of a code block. With a `pattern`, the last line is a server that prints it. */
+async function runShell(block, pattern) {
+  const lines = block.trim().split("\n");
+  const serverLine = pattern && lines.pop();
+  for (const line of lines) runCommand("bash", ["-c", line], { cwd, env });
+  if (!pattern) return undefined;
+  servers.push(await startServer("bash", ["-c", `exec ${serverLine}`], pattern, { cwd, env }));
+  return servers.at(-1).match[0].trim();
+}
+
+async function signUpAndLogIn(url, username) {
+  const page = await openPage(browser, url);
+  await page.getByLabel("Username").fill(username);
+  await page.getByLabel("Password").fill(PASSWORD);
+  await page.getByRole("button", { name: "Sign up" }).click();
+  assert.match(await page.locator("p:not(:empty)").textContent(), /^Save your recovery code/);
+  await page.getByRole("button", { name: "Log in" }).click();
+  const message = await page.locator("p", { hasNotText: "recovery code" }).textContent();
+  assert.deepEqual(page.errors, []);
+  return message;
+}
+
+before(async () => {
+  // `scripts/test` has run the build, and other tests are reading its output.
+  const packArguments = [
+    "pack",
+    "--silent",
+    "--ignore-scripts",
+    "--pack-destination",
+    createTemporaryDirectory(),
+  ];
+  const archiveName = runCommand("npm", packArguments, { cwd: SDK_DIRECTORY }).trim();
+  env.SPLITPASS_PACKAGE = join(packArguments.at(-1), archiveName);
+
+  basePort = await reservePorts();
+  const ports = { 7400: basePort, 7600: basePort + 20, 3000: basePort + 21 };
+  const guide = readFileSync(join(SDK_DIRECTORY, "../docs/integration.md"), "utf8").replace(
+    /\b(7400|7600|3000)\b/g,
+    (port) => ports[port],
+  );
+  const blocks = [...guide.matchAll(/(?:^`(.+)`:\n\n)?^```\w+\n([^]*?)^```/gm)];
+  const [, install, startCluster, startApplication, ...others] = blocks
+    .filter(([, name]) => !name)
+    .map(([, , text]) => text);
+  assert.deepEqual(others, []);
+
+  await runShell(install);
+  await runShell(startCluster, /nodes are ready/);
+  for (const [, name, text] of blocks) if (name) writeFileSync(join(cwd, name), text);
+  pageUrl = await runShell(startApplication, /http:\S+\n/);
+  browser = await launchBrowser();
+});
+after(() => Promise.all([browser?.close(), ...servers.map(({ stop }) => stop())]));
+
+test("the archive is within its size limit", () => {
+  const { size } = statSync(env.SPLITPASS_PACKAGE);
+  assert.ok(size <= MAX_PACKAGE_BYTES, `the archive has ${size} bytes`);
+});
+
+test("the guide's Vite production build reaches a verified login", async () => {
+  assert.match(await signUpAndLogIn(pageUrl, "alice"), /^Logged in as [0-9a-f]{32}$/);
+});
+
+test("the guide's page also works under Vite's development server", async () => {
+  const config = { server: { proxy: { "^/(challenge|login)$": pageUrl } } };
+  writeFileSync(join(cwd, "proxy.config.js"), `export default ${JSON.stringify(config)}`);
+  const command = `env NO_COLOR=1 node_modules/.bin/vite --config proxy.config.js --port ${basePort + 22}`;
+  assert.match(await signUpAndLogIn(await runShell(command, /http:\S+\n/), "bob"), /^Logged in as/);
+});
+
+test("a Node.js program with a precompiled module type-checks, logs in and exits", () => {
+  const program = `
+    import { readFileSync, rmSync } from "node:fs";
+    import { Client, Verifier } from "splitpass";
+    const location = new URL(import.meta.resolve("splitpass/splitpass.wasm"));
+    const wasm = await WebAssembly.compile(readFileSync(location));
+    rmSync(location);
+    const cluster = JSON.parse(readFileSync("cluster/cluster.json", "utf8"));
+    const client = await Client.create({ cluster, wasm, timeoutMs: 60_000 });
+    const verifier = await Verifier.create({ cluster });
+    await client.register("carol", "${PASSWORD}");
+    const session = await client.login("carol", "${PASSWORD}", { challenge: await verifier.createChallenge() });
+    console.log(Buffer.compare((await verifier.verify(session)).sessionKey, session.sessionKey));
+    // @ts-expect-error: the password is missing.
+    await client.login("carol").catch(() => {});
+  `;
+  writeFileSync(join(cwd, "program.js"), program);
+  const typeRoots = join(SDK_DIRECTORY, "node_modules/@types");
+  const options = `--noEmit --strict --checkJs --module nodenext --types node --typeRoots`.split(
+    " ",
+  );
+  runCommand(join(SDK_DIRECTORY, "node_modules/.bin/tsc"), [...options, typeRoots, "program.js"], {
+    cwd,
+  });
+  assert.equal(runCommand("node", ["program.js"], { cwd, env, timeout: 50_000 }), "0\n");
+});

@@ -1,0 +1,177 @@
+// The verifier in Node.js, against five node processes that require registration grants.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { createLocalJWKSet, flattenedVerify, generalVerify } from "jose";
+import { Client, createFileStorage, Verifier } from "splitpass";
+
+import { MemoryStore } from "../dist/node/expiring-store.js";
+import {
+  BINARY,
+  createTemporaryDirectory,
+  NEW_PASSWORD,
+  PASSWORD,
+  runCommand,
+  TestCluster,
+  TIMEOUT_MS,
+  waitUntil,
+} from "./support/processes.js";
+
+let cluster, options, client, verifier, storage;
+
+before(async () => {
+  cluster = await TestCluster.start("--argon2=minimal", "--sign-up=grant");
+  options = { cluster: cluster.document, timeoutMs: TIMEOUT_MS };
+  storage = createFileStorage(createTemporaryDirectory());
+  client = await Client.create({ ...options, storage });
+  verifier = await Verifier.create({ ...options, audience: "shop" });
+  await register("alice");
+});
+after(() => cluster.stop());
+
+function register(username, grantedUsername = username) {
+  const grant = verifier.issueGrant(grantedUsername, {
+    registrarKey: cluster.readFile("registrar.key"),
+  });
+  return client.register(username, PASSWORD, { grant });
+}
+
+async function logIn(username = "alice", issuer = verifier) {
+  return client.login(username, PASSWORD, { challenge: await issuer.createChallenge() });
+}
+
+function expectRejection(promise, message) {
+  return assert.rejects(promise, { code: "invalid_credentials", message });
+}
+
+test("registration needs a grant for the same username", async () => {
+  await expectRejection(client.register("bob", PASSWORD), /grant/);
+  await expectRejection(register("bob", "carol"), /grant/);
+  await register("bob", "BOB");
+});
+
+test("a login is accepted once, also when it arrives twice at the same time", async () => {
+  const session = await logIn();
+  const results = await Promise.allSettled([verifier.verify(session), verifier.verify(session)]);
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["fulfilled", "rejected"],
+  );
+  assert.deepEqual(results[0].value.sessionKey, session.sessionKey);
+  await expectRejection(verifier.verify(session), /used/);
+});
+
+test("altered and malformed requests are rejected, and do not use up the challenge", async () => {
+  const [{ token, proof }, other] = [await logIn(), await logIn()];
+  const [first, second] = token.signatures;
+  for (const [request, message] of [
+    [{ token, proof: other.proof }, /proof/],
+    [{ token, proof: "zz" }, /proof/],
+    [{ token }, /proof/],
+    [{ token, proof, username: "bob" }, /username/],
+    [{ token, proof, username: null }, /username/],
+    [{ token: { ...token, signatures: other.token.signatures }, proof }, /signature/],
+    [{ token: { ...token, signatures: [first, second, first] }, proof }, /operator/],
+    [{ token: { ...token, signatures: [first, second] }, proof }, /malformed/],
+    [{ token: { ...token, payload: "A".repeat(1 << 20) }, proof }, /malformed/],
+    [null, /malformed/],
+  ]) {
+    await expectRejection(verifier.verify(request), message);
+  }
+  await verifier.verify({ token, proof, username: "ALICE" });
+});
+
+test("verifiers with one store share challenges, but not audiences", async () => {
+  const store = new MemoryStore("refuse", 10);
+  const create = (audience) => Verifier.create({ ...options, store, audience });
+  const [first, second, other] = await Promise.all(["shop", "shop", "bank"].map(create));
+  const session = await logIn("alice", first);
+  await expectRejection(other.verify(session), /audience/);
+  await second.verify(session);
+  await expectRejection(first.verify(session), /used/);
+});
+
+test("the static key verifies the CLI's login once, and only where it is configured", async () => {
+  const login = cluster.runClient(["login", "alice"], PASSWORD);
+  await expectRejection((await Verifier.create(options)).verify(login), /challenge/);
+  const verifier = await Verifier.create({
+    ...options,
+    applicationKey: cluster.readFile("application.key"),
+  });
+  assert.equal(
+    Buffer.from((await verifier.verify(login)).sessionKey).toString("hex"),
+    login.session_key,
+  );
+  await expectRejection(verifier.verify(login), /used/);
+});
+
+test("a token from a second ahead is accepted, but not one beyond the tolerance", async (context) => {
+  const session = await logIn();
+  const { iat } = JSON.parse(Buffer.from(session.token.payload, "base64url"));
+  const clock = context.mock.method(Date, "now", () => (iat - 36) * 1000);
+  await expectRejection(verifier.verify(session), /ahead/);
+  clock.mock.mockImplementation(() => (iat - 1) * 1000);
+  await verifier.verify(session);
+});
+
+test("jose verifies each of the three signatures", async () => {
+  const [{ token, operators }, other] = [await logIn(), await logIn()];
+  const keys = createLocalJWKSet(verifier.getJwks());
+  for (const [index, signature] of token.signatures.entries()) {
+    const { protectedHeader } = await flattenedVerify(
+      { ...signature, payload: token.payload },
+      keys,
+    );
+    assert.equal(protectedHeader.kid.split(".")[0], String(operators[index]));
+  }
+  assert.equal(JSON.parse(Buffer.from((await generalVerify(token, keys)).payload)).aud, "shop");
+  await assert.rejects(generalVerify({ ...token, payload: other.token.payload }, keys));
+});
+
+test("isCurrent is false once a change is acknowledged", async () => {
+  await register("dave");
+  const { token } = await verifier.verify(await logIn("dave"));
+  assert.equal(await verifier.isCurrent(token), true);
+  await client.changePassword("dave", PASSWORD, NEW_PASSWORD);
+  assert.equal(await verifier.isCurrent(token), false);
+});
+
+test("the verifier and the client follow a key rotation, and the client saves it", async () => {
+  const initialKeyCount = verifier.getJwks().keys.length;
+  for (const operator of [1, 2, 3]) {
+    const directory = join(cluster.directory, `operator-${operator}`);
+    for (const step of ["prepare", "activate"])
+      runCommand(BINARY, ["operator", "--dir", directory, "rotate", step]);
+  }
+  await verifier.verify(await logIn());
+  assert.ok(verifier.getJwks().keys.length > initialKeyCount);
+  await waitUntil("the client saves cluster.json", async () => {
+    await logIn();
+    return storage.get(`${cluster.document.cluster_id}/cluster.json`);
+  });
+  client = await Client.create({ ...options, storage });
+  await verifier.verify(await logIn());
+});
+
+test("a full memory store evicts challenges, but never an unexpired token", (context) => {
+  let time = 0;
+  context.mock.method(Date, "now", () => time);
+  const [challenges, tokens] = [new MemoryStore("evict", 2), new MemoryStore("refuse", 2)];
+  for (const key of ["a", "b", "c"]) challenges.add(key, key, 10);
+  assert.deepEqual(
+    ["a", "b", "c"].map((key) => challenges.get(key)),
+    [undefined, "b", "c"],
+  );
+  assert.deepEqual(
+    ["a", "b", "a"].map((key) => tokens.add(key, key, 10)),
+    [true, true, false],
+  );
+  assert.throws(() => tokens.add("c", "c", 10), { code: "unavailable" });
+  time = 10;
+  assert.deepEqual(
+    ["c", "a"].map((key) => tokens.add(key, key, 10)),
+    [true, true],
+  );
+});
