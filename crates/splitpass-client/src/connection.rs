@@ -16,8 +16,10 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::client::TlsStream;
 
+use crate::coalescing::CoalescingStream;
+
 type BoxedError = Box<dyn std::error::Error + Send + Sync>;
-type Driver = http1::Connection<TokioIo<TlsStream<TcpStream>>, Full<Bytes>>;
+type Driver = http1::Connection<TokioIo<TlsStream<CoalescingStream<TcpStream>>>, Full<Bytes>>;
 
 pub(crate) struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
@@ -48,9 +50,10 @@ pub(crate) async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
 
 impl Connection {
     pub async fn start(
-        stream: TlsStream<TcpStream>,
+        mut stream: TlsStream<CoalescingStream<TcpStream>>,
         permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
+        stream.get_mut().0.end_handshake();
         let mut builder = http1::Builder::new();
         let handshake = builder.writev(false).handshake(TokioIo::new(stream));
         let (sender, driver) = handshake.await.map_err(io::Error::other)?;
@@ -85,7 +88,7 @@ impl Connection {
     pub fn reset(self) {
         if let Some(driver) = self.driver {
             // After an error the socket is closed in the ordinary way.
-            let _ = driver.into_parts().io.inner().get_ref().0.set_zero_linger();
+            let _ = driver.into_parts().io.inner().get_ref().0.get_inner().set_zero_linger();
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
 use crate::certificate::MemoizingVerifier;
+use crate::coalescing::CoalescingStream;
 use crate::connection::{Connection, connect_tcp};
 use crate::{ConnectionMode, NativeOptions};
 
@@ -97,7 +98,7 @@ impl Endpoint {
             .map_err(|_| std::io::Error::other("max_connections_per_operator is reached"))?;
         // The second protocol selects the pinned certificate, and is what overloaded nodes shed by.
         let protocols = vec![b"http/1.1".to_vec(), format!("splitpass/{operation_id:08x}").into()];
-        let socket = connect_tcp(&self.address).await?;
+        let socket = CoalescingStream::new(connect_tcp(&self.address).await?);
         let connector = self.connector.with_alpn(protocols);
         Connection::start(connector.connect(self.server_name.clone(), socket).await?, permit).await
     }

@@ -17,6 +17,7 @@
 //! [`NativePlatform`].
 
 mod certificate;
+mod coalescing;
 mod connection;
 mod endpoint;
 mod platform;
