@@ -1,10 +1,10 @@
 //! The native client's platform, with a choice of what happens between a handshake's two rounds.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use splitpass_client::{ConnectionMode, NativeOptions, NativePlatform};
-use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_protocol::client::{Channel, Platform, PlatformFuture};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::{OperatorIndex, Timestamp};
@@ -48,6 +48,21 @@ pub(crate) fn create_platform(
     Arc::new(NativePlatform::new(NativeOptions { connections, max_connections_per_operator }))
 }
 
+/// Runs on one thread of the lowest priority. By default Argon2id's lanes would take four cores from
+/// the other clients, which stand for separate devices.
+async fn run_default_profile(oprf_output: OprfOutput) {
+    static POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(1);
+        // Other systems apply the value to the whole process.
+        #[cfg(target_os = "linux")]
+        let builder = builder.start_handler(|_| _ = rustix::process::nice(19));
+        builder.build().expect("a thread can be created")
+    });
+    let (sender, end) = tokio::sync::oneshot::channel();
+    POOL.spawn(move || drop(sender.send(stretch(&oprf_output, &Argon2Profile::DEFAULT))));
+    drop(end.await);
+}
+
 impl Platform for LoadPlatform {
     fn get_monotonic_time(&self) -> Duration {
         self.native.get_monotonic_time()
@@ -79,10 +94,7 @@ impl Platform for LoadPlatform {
                 return self.native.stretch(oprf_output, profile);
             }
             Stretching::Held => self.native.sleep(self.hold_time),
-            Stretching::DefaultProfile => {
-                let run = self.native.stretch(oprf_output.clone(), Argon2Profile::DEFAULT);
-                Box::pin(async move { drop(run.await) })
-            }
+            Stretching::DefaultProfile => Box::pin(run_default_profile(oprf_output.clone())),
             Stretching::Abandoned => return Box::pin(std::future::ready(Err(ABANDONMENT))),
         };
         let output = self.native.stretch(oprf_output, profile);

@@ -9,6 +9,7 @@ use super::{Histogram, Kind, Report};
 
 /// The lower bound of the latency axis.
 const MIN_LATENCY_MS: f64 = 0.5;
+const LEGEND_WIDTH: i32 = 170;
 /// Distinguishable with colour blindness (Okabe and Ito).
 const COLORS: [RGBColor; 5] = [
     RGBColor(0, 114, 178),
@@ -75,7 +76,7 @@ fn draw_chart<Axis: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64
 ) -> Result<()> {
     let mut chart = ChartBuilder::on(area)
         .margin(10)
-        .margin_right(170)
+        .margin_right(LEGEND_WIDTH)
         .x_label_area_size(36)
         .y_label_area_size(70)
         .build_cartesian_2d(0.0..duration_s, axis)?;
@@ -87,14 +88,13 @@ fn draw_chart<Axis: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64
         .x_label_formatter(&format_label)
         .y_label_formatter(&format_label)
         .draw()?;
-    for ((label, values), color) in lines.iter().zip(COLORS).filter(|(it, _)| !it.1.is_empty()) {
+    let drawn_lines = lines.iter().zip(COLORS).filter(|((_, values), _)| !values.is_empty());
+    for (row, ((label, values), color)) in (1..).zip(drawn_lines) {
         let points = values.iter().enumerate().map(|(second, value)| (second as f64 + 0.5, *value));
-        (chart.draw_series(LineSeries::new(points, color))?.label(*label))
-            .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], color.stroke_width(3)));
+        chart.draw_series(LineSeries::new(points, color))?;
+        let (x, y) = (area.dim_in_pixel().0 as i32 - LEGEND_WIDTH + 15, 20 * row);
+        area.draw(&PathElement::new([(x, y + 5), (x + 20, y + 5)], color.stroke_width(3)))?;
+        area.draw(&Text::new(*label, (x + 28, y), ("sans-serif", 15)))?;
     }
-    let legend_x = chart.plotting_area().dim_in_pixel().0 as i32;
-    (chart.configure_series_labels().position(SeriesLabelPosition::Coordinate(legend_x, 0)))
-        .label_font(("sans-serif", 14))
-        .draw()?;
     Ok(())
 }
