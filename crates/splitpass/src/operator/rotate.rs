@@ -59,7 +59,7 @@ async fn activate_keys(session: &mut AdminSession) -> Result<()> {
         session.directory.change_entry(OperatorChange::ActivateKeys(key_epoch))?;
     }
     session.propagate_cluster().await?;
-    println!("Key epoch {key_epoch} is in use. Accounts move to it at their next login.");
+    println!("Key epoch {key_epoch} is in use. Accounts move to it as they log in.");
     let lifetime_s = session.directory.get_cluster().get_settings().token_lifetime_s;
     println!("Tokens signed with the old key expire within {lifetime_s} s.");
     println!("After that, run `splitpass operator rotate retire`.");
