@@ -15,3 +15,9 @@ tries on real processes, and it stayed for the window, because only two peers co
 
 The same experiment then restored the entry in 1 of 6 tries, on a loaded machine. A crash within that delay
 and one sync can still do so. It costs the account one attempt at one operator and never frees a guess.
+
+## Entries that add up
+
+Random scenarios then throttled a correct login in 2 of 2,000 seeds, with L = 6. In each, a crash had restored the
+entry of a successful login on an account that already had others. **The finish reply now waits for the sync if the
+account has any other entry.** An account with an empty log, which is nearly every login, pays nothing.

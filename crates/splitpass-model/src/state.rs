@@ -4,7 +4,7 @@ pub(crate) const MAX_BALLOT_COUNT: usize = 3;
 pub(crate) const MAX_REBUILD_COUNT: usize = 2;
 pub(crate) const OPERATOR_COUNT: usize = 5;
 /// Each operator's first node, followed by the successors of the operators that rebuild.
-pub(crate) const NODE_COUNT: usize = OPERATOR_COUNT + MAX_REBUILD_COUNT;
+pub(crate) const MAX_NODES: usize = OPERATOR_COUNT + MAX_REBUILD_COUNT;
 
 /// A ballot's index, which is also its time.
 pub(crate) type BallotIndex = u8;
@@ -24,7 +24,7 @@ pub(crate) enum Outcome {
 /// The state of all nodes and proposers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    pub(crate) nodes: [Node; NODE_COUNT],
+    pub(crate) nodes: [Node; MAX_NODES],
     pub(crate) ballots: [Ballot; MAX_BALLOT_COUNT],
     /// The first ballot after the authorization's expiry.
     pub(crate) expiry: BallotIndex,
@@ -101,7 +101,7 @@ impl State {
 
     /// Returns the nodes for which `predicate` holds, given the index and the node.
     pub(crate) fn select_nodes(&self, predicate: impl Fn(usize, &Node) -> bool) -> NodeSet {
-        let selected = (0..NODE_COUNT).filter(|&index| predicate(index, &self.nodes[index]));
+        let selected = (0..MAX_NODES).filter(|&index| predicate(index, &self.nodes[index]));
         selected.map(|index| 1 << index).sum()
     }
 

@@ -1,7 +1,7 @@
 //! The steps of acceptors, proposers and rebuilding nodes.
 
 use crate::state::{
-    BallotIndex, Epochs, NODE_COUNT, Node, OPERATOR_COUNT, Outcome, State, Transfer,
+    BallotIndex, Epochs, MAX_NODES, Node, OPERATOR_COUNT, Outcome, State, Transfer,
     count_operators, get_operator, is_owner, is_permitted,
 };
 use crate::{Rule, WriteModel};
@@ -69,7 +69,7 @@ impl WriteModel {
     fn list_rebuild_actions(&self, state: &State, operator: usize, actions: &mut Vec<Action>) {
         let is_source =
             |&source: &usize| get_operator(source) != operator && state.nodes[source].is_serving;
-        let sources = (0..NODE_COUNT).filter(is_source);
+        let sources = (0..MAX_NODES).filter(is_source);
         actions.extend(sources.map(|source| Action::Transfer { operator, source }));
 
         let recorded = state.nodes[OPERATOR_COUNT + operator].recorded_epochs;

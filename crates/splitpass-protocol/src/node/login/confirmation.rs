@@ -39,17 +39,17 @@ pub(super) fn is_confirmed(node: &Node, key: &EntryKey) -> bool {
 pub(super) fn apply(node: &Node, confirmation: &Confirmation) -> Result<(), StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
     let _guard = node.lock_account(&confirmation.account);
-    apply_locked(node, confirmation, &limits)
+    apply_locked(node, confirmation, &limits).map(drop)
 }
 
 /// As [`apply`], for a caller that holds the account's lock.
 ///
-/// No reply waits for the removal to be durable: a crash that undoes it frees no guess.
+/// Returns whether the account has other entries. A crash that undoes the removal frees no guess.
 pub(super) fn apply_locked(
     node: &Node,
     confirmation: &Confirmation,
     limits: &Limits,
-) -> Result<(), StoreError> {
+) -> Result<bool, StoreError> {
     let Confirmation { account, attempt, version } = confirmation;
     {
         let mut shard = node.login.confirmed.lock_shard(attempt);
@@ -62,7 +62,7 @@ pub(super) fn apply_locked(
             log.store(node, account)?;
         }
         admission::release_locked(node, account, attempt, &log, limits);
-        Ok(())
+        Ok(!log.get_entries().is_empty())
     };
     remove_entries().inspect_err(|_| peer_check::schedule(node, *confirmation))
 }

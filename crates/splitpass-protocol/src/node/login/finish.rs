@@ -36,14 +36,18 @@ pub(in crate::node) async fn finish(
     let (handshake, session_key) = take_handshake(node, &request)?;
     let cluster = node.get_cluster();
     let limits = Limits::new(cluster.get_settings());
-    let record = {
+    let (record, has_other_entries) = {
         let guard = node.lock_account(&handshake.account);
         // The password was correct, so the attempt is no guess even if a check below fails.
         let confirmation = handshake.key.to_confirmation(handshake.account);
-        confirmation::apply_locked(node, &confirmation, &limits)?;
+        let has_other_entries = confirmation::apply_locked(node, &confirmation, &limits)?;
         guard.check_epochs(Some(handshake.epochs))?;
-        credential::load_record(node, &handshake.account)?
+        (credential::load_record(node, &handshake.account)?, has_other_entries)
     };
+    // A crash may restore an account's only entry, but such entries must not accumulate.
+    if has_other_entries {
+        node.store.flush().await?;
+    }
     check_freshness(node, handshake.timestamp, &limits).map_err(|refusal| match refusal {
         Refusal::ClockSkew => Refusal::UnknownHandshake,
         other => other,
