@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use super::driver::User;
 
-/// One thread's changing accounts. An operation takes an account out and then returns it.
+/// One generator's changing accounts. An operation takes an account out and then returns it.
 #[derive(Default)]
 pub(super) struct ChangePool {
     /// The least recently used first.

@@ -22,7 +22,7 @@ use crate::AccountSet;
 
 const AUDIENCE: &str = "splitpass-bench";
 
-/// The clients of one thread, and the application that accepts their sessions.
+/// The clients of one generator, and the application that accepts their sessions.
 pub(super) struct Driver {
     /// By [`Stretching`].
     clients: [Client; 3],

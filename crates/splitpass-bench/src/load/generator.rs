@@ -1,6 +1,6 @@
-//! One process's part of a run: its threads, its descriptor budget and its progress lines.
+//! One process's part of a run: its preparation, its schedule and its progress lines.
 
-use std::num::NonZeroU32;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
@@ -11,29 +11,38 @@ use parking_lot::Mutex;
 use splitpass_history::History;
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::cluster::Cluster;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+use tokio_util::task::TaskTracker;
 
-use super::driver::Clock;
-use super::worker::{Assignment, Worker};
+use super::changes::ChangePool;
+use super::driver::{Clock, Driver, User};
+use super::operations::{CHANGING_IDS, Operations, Run};
+use super::schedule::Schedule;
+use super::selection::AccountSelector;
 use super::workload::Workload;
-use crate::Shard;
+use crate::preload::register_accounts;
 use crate::report::{GeneratorUsage, Kind, Latencies, Report};
+use crate::{AccountSet, Shard};
 
-/// The default number of threads gives each this many logins and changes per second.
-const RATE_PER_THREAD: f64 = 200.0;
-/// Descriptors that are not sockets, per thread and for the process.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 16;
+/// Descriptors that are not sockets.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 /// Keeps the connections to one node within the default range of ephemeral ports.
 const MAX_DESCRIPTOR_COUNT: u64 = 100_000;
+/// An account of the [`ChangePool`] is changed about this often.
+const CHANGE_PERIOD_S: f64 = 20.0;
+/// Registrations in progress per thread.
+const REGISTRATION_CONCURRENCY: usize = 4;
 const PROGRESS_PERIOD_S: usize = 5;
 
 /// Runs one shard of a workload.
-///
-/// Each thread has its own runtime, clients and schedule, so a login never moves between cores.
 pub struct Generator {
     cluster: Arc<Cluster>,
     workload: Workload,
     shard: Shard,
-    workers: Vec<Worker>,
+    runtime: Runtime,
+    schedule: Schedule,
+    operations: Operations,
 }
 
 impl Generator {
@@ -44,82 +53,91 @@ impl Generator {
         cluster: Arc<Cluster>,
         workload: Workload,
         shard: Shard,
-        thread_count: Option<NonZeroU32>,
+        thread_count: Option<NonZeroUsize>,
     ) -> Result<Self> {
         workload.validate(shard.count)?;
-        let thread_count =
-            thread_count.map_or_else(|| choose_thread_count(&workload, shard), u32::from);
         let descriptor_count = splitpass_server::reserve_descriptors(MAX_DESCRIPTOR_COUNT)?;
-        let socket_count = (descriptor_count / (u64::from(thread_count) + 1))
-            .saturating_sub(RESERVED_DESCRIPTOR_COUNT);
-        let max_concurrency = socket_count as usize / OPERATOR_COUNT;
-        ensure!(
-            max_concurrency > 0,
-            "the descriptor limit of {descriptor_count} is too low for {thread_count} threads"
-        );
-        let prepare_worker = |thread| {
-            let assignment = Assignment { generator: shard, thread, max_concurrency };
-            Worker::prepare(&cluster, &workload, assignment)
+        let max_concurrency =
+            descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) as usize / OPERATOR_COUNT;
+        ensure!(max_concurrency > 0, "the descriptor limit of {descriptor_count} is too low");
+        let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get();
+        let runtime =
+            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+        let schedule = Schedule::new(&workload, shard);
+        let driver = Driver::new(&cluster, &workload, max_concurrency);
+
+        let change_count = schedule.count_arrivals(Kind::Change);
+        let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
+        let indices = 0..((change_count as f64 * fraction) as u64 + 2).min(change_count);
+        let (client, accounts) = (driver.get_client(), AccountSet::generate());
+        let concurrency = max_concurrency.min(REGISTRATION_CONCURRENCY * thread_count);
+        runtime.block_on(register_accounts(
+            client,
+            &accounts,
+            indices.clone(),
+            concurrency,
+            |_| (),
+        ))?;
+        let mut pool = ChangePool::default();
+        for (index, id) in std::iter::zip(indices, shard.split_range(CHANGING_IDS)) {
+            pool.add_idle(User::new(id, &accounts, index).with_device_key());
+        }
+
+        let operations = Operations {
+            driver,
+            selector: AccountSelector::new(&workload, shard),
+            preloaded_accounts: AccountSet::from_seed(workload.seed),
+            unknown_accounts: AccountSet::generate(),
+            pool: Mutex::new(pool),
+            try_revoked_passwords: workload.mix.try_revoked_passwords,
+            permits: Semaphore::new(max_concurrency),
         };
-        let workers = map_in_threads(Shard::iter_all(thread_count), prepare_worker);
-        let workers = workers.into_iter().collect::<Result<_>>()?;
-        Ok(Self { cluster, workload, shard, workers })
+        Ok(Self { cluster, workload, shard, runtime, schedule, operations })
     }
 
     /// Runs the schedule from `start_time`, and blocks until every operation has ended.
     ///
     /// The history's times are microseconds since the Unix epoch. It lists no outages.
     pub fn run(self, start_time: SystemTime) -> Result<(Report, History)> {
+        let Self { cluster, workload, shard, runtime, schedule, operations } = self;
         let start_us = (start_time.duration_since(SystemTime::UNIX_EPOCH))
             .context("the start time is before 1970")?
             .as_micros() as u64;
-        let delay = start_time.duration_since(SystemTime::now()).unwrap_or_default();
-        let clock = Clock { start: Instant::now() + delay, start_us };
-        let thread_count = self.workers.len() as u32;
-        let report = Arc::new(Mutex::new(Report::new(self.workload)));
+        let start =
+            Instant::now() + start_time.duration_since(SystemTime::now()).unwrap_or_default();
+        let run = Arc::new(Run {
+            operations,
+            clock: Clock { start, start_us },
+            history: Mutex::default(),
+            report: Mutex::new(Report::new(workload)),
+        });
         let cpu_start = ProcessTime::try_now()?;
-        let (end_sender, end) = mpsc::channel();
-        let operations = std::thread::scope(|scope| {
-            let report = &report;
-            scope.spawn(move || print_progress(report, clock.start, &end));
-            let operations = map_in_threads(self.workers, |worker| worker.run(clock, report));
-            drop(end_sender);
-            operations
+        std::thread::scope(|scope| {
+            let (report, (_end_sender, end)) = (&run.report, mpsc::channel());
+            scope.spawn(move || print_progress(report, start, &end));
+            let tasks = TaskTracker::new();
+            // This thread only keeps time: the runtime's timers would add up to a millisecond.
+            for (time, kind) in schedule {
+                let (run, due) = (Arc::clone(&run), start + time);
+                std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                tasks.spawn_on(async move { run.run_operation(kind, due).await }, runtime.handle());
+            }
+            tasks.close();
+            runtime.block_on(tasks.wait());
+            runtime.block_on(run.operations.driver.wait_until_idle());
         });
 
-        let mut report = report.lock().clone();
+        let mut report = run.report.lock().clone();
         report.generators.push(GeneratorUsage {
-            shard: self.shard,
+            shard,
             start_time_ms: start_us / 1000,
-            thread_count,
+            thread_count: runtime.metrics().num_workers() as u32,
             cpu_time_s: cpu_start.try_elapsed()?.as_secs_f64(),
         });
-        let mut history = History::new(self.cluster.get_settings(), Some(0));
-        history.operations.extend(operations.into_iter().flatten());
+        let mut history = History::new(cluster.get_settings(), Some(0));
+        history.operations = std::mem::take(&mut run.history.lock());
         Ok((report, history))
     }
-}
-
-fn choose_thread_count(workload: &Workload, shard: Shard) -> u32 {
-    let login_rate = workload.steps.iter().map(|step| step.login_rate).fold(0.0, f64::max);
-    let rate = (login_rate + workload.change_rate) / f64::from(shard.count);
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    ((rate / RATE_PER_THREAD).ceil() as u32).clamp(1, core_count as u32)
-}
-
-/// Calls `function` for each input on its own thread.
-fn map_in_threads<Input: Send, Output: Send>(
-    inputs: impl IntoIterator<Item = Input>,
-    function: impl Fn(Input) -> Output + Sync,
-) -> Vec<Output> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            inputs.into_iter().map(|input| scope.spawn(|| function(input))).collect();
-        let outputs = threads.into_iter().map(|thread| thread.join());
-        outputs
-            .map(|output| output.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
 }
 
 /// Prints the logins of each period that have ended one second after it, until `end` is closed.

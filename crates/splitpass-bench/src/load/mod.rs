@@ -3,14 +3,14 @@
 mod changes;
 mod driver;
 mod generator;
+mod operations;
 mod platform;
 mod schedule;
 mod selection;
-mod worker;
 mod workload;
 
 use std::fs::File;
-use std::num::NonZeroU32;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
@@ -36,9 +36,9 @@ pub struct Arguments {
     /// Begin at this time, in seconds since the Unix epoch [default: when ready]
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u32>,
-    /// Threads that run clients [default: by the rate, at most one per core]
+    /// Threads that run clients [default: one per core]
     #[arg(long, value_name = "N")]
-    threads: Option<NonZeroU32>,
+    threads: Option<NonZeroUsize>,
     /// Write the result file for `merge`.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,

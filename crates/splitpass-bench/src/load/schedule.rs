@@ -9,10 +9,10 @@ use super::workload::{Step, Workload};
 use crate::Shard;
 use crate::report::Kind;
 
-/// One thread's arrivals in ascending order, as offsets from the start of the run.
+/// One generator's arrivals in ascending order, as offsets from the start of the run.
 ///
 /// Each step is a Poisson process conditioned on its number of arrivals, so that the totals over all
-/// threads and generators are exactly rate times duration.
+/// generators are exactly rate times duration.
 pub struct Schedule {
     steps: std::vec::IntoIter<(Duration, KindCounts)>,
     remaining_counts: KindCounts,
@@ -24,12 +24,12 @@ pub struct Schedule {
 type KindCounts = Vec<(Kind, u64)>;
 
 impl Schedule {
-    /// Returns the arrivals of part `thread` of part `generator` of `workload`.
-    pub fn new(workload: &Workload, generator: Shard, thread: Shard) -> Self {
+    /// Returns the arrivals of part `generator` of `workload`.
+    pub fn new(workload: &Workload, generator: Shard) -> Self {
         let count_arrivals = |step: &Step| {
             let counts = list_rates(workload, step).map(|(kind, rate)| {
                 let total = (rate * f64::from(step.duration_s)).round() as u64;
-                (kind, thread.split_count(generator.split_count(total)))
+                (kind, generator.split_count(total))
             });
             (Duration::from_secs(step.duration_s.into()), counts.to_vec())
         };
@@ -98,19 +98,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_threads_of_all_generators_together_keep_each_steps_rate() {
+    fn all_generators_together_keep_each_steps_rate() {
         let steps = [(2, 5000.0), (1, 0.0), (2, 500.5)]
             .map(|(duration_s, login_rate)| Step { duration_s, login_rate });
         let workload = Workload { steps: steps.to_vec(), change_rate: 7.0, ..Workload::default() };
         let (mut login_counts, mut change_count) = ([0_u64; 5], 0);
-        for generator in Shard::iter_all(3) {
-            for thread in Shard::iter_all(4) {
-                let arrivals: Vec<_> = Schedule::new(&workload, generator, thread).collect();
-                assert!(arrivals.is_sorted_by_key(|(time, _)| *time));
-                for (time, kind) in arrivals {
-                    login_counts[time.as_secs() as usize] += u64::from(kind == Kind::Login);
-                    change_count += u64::from(kind == Kind::Change);
-                }
+        for generator in Shard::iter_all(12) {
+            let arrivals: Vec<_> = Schedule::new(&workload, generator).collect();
+            assert!(arrivals.is_sorted_by_key(|(time, _)| *time));
+            for (time, kind) in arrivals {
+                login_counts[time.as_secs() as usize] += u64::from(kind == Kind::Login);
+                change_count += u64::from(kind == Kind::Change);
             }
         }
         let [first, second, idle, fourth, fifth] = login_counts;

@@ -1,76 +1,46 @@
-//! One thread of a generator: it starts each operation when it is due and records how it ends.
+//! Each kind of operation: its account, its password and the judgement of its result.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use parking_lot::Mutex;
 use rand::RngExt;
 use splitpass_history::{Operation, Outcome};
-use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::message::MAX_AUTHORIZATION_LIFETIME;
-use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
-use tokio_util::task::TaskTracker;
 
 use super::changes::ChangePool;
 use super::driver::{Clock, Completion, Driver, User};
 use super::platform::Stretching;
-use super::schedule::Schedule;
 use super::selection::{AccountSelector, has_device_key};
-use super::workload::Workload;
-use crate::preload::register_accounts;
+use crate::AccountSet;
 use crate::report::{Kind, Report, Sample};
-use crate::{AccountSet, Shard};
 
-/// An operation that finds the thread at its concurrency limit for this long is dropped and counts
-/// as failed. A longer queue would keep the load up after an overload has ended.
+/// In a history, preloaded accounts are below 2^40, unknown ones follow this range.
+pub(super) const CHANGING_IDS: std::ops::Range<u64> = 1 << 62..1 << 63;
+/// An operation that finds the generator at its concurrency limit for this long is dropped and
+/// counts as failed. A longer queue would keep the load up after an overload has ended.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
-/// An account of the [`ChangePool`] is changed at most about this often.
-const CHANGE_PERIOD_S: f64 = 20.0;
-/// Registrations in progress per thread.
-const REGISTRATION_CONCURRENCY: usize = 4;
 /// No account has this password.
 const WRONG_PASSWORD: u64 = u64::MAX;
-/// In a history, the accounts of preloads are below 2^40, and these ranges follow.
-const FIRST_CHANGING_ID: u64 = 1 << 62;
-const FIRST_UNKNOWN_ID: u64 = 1 << 63;
 
-/// A thread's part of the workload.
-#[derive(Clone, Copy)]
-pub(super) struct Assignment {
-    pub(super) generator: Shard,
-    pub(super) thread: Shard,
-    /// The most operations in progress, and the most sockets per operator.
-    pub(super) max_concurrency: usize,
+/// The clients and accounts of one generator.
+pub(super) struct Operations {
+    pub(super) driver: Driver,
+    pub(super) selector: AccountSelector,
+    pub(super) preloaded_accounts: AccountSet,
+    pub(super) unknown_accounts: AccountSet,
+    pub(super) pool: Mutex<ChangePool>,
+    pub(super) try_revoked_passwords: bool,
+    /// One for each operation in progress.
+    pub(super) permits: Semaphore,
 }
 
-/// A thread's state before the run.
-pub(super) struct Worker {
-    runtime: Runtime,
-    schedule: Schedule,
-    operations: Operations,
-    max_concurrency: usize,
-}
-
-/// Performs the operations of a workload.
-struct Operations {
-    driver: Driver,
-    selector: AccountSelector,
-    preloaded_accounts: AccountSet,
-    unknown_accounts: AccountSet,
-    pool: Mutex<ChangePool>,
-    try_revoked_passwords: bool,
-}
-
-/// What a running thread's tasks share.
-struct Run {
-    operations: Operations,
-    clock: Clock,
-    permits: Semaphore,
-    history: Mutex<Vec<Operation>>,
-    report: Arc<Mutex<Report>>,
+/// What the tasks of a run share.
+pub(super) struct Run {
+    pub(super) operations: Operations,
+    pub(super) clock: Clock,
+    pub(super) history: Mutex<Vec<Operation>>,
+    pub(super) report: Mutex<Report>,
 }
 
 /// When an operation was due and when it began.
@@ -80,75 +50,13 @@ struct Timing {
     start: Instant,
 }
 
-impl Worker {
-    pub(super) fn prepare(
-        cluster: &Arc<Cluster>,
-        workload: &Workload,
-        Assignment { generator, thread, max_concurrency }: Assignment,
-    ) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let schedule = Schedule::new(workload, generator, thread);
-        let driver = Driver::new(cluster, workload, max_concurrency);
-
-        let change_count = schedule.count_arrivals(Kind::Change);
-        let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
-        let pool_size = ((change_count as f64 * fraction) as u64 + 2).min(change_count);
-        let accounts = AccountSet::generate();
-        let (client, concurrency) = (driver.get_client(), REGISTRATION_CONCURRENCY);
-        runtime.block_on(register_accounts(
-            client,
-            &accounts,
-            0..pool_size,
-            concurrency,
-            |_| (),
-        ))?;
-        let ids = thread.split_range(generator.split_range(FIRST_CHANGING_ID..FIRST_UNKNOWN_ID));
-        let mut pool = ChangePool::default();
-        for (index, id) in std::iter::zip(0..pool_size, ids) {
-            pool.add_idle(User::new(id, &accounts, index).with_device_key());
-        }
-
-        let operations = Operations {
-            driver,
-            selector: AccountSelector::new(workload, generator),
-            preloaded_accounts: AccountSet::from_seed(workload.seed),
-            unknown_accounts: AccountSet::generate(),
-            pool: Mutex::new(pool),
-            try_revoked_passwords: workload.mix.try_revoked_passwords,
-        };
-        Ok(Self { runtime, schedule, operations, max_concurrency })
-    }
-
-    /// Runs the schedule, adds the samples to `report` and returns the history.
-    pub(super) fn run(self, clock: Clock, report: &Arc<Mutex<Report>>) -> Vec<Operation> {
-        let run = Arc::new(Run {
-            operations: self.operations,
-            clock,
-            permits: Semaphore::new(self.max_concurrency),
-            history: Mutex::default(),
-            report: Arc::clone(report),
-        });
-        self.runtime.block_on(async {
-            let tasks = TaskTracker::new();
-            for (time, kind) in self.schedule {
-                let due = Instant::from_std(clock.start + time);
-                if due > Instant::now() {
-                    tokio::time::sleep_until(due).await;
-                }
-                tasks.spawn(Arc::clone(&run).run_operation(kind, due));
-            }
-            tasks.close();
-            tasks.wait().await;
-            run.operations.driver.wait_until_idle().await;
-        });
-        std::mem::take(&mut run.history.lock())
-    }
-}
-
 impl Run {
-    async fn run_operation(self: Arc<Self>, kind: Kind, due: Instant) {
-        let permit =
-            tokio::time::timeout_at(due + MAX_QUEUEING_DELAY, self.permits.acquire()).await;
+    pub(super) async fn run_operation(&self, kind: Kind, due: Instant) {
+        let permit = tokio::time::timeout_at(
+            (due + MAX_QUEUEING_DELAY).into(),
+            self.operations.permits.acquire(),
+        )
+        .await;
         let timing = Timing { due, start: Instant::now() };
         if permit.is_err() {
             return self.record_sample(kind, timing, None, "dropped");
@@ -168,7 +76,7 @@ impl Run {
             Kind::AttackedOwnerLogin => get_owner(selector.choose_attacked(&mut rand::rng())),
             Kind::Guess => self.get_stranger(selector.choose_attacked(&mut rand::rng())),
             Kind::UnknownUsername => {
-                let id = rand::rng().random_range(FIRST_UNKNOWN_ID..=u64::MAX);
+                let id = rand::rng().random_range(CHANGING_IDS.end..=u64::MAX);
                 User::new(id, unknown_accounts, id)
             }
             Kind::Typo | Kind::AbandonedLogin | Kind::RevokedPasswordLogin => {
@@ -247,7 +155,7 @@ impl Run {
         self.record_sample(kind, timing, latency, get_result_name(operation.outcome));
         self.history.lock().push(operation);
         if verdict != Verdict::Expected {
-            let time_s = (timing.due.into_std() - self.clock.start).as_secs_f64();
+            let time_s = (timing.due - self.clock.start).as_secs_f64();
             let message = format!("{time_s:.1} s: {kind:?} of {}: {detail}", user.get_username());
             let mut report = self.report.lock();
             if verdict == Verdict::Wrong {
@@ -266,7 +174,7 @@ impl Run {
         latency: Option<Duration>,
         result: &'static str,
     ) {
-        let scheduled_time = timing.due.into_std() - self.clock.start;
+        let scheduled_time = timing.due - self.clock.start;
         let lag = (kind != Kind::RevokedPasswordLogin).then(|| timing.start - timing.due);
         self.report.lock().record_sample(Sample { kind, scheduled_time, lag, latency, result });
     }
