@@ -22,10 +22,24 @@ struct State {
     has_ended: bool,
 }
 
+/// An operation that changes nothing, with its index.
+type Read = (usize, Action, Outcome);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct SearchState {
+    account: State,
+    /// The reads in progress whose outcome no state since their start explains.
+    unexplained_reads: Vec<Read>,
+}
+
+/// A read is two instantaneous steps, so that the search does not try each subset of the reads that
+/// overlap.
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Begin(Option<PasswordId>),
-    Apply(Action, Outcome),
+    Write(Action, Outcome),
+    StartRead(Read),
+    EndRead(Read),
     /// Writes with no result that are ordered after this step never took effect. Without it the
     /// search would try each of them, as a failure, at every position.
     End,
@@ -56,9 +70,9 @@ pub(crate) fn check_account(
         // Lists only the reads that the violation needs.
         for index in (0..operations.len()).rev() {
             let operation = operations.remove(index);
-            let is_read = !operation.action.is_write()
-                || matches!(operation.outcome, Outcome::Rejected | Outcome::Taken);
-            if !is_read || search_order(initial_password, &operations) != CheckResult::Illegal {
+            if !is_read(operation)
+                || search_order(initial_password, &operations) != CheckResult::Illegal
+            {
                 operations.insert(index, operation);
             }
         }
@@ -80,15 +94,31 @@ fn search_order(initial_password: Option<PasswordId>, operations: &[&Operation])
         build_entry(Step::Begin(initial_password), -2, -1),
         build_entry(Step::End, i64::MAX - 2, i64::MAX - 1),
     ];
-    entries.extend(operations.iter().map(|operation| {
-        let end_time = if is_pending(operation) { i64::MAX } else { operation.end_us as i64 };
-        build_entry(
-            Step::Apply(operation.action, operation.outcome),
-            operation.start_us as i64,
-            end_time,
-        )
-    }));
+    // Distinct times keep the steps of reads in one order. At equal times, starts come first.
+    let iter_events = |(index, operation): (usize, &&Operation)| {
+        [(operation.start_us, false, index), (operation.end_us, true, index)]
+    };
+    let mut events: Vec<_> = operations.iter().enumerate().flat_map(iter_events).collect();
+    events.sort_unstable();
+    let mut times = vec![[0; 2]; operations.len()];
+    for (time, (_, is_end, index)) in (0..).step_by(2).zip(events) {
+        times[index][usize::from(is_end)] = time;
+    }
+    for (index, (operation, [start, end])) in operations.iter().zip(times).enumerate() {
+        let Operation { action, outcome, .. } = **operation;
+        if is_read(operation) {
+            entries.push(build_entry(Step::StartRead((index, action, outcome)), start, start + 1));
+            entries.push(build_entry(Step::EndRead((index, action, outcome)), end, end + 1));
+        } else {
+            let end = if is_pending(operation) { i64::MAX } else { end };
+            entries.push(build_entry(Step::Write(action, outcome), start, end));
+        }
+    }
     check_operations_timeout(&entries, SEARCH_TIMEOUT)
+}
+
+fn is_read(operation: &Operation) -> bool {
+    !operation.action.is_write() || matches!(operation.outcome, Outcome::Rejected | Outcome::Taken)
 }
 
 fn is_pending(operation: &Operation) -> bool {
@@ -197,20 +227,28 @@ impl State {
 }
 
 impl Model for AccountModel {
-    type State = State;
+    type State = SearchState;
     type Op = Step;
     type Metadata = ();
 
-    fn init() -> State {
-        State::default()
+    fn init() -> SearchState {
+        SearchState::default()
     }
 
-    fn step(state: &State, step: &Step) -> (bool, State) {
-        let next_state = match *step {
+    fn step(state: &SearchState, step: &Step) -> (bool, SearchState) {
+        let mut reads = state.unexplained_reads.clone();
+        let next_account = match *step {
             Step::Begin(password) => Some(State::new(password)),
-            Step::Apply(action, outcome) => state.apply(action, outcome),
-            Step::End => Some(State { has_ended: true, ..*state }),
+            Step::Write(action, outcome) => state.account.apply(action, outcome),
+            Step::StartRead(read) => {
+                reads.push(read);
+                Some(state.account)
+            }
+            Step::EndRead(read) => (!reads.contains(&read)).then_some(state.account),
+            Step::End => Some(State { has_ended: true, ..state.account }),
         };
-        (next_state.is_some(), next_state.unwrap_or(*state))
+        let account = next_account.unwrap_or(state.account);
+        reads.retain(|&(_, action, outcome)| account.apply(action, outcome).is_none());
+        (next_account.is_some(), SearchState { account, unexplained_reads: reads })
     }
 }

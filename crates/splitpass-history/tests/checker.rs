@@ -113,6 +113,16 @@ fn busy_account_is_checked_whole() {
 }
 
 #[test]
+fn overlapping_refusals_do_not_multiply_the_search() {
+    let mut rows: Vec<_> =
+        (2..100).map(|id| (Register { new_password: id }, Taken, 1, 9)).collect();
+    rows.extend([(CHANGE, succeed(2), 1, 9), (NEW_LOGIN, Rejected, 2, 8)]);
+    assert_broken(&rows, &[]);
+    rows.push((NEW_LOGIN, succeed(2), 1, 1));
+    assert_broken(&rows, &[Linearizability]);
+}
+
+#[test]
 fn guess_bound_holds_in_sliding_windows() {
     let mut rows = vec![(Guess, Rejected, 3000, 3000); 20];
     rows.push((NEW_LOGIN, Rejected, 6601, 6601));
