@@ -59,10 +59,11 @@ pub struct ClientConfig {
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
     pub refresh_at_login: bool,
-    /// Starts each login at fewer than five operators, which saves them the unneeded handshakes.
+    /// Starts each login at four or three operators, which saves 20% or 40% of their handshakes.
     ///
-    /// Off by default, because a slow or paused operator then delays the logins that selected it.
-    /// Turn it on where operators' CPU matters more than tail latency: `journal/hedging.md`.
+    /// Off by default: with three, one paused operator delays most logins, and with four, a paused
+    /// one and any other slow one do. Turn it on, with four, where operators' CPU matters more than
+    /// tail latency. See `journal/hedging.md`.
     pub hedging: Option<Hedging>,
 }
 

@@ -49,6 +49,8 @@ pub(super) enum Step {
 pub(super) struct Context {
     timestamp: Timestamp,
     epochs: Option<Epochs>,
+    /// Identifies the key that signs the reserve proof.
+    reserve_key_count: usize,
 }
 
 struct Login {
@@ -168,7 +170,11 @@ impl Login {
                 &blinded_element,
             ),
             purpose,
-            context: Context { timestamp: operation.estimate_time(), epochs: operation.epochs },
+            context: Context {
+                timestamp: operation.estimate_time(),
+                epochs: operation.epochs,
+                reserve_key_count: reserve_keys.len(),
+            },
             reserve_keys,
             requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
             offers: Default::default(),
@@ -212,7 +218,7 @@ impl Login {
         if operators.is_empty() {
             return;
         }
-        let Context { timestamp, epochs } = self.context;
+        let Context { timestamp, epochs, .. } = self.context;
         let reserve_proof = self.reserve_keys.last().map(|(key, build_proof)| {
             build_proof(key.sign(&build_reserve_proof_input(&self.attempt, timestamp)))
         });

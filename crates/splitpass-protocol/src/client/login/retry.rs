@@ -85,11 +85,13 @@ impl Login {
         // Operators shed by timestamp, so a shed login needs another.
         let now = operation.estimate_time();
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
+        let reserve_key_count = self.reserve_keys.len();
         let is_usable = now.abs_diff(self.context.timestamp) <= max_age
             && operation.epochs == self.context.epochs
+            && reserve_key_count == self.context.reserve_key_count
             && (!is_shed || self.rejection.is_some() || self.opened.is_some());
         let operators = if !is_usable {
-            self.context = Context { timestamp: now, epochs: operation.epochs };
+            self.context = Context { timestamp: now, epochs: operation.epochs, reserve_key_count };
             (self.offers, self.latest_groups) = Default::default();
             operation.get_operators()
         } else if needs_sync {
