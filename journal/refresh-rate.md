@@ -1,0 +1,28 @@
+# Nodes limit the rate of refreshes
+
+## Problem
+
+In the starting design a client refreshes its credential whenever a login shows an old Argon2 profile or key epoch. A refresh
+is a second login and a write. The moment one operator rotates its keys, all credentials are old, so 30,000 logins a second would
+become 60,000 logins and 30,000 writes, on a cluster sized for 500 writes. This was found by reasoning; no cluster was run into it.
+
+## Options
+
+Only the last was built.
+
+| Option | Drawback |
+|---|---|
+| Rely on load shedding | It sheds logins and refreshes alike, so users fail |
+| Each operator refuses refreshes past a rate | Operators refuse different ones, and a refresh that two evaluate uses guess budget |
+| A fixed probability in `cluster.json` | Too high for a large cluster or too low for a small one |
+| Each node reports how many such logins it sees, and clients sample | One more field in the finish reply |
+
+A node counts logins with an old credential per second and returns `refresh_interval`, that count divided by 100 and rounded up.
+The client refreshes with probability 1 / `refresh_interval`. It takes the lowest value that it received, so two operators cannot
+keep credentials on a stolen key. They can raise the load, which they could do anyway.
+
+## Result
+
+Below 100 such logins a second per node, every one refreshes. In the simulator at 1,000 logins a second,
+`refreshes_after_a_rotation_are_limited_whatever_the_login_rate` holds the second second to between 70 and 200 refreshes. With
+four nodes per operator, 40 million active accounts would take about 28 hours.
