@@ -22,7 +22,8 @@ const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
 const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
 /// The most starts that wait for room in one account.
 const MAX_WAITER_COUNT: usize = 256;
-/// The most accounts with reservations in one shard.
+/// The most accounts in one shard with a reservation that outlasts its request. Beyond it a start is
+/// evaluated at once. Clients choose their shard, so a refusal would let them lock out an owner.
 const MAX_QUEUE_COUNT: usize = 1 << 12;
 
 /// The admission state of the accounts that have a login in progress.
@@ -122,22 +123,20 @@ impl Queues {
         Self(std::array::from_fn(|_| Mutex::default()))
     }
 
-    /// Calls `update` with the queue of `account`.
+    /// Calls `update` with the queue of `account`, and with whether its shard is full.
     pub(super) fn update_queue<T>(
         &self,
         account: &AccountId,
-        update: impl FnOnce(&mut Queue) -> T,
-    ) -> Result<T, Refusal> {
+        update: impl FnOnce(&mut Queue, bool) -> T,
+    ) -> T {
         let mut shard = self.get_shard(account).lock();
-        if shard.len() >= MAX_QUEUE_COUNT && !shard.contains_key(account) {
-            return Err(Refusal::Overloaded);
-        }
+        let is_full = shard.len() >= MAX_QUEUE_COUNT;
         let queue = shard.entry(*account).or_default();
-        let output = update(queue);
+        let output = update(queue, is_full);
         if queue.is_empty() {
             shard.remove(account);
         }
-        Ok(output)
+        output
     }
 
     pub(super) fn has_reservation(&self, account: &AccountId, attempt: &AttemptId) -> bool {

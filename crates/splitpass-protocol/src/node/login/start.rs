@@ -199,7 +199,8 @@ impl Start<'_> {
             log.store(node, account)?;
         }
         let now = node.environment.get_monotonic_time();
-        let decision = node.login.admission.update_queue(account, |queue| {
+        let decision = node.login.admission.update_queue(account, |queue, is_full| {
+            let applicant = Applicant { is_claim: applicant.is_claim || is_full, ..applicant };
             if let Some(admission) = queue.admit(&applicant, &log, limits, now) {
                 return Ok(Decision::Admitted(admission));
             }
@@ -212,7 +213,7 @@ impl Start<'_> {
                 }
                 refusal => Err(refusal),
             }
-        })??;
+        })?;
         if !matches!(decision, Decision::NeedsProof) {
             self.progress = Progress::HoldsRoom;
         }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::FutureExt as _;
 use futures::future::{join, join_all};
 use splitpass_protocol::client::{Client, ClientConfig, ClientError};
-use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::message::{Refusal, Request, Response, StartRequest};
 use splitpass_protocol::node::Table;
-use splitpass_sim::{NetworkConditions, Simulation};
+use splitpass_sim::{NetworkConditions, Simulation, SimulationConfig};
 
 use super::{
     ALL, CONTEXT_LIFETIME, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME, WINDOW,
@@ -204,4 +204,27 @@ fn reservations_hold_room_until_released_or_expired_and_cost_nothing() {
     fixture.sleep(3 * SECOND);
     reserve().expect("the reservations have expired");
     assert_eq!(fixture.count_attempts(), [3; 5]);
+}
+
+#[test]
+fn reservations_for_other_accounts_do_not_lock_out_the_owner() {
+    let mut config = SimulationConfig::default();
+    // The second attempt of an account gets a reservation.
+    config.settings.guess_limit = 3;
+    let fixture = Fixture::with_config(13, config);
+    let requests = [(); 2].map(|()| fixture.prepare_guess("wrong").request);
+    for request in requests {
+        // Clients choose identifiers freely, so all of these are in the account's admission shard.
+        let send_start = async |index: u16| {
+            let mut request = StartRequest { claim_reservation: false, ..request.clone() };
+            request.account = fixture.account;
+            request.account.0[2..6].copy_from_slice(&u32::from(index).to_be_bytes());
+            fixture.guesser.send_request(ALL[0], &Request::Start(request)).await
+        };
+        fixture.block_on(join_all((0..4200).map(send_start)));
+    }
+    let statistics = fixture.simulation.get_node(ALL[0].into()).get_login_statistics();
+    assert!((4000..=4096).contains(&statistics.reservation_count), "{statistics:?}");
+    let result = fixture.block_on(fixture.prepare_device_guess().request_evaluations(&ALL[..1]));
+    assert!(matches!(&result[0], Ok(response) if response.evaluation.is_some()), "{result:?}");
 }
