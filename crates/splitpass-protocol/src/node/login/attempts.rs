@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::proof::{Proof, ProofVerifier};
 use crate::cluster::Settings;
-use crate::encoding::decode;
+use crate::encoding::{decode, hash_with_domain};
 use crate::node::{LogPosition, Node, StoreError, Table, WriteBatch};
 use crate::statement::Confirmation;
 use crate::{AccountId, AttemptId};
@@ -222,11 +222,16 @@ impl AttemptLog {
     }
 
     /// Keeps the `count` entries that expire last. They count in full, even with false proofs, so
-    /// they block every request until the dropped ones have expired.
+    /// they block every request until the dropped ones have expired. Their attempts are replaced
+    /// by hashes that nothing confirms: a source could otherwise list logins of its own.
     pub(super) fn truncate(&mut self, count: usize) {
         if self.0.len() > count {
             keep_latest(&mut self.0, count, |_| true);
-            self.0.iter_mut().for_each(|entry| entry.class = Class::Owner);
+            for entry in &mut self.0 {
+                entry.class = Class::Owner;
+                entry.key.attempt =
+                    AttemptId(hash_with_domain("splitpass/1/overflow", &entry.key).0);
+            }
         }
     }
 

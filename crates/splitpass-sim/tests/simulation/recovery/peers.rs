@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::node::LogPosition;
+use splitpass_protocol::node::login::ExportedAttempts;
 use splitpass_protocol::node::recovery::{
     Claim, HeartbeatResponse, PartitionRange, PeerResponse, SignedClaim,
 };
-use splitpass_protocol::{Epochs, Partition};
+use splitpass_protocol::{AccountId, Epochs, Partition};
 
 use super::*;
 
@@ -156,6 +157,61 @@ fn forged_position_forces_no_rebuild() {
         });
         simulation.block_on(assert_undisturbed(simulation));
     }
+}
+
+#[test]
+fn position_with_a_partition_out_of_range_is_ignored() {
+    let simulation = &start_with_account(11);
+    // A retired key suffices, because positions verify under every key that was ever listed.
+    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(name_node(1).operator));
+    tamper_with_heartbeats(simulation, move |response| {
+        if let Some(signed) = &mut response.position
+            && signed.signature.operator.get() == 1
+        {
+            signed.position.log_position = LogPosition(u64::MAX);
+            signed.position.served = vec![(PartitionRange::from_partition(Partition(4)), 0)];
+            signed.signature = keys.sign(&cluster, &signed.position);
+        }
+    });
+    simulation.block_on(assert_undisturbed(simulation));
+}
+
+#[test]
+fn source_cannot_displace_attempts_with_confirmed_ones() {
+    let simulation = &start_with_account(12);
+    let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+    let client = simulation.create_client();
+    let mut entries = Vec::new();
+    simulation.block_on(async {
+        exhaust_guesses(simulation, &[1, 2, 3]).await;
+        // The source's own logins, which every peer will confirm.
+        register_account(simulation, "mallory").await;
+        for _ in 0..96 {
+            let session = client.login("mallory", OLD_PASSWORD, &Default::default(), None).await;
+            let claims = session.expect("the password is correct").certified.statement;
+            // The fields of an exported entry: key, class, proof and remaining_ms.
+            entries.push((claims.attempt, claims.version, 0_u8, 0_u8, u64::MAX));
+        }
+    });
+    let forged: ExportedAttempts = decode(&encode(&(account, entries))).expect("it is valid");
+    let response = encode(&RecoveryResult::Ok(PeerResponse::Attempts(vec![forged])));
+    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Recovery(recovery::PeerRequest::ExportAttempts(request))))
+            if call.destination == name_node(4)
+                && request.first_account.get_partition(4) == account.get_partition(4) =>
+        {
+            futures::future::ready(Ok(response.clone())).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    simulation.block_on(async {
+        simulation.wipe(name_node(1));
+        simulation.start(name_node(1));
+        simulation.wait_until_ready().await;
+        simulation.sleep(MINUTE).await;
+        let result = send_guess(&mut prepare_guess(simulation), 1).await;
+        assert!(matches!(result, Err(Refusal::Throttled { .. })), "{result:?}");
+    });
 }
 
 #[test]
