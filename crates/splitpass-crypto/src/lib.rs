@@ -40,7 +40,7 @@ pub use fake::FakeCredential;
 pub use hash::compute_digest;
 pub use operator::{InvalidOperatorIndex, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use oprf::{MAX_OPRF_INPUT_LENGTH, OprfOutput};
-pub use sealing::{SealingKey, seal, seal_shares};
+pub use sealing::{SealingKey, seal, seal_shares, validate_sealing_key};
 pub use server::{ServerHandshake, StartJob, StartOutput, evaluate_batch};
 pub use share::Share;
 pub use signing::{SignJob, SigningKey, VerifyJob, VerifyingKey, sign_batch, verify_batch};

@@ -1,5 +1,6 @@
 //! HPKE (RFC 9180) in base mode: DHKEM(X25519, HKDF-SHA256), HKDF-SHA256, ChaCha20-Poly1305.
 
+use curve25519_dalek::MontgomeryPoint;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Kem, Serializable};
 use rand_core::CryptoRng;
@@ -24,6 +25,13 @@ pub struct SealingKey {
 }
 
 redact_debug!(SealingKey);
+
+/// Checks that `key` has large order. [`seal`] and [`seal_shares`] fail for every other key.
+pub fn validate_sealing_key(key: &PublicSealingKey) -> Result<(), CryptoError> {
+    // The cofactors of the curve and of its twist both divide 8.
+    let multiple = MontgomeryPoint(key.0).mul_bits_be([true, false, false, false].into_iter());
+    (multiple.0 != [0; 32]).then_some(()).ok_or(CryptoError::InvalidPublicSealingKey)
+}
 
 /// Encrypts `plaintext` to `recipient`. Returns `encapsulated key || ciphertext || tag`.
 pub fn seal(

@@ -154,11 +154,11 @@ pub fn run(command: SetupCommand) -> Result<()> {
         }
         SetupCommand::Finish { directory, contributions, passphrase } => {
             let passphrase = passphrase.read_new_passphrase()?;
-            print_next_steps(&ceremony::finish_setup(
-                &directory.path,
-                &contributions,
-                &passphrase,
-            )?);
+            let directory = ceremony::finish_setup(&directory.path, &contributions, &passphrase)?;
+            let fingerprint = directory.get_keys().compute_enumeration_fingerprint();
+            println!("Enumeration key fingerprint: {fingerprint}");
+            println!("Confirm that each operator has the same one.");
+            print_next_steps(&directory);
             println!("There, run `splitpass node init` once, and then `splitpass serve`.");
         }
         SetupCommand::Rejoin { directory, cluster, proposal, old_keys, passphrase } => {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{
     Digest, Element, PublicSealingKey, PublicSigningKey, VerifyingKey, validate_element,
+    validate_sealing_key,
 };
 
 use super::error::{ClusterError, SignatureError, ensure_valid};
@@ -256,6 +257,7 @@ impl Operator {
         let verifying_key =
             VerifyingKey::parse(&keys.signing_key).map_err(name_field("signing_key"))?;
         validate_element(&keys.exchange_key, "public key").map_err(name_field("exchange_key"))?;
+        validate_sealing_key(&keys.sealing_key).map_err(name_field("sealing_key"))?;
         ensure_valid!(
             (1..=4096).contains(&keys.tls_root.len()),
             "tls_root has {} bytes; it must have 1 to 4096",

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
-use splitpass_crypto::{ExchangeKey, SealingKey, SigningKey, SymmetricKey, Zeroizing, seal};
+use splitpass_crypto::{
+    Digest, ExchangeKey, SealingKey, SigningKey, SymmetricKey, Zeroizing, seal,
+};
 
 use super::error::ensure_valid;
 use super::settings::name_field;
@@ -184,6 +186,11 @@ impl OperatorKeys {
     /// Returns the key that all operators share to hide which accounts exist.
     pub fn get_enumeration_key(&self) -> &SymmetricKey {
         &self.enumeration_key
+    }
+
+    /// Returns a public value by which operators check that their enumeration keys are equal.
+    pub fn compute_enumeration_fingerprint(&self) -> Digest {
+        self.enumeration_key.compute_mac("splitpass/1/enumeration-fingerprint", &[])
     }
 
     /// Signs `statement` with the key of [`Self::get_current`].

@@ -136,7 +136,9 @@ impl Cluster {
     /// Returns this cluster with `signed` at the end of its operator's chain.
     ///
     /// A replacement may follow an earlier link, and then supersedes the operator's own later
-    /// updates. Otherwise a stolen key could stay ahead of the three signers indefinitely.
+    /// updates. Otherwise a stolen key could stay ahead of the three signers indefinitely. It may
+    /// not supersede added keys: stored certificates and claims under them would no longer verify,
+    /// and no node could take over their partitions.
     pub fn append_operator_update(
         &self,
         signed: SignedUpdate<OperatorUpdate>,
@@ -149,6 +151,14 @@ impl Cluster {
             && needs_quorum(&signed.update)
             && !chain[index..].iter().any(|superseded| needs_quorum(&superseded.update))
         {
+            let adds_keys = |superseded: &SignedUpdate<OperatorUpdate>| {
+                matches!(superseded.update.change, OperatorChange::AddKeys(_))
+            };
+            ensure_valid!(
+                !chain[index..].iter().any(adds_keys),
+                "operator {operator} has added keys since the proposal was made; block its peer \
+                 traffic at every node, then propose the replacement again"
+            );
             chain.truncate(index);
         }
         chain.push(signed);

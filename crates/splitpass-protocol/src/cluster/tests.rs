@@ -183,11 +183,14 @@ fn three_operators_override_a_stolen_key_that_stays_ahead() {
     let genesis = fixture.genesis.clone();
     let replacement = fixture.build_replacement(&genesis, 4);
     let signed = fixture.sign(&genesis, replacement, &[0, 1, 2]);
-    let hijacked = fixture.rotate_keys(&genesis, 4);
-    let replaced = hijacked.append_operator_update(signed).unwrap();
-    assert_eq!(merge(&hijacked, &replaced).get_digest(), replaced.get_digest());
-    assert!(replaced.get_revision() > hijacked.get_revision());
-    assert!(replaced.merge(hijacked.get_document()).is_err());
+    let moved = fixture.add_node(&genesis, 4, 3);
+    let replaced = moved.append_operator_update(signed).unwrap();
+    // A client may have pinned a branch with keys that no honest node has seen.
+    for hijacked in [fixture.rotate_keys(&moved, 4), moved] {
+        assert_eq!(merge(&hijacked, &replaced).get_digest(), replaced.get_digest());
+        assert!(replaced.get_revision() > hijacked.get_revision());
+        assert!(replaced.merge(hijacked.get_document()).is_err());
+    }
     assert!(fixture.keys[4].validate(&replaced).is_err());
 }
 
@@ -299,4 +302,57 @@ fn rebalancing_is_even_minimal_and_idempotent() {
         assert_eq!(next.rebalance(&ids), next);
         map = next;
     }
+}
+
+/// No client could seal a share to such a key, so nobody could register or change a password.
+#[test]
+fn a_sealing_key_of_small_order_is_refused() {
+    let mut fixture = Fixture::new(15);
+    let order_8 = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800";
+    for sealing_key in [&"00".repeat(32), &format!("ec{}7f", "ff".repeat(30)), order_8] {
+        let mut keys = EpochKeys::generate(&mut fixture.rng).build_public_keys(vec![9]);
+        keys.sealing_key = sealing_key.parse().unwrap();
+        let change = OperatorChange::AddKeys(keys);
+        let error = fixture.genesis.change_own_entry(&fixture.keys[0], change).unwrap_err();
+        assert!(error.to_string().contains("sealing_key"), "{error}");
+    }
+}
+
+/// Certificates and claims under a dropped key would not verify, and no node could rebuild.
+#[test]
+fn a_replacement_that_would_drop_a_listed_key_is_not_applied() {
+    let mut fixture = Fixture::new(16);
+    let genesis = fixture.genesis.clone();
+    let outdated = fixture.build_replacement(&genesis, 4);
+    let rotated = fixture.rotate_keys(&genesis, 4);
+    let stored = fixture.sign(&rotated, outdated.clone(), &[4]);
+    let error = rotated.append_operator_update(fixture.sign(&genesis, outdated, &[0, 1, 2]));
+    assert!(error.unwrap_err().to_string().contains("propose the replacement again"));
+
+    let current = fixture.build_replacement(&rotated, 4);
+    let replaced = rotated.append_operator_update(fixture.sign(&rotated, current, &[0, 1, 2]));
+    let (replaced, policy) = (replaced.unwrap(), KeyPolicy::Historical);
+    assert_eq!(replaced.verify_signature(&stored.update, &stored.signatures[0], policy), Ok(()));
+}
+
+#[test]
+fn unequal_contributions_give_unequal_fingerprints() {
+    let mut fixture = Fixture::new(17);
+    let mut contribute = |operator: OperatorIndex| {
+        let keys = fixture.keys[operator.to_offset()].get_epoch(0).unwrap();
+        EnumerationContribution::generate(&fixture.genesis, operator, keys, &mut fixture.rng)
+            .unwrap()
+    };
+    let contributions = OperatorIndex::ALL.map(&mut contribute);
+    let mut unequal = contributions.clone();
+    unequal[4] = contribute(OperatorIndex::ALL[4]);
+    let compute_fingerprint = |offset: usize, contributions: &[_]| {
+        let (operator, keys) =
+            (OperatorIndex::ALL[offset], fixture.keys[offset].get_epoch(0).unwrap());
+        let key = combine_contributions(&fixture.genesis, operator, keys, contributions).unwrap();
+        let keys = OperatorKeys::new(operator, [(0, keys.clone())].into(), key.clone(), key);
+        keys.unwrap().compute_enumeration_fingerprint()
+    };
+    assert_eq!(compute_fingerprint(0, &contributions), compute_fingerprint(1, &contributions));
+    assert_ne!(compute_fingerprint(0, &contributions), compute_fingerprint(1, &unequal));
 }
