@@ -8,30 +8,34 @@ import { PASSWORD, SDK_DIRECTORY, TestCluster } from "../test/support/processes.
 
 const LOGINS_PER_PAGE = 4;
 
-/** Runs in a new page. A block is the interval between two ticks of a 1 ms timer. */
+/** Runs in a new page. A block is the interval between two ticks of a timer, at least 4 ms. */
 async function measurePage({ cluster, password, loginCount }) {
-  let [longestBlockMs, previousTime] = [0, performance.now()];
-  const timer = setInterval(() => {
-    longestBlockMs = Math.max(longestBlockMs, performance.now() - previousTime);
-    previousTime = performance.now();
-  }, 1);
+  const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
   const measure = async (run) => {
     const startTime = performance.now();
+    let [blockMs, tickTime] = [0, startTime];
+    const recordTick = () => {
+      blockMs = Math.max(blockMs, performance.now() - tickTime);
+      tickTime = performance.now();
+    };
+    const timer = setInterval(recordTick, 4);
     await run();
-    return performance.now() - startTime;
+    recordTick();
+    clearInterval(timer);
+    return { durationMs: tickTime - startTime, blockMs };
   };
 
+  await sleep(1000); // Chromium is still starting the page's process.
   let client;
-  const createMs = await measure(async () => {
+  const creation = await measure(async () => {
     client = await (await import("/browser/index.js")).Client.create({ cluster });
+    client.preconnect("alice");
   });
-  client.preconnect("alice");
-  await new Promise((resolve) => setTimeout(resolve, 1000));
-  const loginMs = [];
-  while (loginMs.length < loginCount)
-    loginMs.push(await measure(() => client.login("alice", password)));
-  clearInterval(timer);
-  return { createMs, loginMs, longestBlockMs };
+  await sleep(1000); // The user types the password.
+  const logins = [];
+  while (logins.length < loginCount)
+    logins.push(await measure(() => client.login("alice", password)));
+  return { creation, logins };
 }
 
 function summarize(values) {
@@ -56,9 +60,13 @@ while (results.length < Number(process.argv[2] ?? 10)) {
   await page.context().close();
 }
 await Promise.all([browser.close(), cluster.stop()]);
-console.table({
-  "import and Client.create, ms": summarize(results.map(({ createMs }) => createMs)),
-  "first login of a page, ms": summarize(results.map(({ loginMs }) => loginMs[0])),
-  "later logins, ms": summarize(results.flatMap(({ loginMs }) => loginMs.slice(1))),
-  "longest block of a page, ms": summarize(results.map(({ longestBlockMs }) => longestBlockMs)),
-});
+const phases = {
+  "import, create and preconnect": results.map(({ creation }) => creation),
+  "first login of a page": results.map(({ logins }) => logins[0]),
+  "later logins": results.flatMap(({ logins }) => logins.slice(1)),
+};
+const rows = Object.entries(phases).flatMap(([name, samples]) => [
+  [`${name}, ms`, summarize(samples.map(({ durationMs }) => durationMs))],
+  [`${name}: longest block, ms`, summarize(samples.map(({ blockMs }) => blockMs))],
+]);
+console.table(Object.fromEntries(rows));

@@ -55,7 +55,7 @@ export abstract class BaseClient {
    */
   preconnect(username: string): void {
     const [last, time] = [this.#lastPreconnect, performance.now()];
-    this.#runtime.workers.prepareWorker();
+    this.#runtime.workers.prepareWorker(this.#runtime.core.getArgon2MemoryKib());
     if (username !== last.username || time > last.time + PRECONNECT_INTERVAL_MS) {
       this.#lastPreconnect = { username, time };
       this.#runtime.core.preconnect(checkText("username", username));
@@ -155,7 +155,7 @@ export abstract class BaseClient {
     signal?.throwIfAborted();
     const earlierWorkerError = host.workerError;
     const operation = start(deviceState ?? new Uint8Array());
-    workers.prepareWorker();
+    workers.prepareWorker(core.getArgon2MemoryKib());
 
     const outcome = await waitForOutcome<T>(operation, signal);
     if (outcome.deviceState) await this.#saveItem(deviceItem, outcome.deviceState);

@@ -6,13 +6,13 @@ import { createFetchTransport } from "./fetch-transport.js";
 import instantiate, { Core } from "./generated/splitpass.js";
 import { Host, type Transport } from "./host.js";
 import type { ClientOptions, DeviceStorage } from "./types.js";
-import { type StretchWorker, WorkerPool } from "./worker-pool.js";
+import { type Setup, type StretchWorker, WorkerPool } from "./worker-pool.js";
 
 /** What differs between a browser and Node.js. */
 export interface Environment {
   /** Compiles the module at `url`, or else the package's own. */
   compileModule(url?: URL): Promise<WebAssembly.Module>;
-  startWorker(module: WebAssembly.Module): StretchWorker;
+  startWorker(setup: Setup): StretchWorker;
   maxWorkerCount: number;
   transport: Transport;
   createStorage(): DeviceStorage;
@@ -65,7 +65,10 @@ async function loadModule(environment: Environment, { wasm }: ClientOptions): Pr
   else if (wasm instanceof WebAssembly.Module) module = wasm;
   else module = await WebAssembly.compile(wasm);
   await instantiate({ module_or_path: module });
-  return new WorkerPool(() => environment.startWorker(module), environment.maxWorkerCount);
+  return new WorkerPool(
+    (memoryKib) => environment.startWorker({ module, memoryKib }),
+    environment.maxWorkerCount,
+  );
 }
 
 /** One relay sees all five operators' traffic, so it must be on the user's own machine. */

@@ -6,7 +6,13 @@ export interface Job {
   profile: [number, number, number];
 }
 
-/** A worker that receives the compiled module, then one job at a time. */
+/** A worker's first message. It allocates `memoryKib` in advance. */
+export interface Setup {
+  module: WebAssembly.Module;
+  memoryKib: number;
+}
+
+/** A worker that runs one job at a time. */
 export interface StretchWorker {
   run(job: Job): Promise<Uint8Array>;
   terminate(): void;
@@ -22,13 +28,13 @@ export class WorkerPool {
   #runningCount = 0;
 
   constructor(
-    private readonly startWorker: () => StretchWorker,
+    private readonly startWorker: (memoryKib: number) => StretchWorker,
     private readonly maxWorkerCount: number,
   ) {}
 
   /** Starts a worker unless there is one, so that the next job does not wait for that. */
-  prepareWorker(): void {
-    if (this.#runningCount === 0) this.#releaseWorker(this.#takeWorker());
+  prepareWorker(memoryKib: number): void {
+    if (this.#runningCount === 0) this.#releaseWorker(this.#takeWorker(memoryKib));
   }
 
   async run(job: Job, signal: AbortSignal): Promise<Uint8Array> {
@@ -37,7 +43,7 @@ export class WorkerPool {
     let worker;
     try {
       signal.throwIfAborted();
-      worker = this.#takeWorker();
+      worker = this.#takeWorker(job.profile[0]);
       const output = await worker.run(job);
       this.#releaseWorker(worker);
       return output;
@@ -51,13 +57,13 @@ export class WorkerPool {
     }
   }
 
-  #takeWorker(): StretchWorker {
+  #takeWorker(memoryKib: number): StretchWorker {
     for (const [worker, timer] of this.#idleWorkers) {
       clearTimeout(timer);
       this.#idleWorkers.delete(worker);
       return worker;
     }
-    return this.startWorker();
+    return this.startWorker(memoryKib);
   }
 
   #releaseWorker(worker: StretchWorker): void {

@@ -89,6 +89,15 @@ impl Core {
         self.client.get_cluster().get_revision() as f64
     }
 
+    /// Returns the memory size of new credentials' Argon2 profile.
+    #[wasm_bindgen(js_name = getArgon2MemoryKib)]
+    pub fn get_argon2_memory_kib(&self) -> u32 {
+        let cluster = self.client.get_cluster();
+        let settings = cluster.get_settings();
+        let profile = settings.get_argon2_profile(settings.current_argon2_profile);
+        profile.map_or(0, |profile| profile.memory_kib)
+    }
+
     /// Returns the account identifier of `username` in hexadecimal.
     #[wasm_bindgen(js_name = deriveAccount)]
     pub fn derive_account(&self, username: &str) -> Result<String, Error> {

@@ -17,6 +17,20 @@ use wasm_bindgen::prelude::*;
 
 use crate::values::Error;
 
+/// Takes the page faults and the baseline compiler's slow code out of a worker's first hash.
+#[wasm_bindgen(js_name = prepareStretch)]
+pub fn prepare_stretch(memory_kib: usize) {
+    let profile = Argon2Profile { memory_kib: 1024, iterations: 1, parallelism: 4 };
+    for _ in 0..2 {
+        drop(splitpass_crypto::stretch(&OprfOutput::from_bytes(&[0; 64]), &profile));
+    }
+    let mut memory = Vec::new();
+    if memory.try_reserve_exact(memory_kib).is_ok() {
+        memory.resize(memory_kib, [1_u8; 1024]);
+    }
+    std::hint::black_box(memory);
+}
+
 /// Replaces the OPRF output in `bytes` with its Argon2id hash. A worker calls this.
 #[wasm_bindgen(js_name = stretchInPlace)]
 pub fn stretch_in_place(
@@ -25,7 +39,7 @@ pub fn stretch_in_place(
     iterations: u32,
     parallelism: u32,
 ) -> Result<(), Error> {
-    let input = OprfOutput::from_bytes(&*values::read_secret(bytes));
+    let input = OprfOutput::from_bytes(&values::read_secret(bytes));
     let profile = Argon2Profile { memory_kib, iterations, parallelism };
     let output = splitpass_crypto::stretch(&input, &profile).map_err(Error::from_input)?;
     bytes.copy_from(output.expose_secret());

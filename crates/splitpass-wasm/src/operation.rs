@@ -11,8 +11,6 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use js_sys::{Promise, Uint8Array};
 use splitpass_protocol::client::{DeviceState, Platform};
-use splitpass_protocol::encoding::decode;
-use splitpass_protocol::message::Request;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::future_to_promise;
 
@@ -22,6 +20,10 @@ use crate::values::{Error, build_object};
 /// How long a cancelled operation continues, without writing. A correct password whose handshake
 /// was dropped halfway would count against the guess limit.
 const CANCELLATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// The byte after the format version in an encoded `Request::Write`. Decoding the request instead
+/// would add its decoder to the package.
+const WRITE_REQUEST_TAG: u8 = 5;
 
 /// A registration, login, change, reset or deletion that has started.
 #[wasm_bindgen]
@@ -86,7 +88,7 @@ impl Operation {
 impl Cancellation {
     /// Returns whether the operation may send the encoded `request`.
     pub fn admit_request(&self, request: &[u8]) -> bool {
-        if !matches!(decode(request), Ok(Request::Write(_))) {
+        if request.get(1) != Some(&WRITE_REQUEST_TAG) {
             return true;
         }
         self.has_sent_write.set(self.sender.borrow().is_some());

@@ -16,13 +16,13 @@ const environment: Environment = {
       : WebAssembly.compile(await response.arrayBuffer());
   },
 
-  startWorker(module) {
+  startWorker(setup) {
     const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     const failure = new Promise<never>((_, reject) => {
       worker.onerror = (event) => reject(new Error(event.message || "its script did not load"));
     });
     failure.catch(() => undefined);
-    worker.postMessage(module);
+    worker.postMessage(setup);
     return {
       run(job) {
         const output = new Promise<Uint8Array>((resolve) => {

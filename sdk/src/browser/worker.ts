@@ -1,6 +1,6 @@
 import { handleMessage } from "../stretch.js";
-import type { Job } from "../worker-pool.js";
+import type { Job, Setup } from "../worker-pool.js";
 
-onmessage = ({ data }: MessageEvent<WebAssembly.Module | Job>) => {
+onmessage = ({ data }: MessageEvent<Setup | Job>) => {
   handleMessage(data, (bytes, transfer) => postMessage(bytes, { transfer }));
 };

@@ -12,12 +12,12 @@ export const environment: Environment = {
     return WebAssembly.compile(await readFile(url));
   },
 
-  startWorker(module) {
+  startWorker(setup) {
     // An inherited option such as `--input-type` would apply to the worker's own file.
     const worker = new Worker(new URL("./worker.js", import.meta.url), { execArgv: [] });
     let failure: Error | undefined;
     worker.on("error", (error) => (failure = error));
-    worker.postMessage(module);
+    worker.postMessage(setup);
     worker.unref();
     return {
       async run(job) {
