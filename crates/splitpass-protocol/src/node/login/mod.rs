@@ -1,6 +1,6 @@
 //! Logins and the guess limit. `docs/guess-limit.md` gives the rules and the argument for the bound.
 //!
-//! Only the durable log in `attempts` enforces the limit. Everything in [`State`] is advisory or
+//! Only the durable log in `attempts` enforces the limit. Everything in `State` is advisory or
 //! recomputable: losing it fails some logins in progress and never frees a guess.
 
 mod admission;
