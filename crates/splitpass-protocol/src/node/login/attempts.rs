@@ -216,9 +216,9 @@ impl AttemptLog {
         self.remove_where(|entry| entry == recorded && !entry.is_renewed)
     }
 
-    /// Removes the confirmed attempt's entries at the confirmed version or older, and no others.
-    pub(super) fn remove_confirmed(&mut self, confirmation: &Confirmation) -> bool {
-        self.remove_where(|entry| entry.key.is_covered_by(confirmation))
+    /// Removes the entries for which `is_confirmed` holds. Returns whether there were any.
+    pub(super) fn remove_confirmed(&mut self, is_confirmed: impl Fn(&EntryKey) -> bool) -> bool {
+        self.remove_where(|entry| is_confirmed(&entry.key))
     }
 
     /// Keeps the `count` entries that expire last. They count in full, even with false proofs, so
@@ -252,10 +252,6 @@ fn keep_latest(entries: &mut Vec<impl Borrow<Entry>>, count: usize, predicate: f
 }
 
 impl EntryKey {
-    pub(super) fn is_covered_by(&self, confirmation: &Confirmation) -> bool {
-        self.attempt == confirmation.attempt && self.version <= confirmation.version
-    }
-
     /// Returns the confirmation that removes this entry of `account`.
     pub(super) fn to_confirmation(self, account: AccountId) -> Confirmation {
         Confirmation { account, attempt: self.attempt, version: self.version }
@@ -313,17 +309,5 @@ pub(super) mod tests {
         let other = log.record(build_key(1), Class::Open, Proof::Absent, EXPIRY);
         assert!(log.roll_back(&other));
         assert_eq!(log.get_entries(), [second]);
-    }
-
-    #[test]
-    fn confirmation_keeps_newer_versions_and_other_attempts() {
-        let mut log = build_log(2, 0);
-        for version in [2, 3] {
-            log.record(EntryKey { version, ..build_key(0) }, Class::Open, Proof::Absent, EXPIRY);
-        }
-        let confirmed = EntryKey { version: 2, ..build_key(0) };
-        assert!(log.remove_confirmed(&confirmed.to_confirmation(AccountId([0; 32]))));
-        let keys: Vec<_> = log.get_entries().iter().map(|entry| entry.key).collect();
-        assert_eq!(keys, [build_key(1), EntryKey { version: 3, ..build_key(0) }]);
     }
 }

@@ -5,9 +5,10 @@ use futures::future::join_all;
 use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statement};
+use crate::account::WriteKind;
 use crate::cluster::KeyPolicy;
 use crate::message::{Refusal, Response};
-use crate::node::{Node, StoreError};
+use crate::node::{Node, StoreError, repair};
 use crate::statement::{Certified, Confirmation, OperatorSignature, Statement};
 
 /// The most signatures for a peer that are queued ahead of logins at one time.
@@ -21,7 +22,7 @@ pub(in crate::node) fn confirm(
     let confirmation = certified.statement.get_confirmation().ok_or_else(|| {
         Refusal::InvalidRequest("the statement names no attempt to confirm".to_owned())
     })?;
-    if !is_confirmed(node, &EntryKey::from(&confirmation)) {
+    if !is_confirmed(node, &confirmation) {
         (node.get_cluster().verify_quorum(certified, KeyPolicy::Active))
             .map_err(|_| Refusal::InvalidProof)?;
         apply(node, &confirmation)?;
@@ -29,10 +30,22 @@ pub(in crate::node) fn confirm(
     Ok(Response::Done)
 }
 
-/// Returns whether the attempt recently proved the password of `key.version` or of a later version.
-pub(super) fn is_confirmed(node: &Node, key: &EntryKey) -> bool {
-    let shard = node.login.confirmed.lock_shard(&key.attempt);
-    shard.get(&key.attempt).is_some_and(|version| *version >= key.version)
+/// Returns whether a recent proof of the password covers the evaluation that `entry` names.
+pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
+    let version = node.login.confirmed.lock_shard(&entry.attempt).get(&entry.attempt).copied();
+    version.is_some_and(|version| is_covered(node, entry, version))
+}
+
+/// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `entry`.
+///
+/// An older version is covered only if this node knows that a holder of its password replaced it.
+/// Otherwise whoever can reset the account could alternate between a copied credential and one of
+/// its own, and free each guess at the first with a login to the second.
+fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
+    entry.version == proved_version
+        || entry.version < proved_version
+            && repair::read_write_kind(node, &entry.account, entry.version + 1)
+                .is_ok_and(|kind| kind.is_some_and(|kind| kind != WriteKind::Reset))
 }
 
 /// Removes a proven attempt's entries and reservation, and remembers it for late starts and peers.
@@ -58,7 +71,10 @@ pub(super) fn apply_locked(
     }
     let remove_entries = || {
         let mut log = AttemptLog::load(node, account)?;
-        if log.remove_confirmed(confirmation) {
+        let is_removed = |key: &EntryKey| {
+            key.attempt == *attempt && is_covered(node, &key.to_confirmation(*account), *version)
+        };
+        if log.remove_confirmed(is_removed) {
             log.store(node, account)?;
         }
         admission::release_locked(node, account, attempt, &log, limits);
@@ -81,8 +97,9 @@ pub(super) async fn sign_confirmations(
     let retention = &node.login.retention;
     retention.check_loaded()?;
     let is_known = |index: &usize| {
-        let key = EntryKey::from(&confirmations[*index]);
-        is_confirmed(node, &key) || retention.contains(&key)
+        let entry = &confirmations[*index];
+        is_confirmed(node, entry)
+            || retention.get_version(&entry.attempt).is_some_and(|it| is_covered(node, entry, it))
     };
     let indices: Vec<_> = (0..confirmations.len()).filter(is_known).collect();
 

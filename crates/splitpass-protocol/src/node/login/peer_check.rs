@@ -140,9 +140,8 @@ fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> 
         reschedule(node, check.confirmation, UNREACHABLE_DELAY);
         return None;
     };
-    let entry =
-        log.get_entries().iter().find(|entry| entry.key.is_covered_by(&check.confirmation))?;
-    if confirmation::is_confirmed(node, &key) {
+    let entry = log.find_entry(&key)?;
+    if confirmation::is_confirmed(node, &check.confirmation) {
         // An earlier removal met a storage error. Another error schedules the check again.
         let _ = confirmation::apply(node, &check.confirmation);
         return None;

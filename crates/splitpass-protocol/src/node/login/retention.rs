@@ -49,9 +49,9 @@ impl Retention {
             .ok_or_else(|| Refusal::NotReady("loading stored confirmations".to_owned()))
     }
 
-    pub(super) fn contains(&self, key: &EntryKey) -> bool {
-        let shard = self.versions.lock_shard(&key.attempt);
-        shard.get(&key.attempt).is_some_and(|version| *version >= key.version)
+    /// Returns the version whose password `attempt` proved.
+    pub(super) fn get_version(&self, attempt: &AttemptId) -> Option<u64> {
+        self.versions.lock_shard(attempt).get(attempt).copied()
     }
 
     pub(super) fn count_attempts(&self) -> usize {

@@ -188,7 +188,7 @@ impl Start<'_> {
             is_claim: request.claim_reservation,
         };
         let snapshot = Snapshot { record, epochs };
-        if confirmation::is_confirmed(node, &applicant.key) {
+        if confirmation::is_confirmed(node, &applicant.key.to_confirmation(*account)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
 
@@ -280,15 +280,16 @@ impl Start<'_> {
         check_freshness(node, timestamp, limits)?;
 
         let mut log = AttemptLog::load(node, account)?;
-        let (position, progress) = if confirmation::is_confirmed(node, &key) {
-            (node.store.get_written_position(), Progress::NothingToUndo)
-        } else if log.permits(key, class, limits) {
-            let proof = log.merge_proof(&key, proof, &self.build_verifier(record));
-            let entry = log.record(key, class, proof, expiry);
-            (log.store(node, account)?, Progress::Recorded(entry))
-        } else {
-            return Err(Refusal::Busy);
-        };
+        let (position, progress) =
+            if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
+                (node.store.get_written_position(), Progress::NothingToUndo)
+            } else if log.permits(key, class, limits) {
+                let proof = log.merge_proof(&key, proof, &self.build_verifier(record));
+                let entry = log.record(key, class, proof, expiry);
+                (log.store(node, account)?, Progress::Recorded(entry))
+            } else {
+                return Err(Refusal::Busy);
+            };
         admission::release_locked(node, account, &key.attempt, &log, limits);
         self.progress = progress;
         Ok(position)

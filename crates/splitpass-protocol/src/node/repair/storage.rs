@@ -10,7 +10,7 @@ use splitpass_crypto::{Digest, SealedShare};
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
-use crate::account::{Credential, LiveAccount};
+use crate::account::{Credential, LiveAccount, WriteKind};
 use crate::encoding::{DecodeError, decode};
 use crate::node::write::{
     AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
@@ -149,6 +149,18 @@ pub(super) fn read_version(
     account: &AccountId,
 ) -> Result<Option<RecordVersion>, StoreError> {
     Ok(RecordRow::read(node, account)?.map(|row| row.get_version()))
+}
+
+/// Returns the kind of the write that created `version`, if it is among the account's recent ones.
+pub(in crate::node) fn read_write_kind(
+    node: &Node,
+    account: &AccountId,
+    version: u64,
+) -> Result<Option<WriteKind>, StoreError> {
+    Ok(RecordRow::read(node, account)?.and_then(|row| {
+        let index = usize::try_from(row.version.checked_sub(version)?).ok()?;
+        Some(row.recent_writes.get(index)?.kind)
+    }))
 }
 
 impl Index {

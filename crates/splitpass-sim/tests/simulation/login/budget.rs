@@ -16,7 +16,7 @@ use super::{
 };
 
 /// Finishes `guess` at the first three operators and returns their signatures.
-fn certify(fixture: &Fixture, guess: &Guess) -> Certified<Statement> {
+pub(super) fn certify(fixture: &Fixture, guess: &Guess) -> Certified<Statement> {
     let payloads = SUBSETS[0].map(|operator| {
         let Ok(Response::Finish(ciphertext)) = fixture.finish(guess, operator) else {
             panic!("operator {operator} refused a valid KE3");

@@ -6,6 +6,7 @@ mod guess_bound;
 mod handshake;
 mod lockout;
 mod malicious;
+mod reset;
 
 use std::time::Duration;
 
