@@ -10,7 +10,7 @@ import { launchBrowser, openPage, submitForm } from "./support/browser.js";
 import { NEW_PASSWORD, PASSWORD, startWebDemo } from "./support/processes.js";
 
 const LOGGED_IN = "You are logged in.";
-const INCORRECT = "The username, password or recovery code is incorrect.";
+const INCORRECT = "The username or password is incorrect.";
 let demo, browser;
 
 before(async () => ([demo, browser] = await Promise.all([startWebDemo(), launchBrowser()])));
@@ -83,6 +83,18 @@ test("a change revokes the old password and the other sessions", async () => {
   assert.match(await submitForm(other, "Save"), /the session has ended/);
   assert.equal(await logIn(other, "dave", PASSWORD), INCORRECT);
   assert.equal(await logIn(other, "dave", NEW_PASSWORD), LOGGED_IN);
+});
+
+test("a change is reported even if the login after it fails", async () => {
+  const page = await signUp("heidi");
+  await page.route("**/api/challenge", (route) => route.abort(), { times: 1 });
+  await page.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  assert.match(
+    await submitForm(page, "Change password", fields),
+    /is changed.*Log in with the new/,
+  );
+  assert.equal(await logIn(page, "heidi", NEW_PASSWORD), LOGGED_IN);
 });
 
 test("the recovery code resets the password", async () => {

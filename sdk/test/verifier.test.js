@@ -140,10 +140,12 @@ test("isCurrent is false once a change is acknowledged", async () => {
 
 test("the verifier and the client follow a key rotation, and the client saves it", async () => {
   const initialKeyCount = verifier.getJwks().keys.length;
+  const oldSession = await client.login("alice", PASSWORD);
   for (const operator of [1, 2, 3]) {
     const directory = join(cluster.directory, `operator-${operator}`);
-    for (const step of ["prepare", "activate"])
+    for (const step of ["prepare", "activate"]) {
       runCommand(BINARY, ["operator", "--dir", directory, "rotate", step]);
+    }
   }
   await verifier.verify(await logIn());
   assert.ok(verifier.getJwks().keys.length > initialKeyCount);
@@ -153,6 +155,15 @@ test("the verifier and the client follow a key rotation, and the client saves it
   });
   client = await Client.create({ ...options, storage });
   await verifier.verify(await logIn());
+
+  // A verifier that starts from the first cluster.json must not accept a retired key even once.
+  const applicationKey = cluster.readFile("application.key");
+  const verifyOldSession = async () =>
+    (await Verifier.create({ ...options, applicationKey })).verify(oldSession);
+  await verifyOldSession();
+  const signerDirectory = join(cluster.directory, `operator-${oldSession.operators[0]}`);
+  runCommand(BINARY, ["operator", "--dir", signerDirectory, "rotate", "retire"]);
+  await expectRejection(verifyOldSession(), /retired/);
 });
 
 test("a full memory store evicts challenges, but never an unexpired token", (context) => {

@@ -23,6 +23,18 @@ async function logIn(username, password) {
   showAccount(session);
 }
 
+/** The write has taken effect even if the login fails, so both outcomes show its `message`. */
+async function logInAfterWrite(username, password, message) {
+  try {
+    await logIn(username, password);
+    return message;
+  } catch (cause) {
+    history.replaceState(null, "", "/");
+    showAccount(null);
+    throw new Error(`${message} Log in with the new password`, { cause });
+  }
+}
+
 /** Each form's action. It returns the message for its success. */
 const actions = {
   async "log-in-form"({ username, password }) {
@@ -31,18 +43,23 @@ const actions = {
   },
   async "sign-up-form"({ username, newPassword }) {
     showRecoveryCode(await client.register(username, newPassword));
-    await logIn(username, newPassword);
-    return "Your account is created.";
+    return logInAfterWrite(username, newPassword, "Your account is created.");
   },
   async "reset-form"({ username, recoveryCode, newPassword }) {
     showRecoveryCode(await client.reset(username, recoveryCode, newPassword));
-    await logIn(username, newPassword);
-    return "Your password is reset. The previous recovery code no longer works.";
+    return logInAfterWrite(
+      username,
+      newPassword,
+      "Your password is reset. The previous recovery code no longer works.",
+    );
   },
   async "change-form"({ username, password, newPassword }) {
     await client.changePassword(username, password, newPassword);
-    await logIn(username, newPassword);
-    return "Your password is changed. All other sessions have ended.";
+    return logInAfterWrite(
+      username,
+      newPassword,
+      "Your password is changed. All other sessions have ended.",
+    );
   },
   async "note-form"({ note }) {
     showAccount(await callAuthenticatedApi("PUT", "/api/note", note));
@@ -56,8 +73,11 @@ const actions = {
   },
 };
 
-function describeError(error) {
+function describeError(error, form) {
   switch (error.code) {
+    case "invalid_credentials":
+      if (form.id === "sign-up-form") return "Sign-up is closed.";
+      return `The username or ${form.id === "reset-form" ? "recovery code" : "password"} is incorrect.`;
     case "throttled":
       return `Too many wrong guesses. Try again in ${Math.ceil(error.retryAfterSeconds / 60)} min.`;
     case "unavailable":
@@ -80,7 +100,7 @@ async function submitForm(form) {
   } catch (error) {
     if (error.recoveryCode) showRecoveryCode(error);
     if (error.status === 401) showAccount(null);
-    showMessages({ error: describeError(error) });
+    showMessages({ error: describeError(error, form) });
   } finally {
     isBusy = false;
     form.ariaBusy = null;

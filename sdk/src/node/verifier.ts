@@ -63,7 +63,9 @@ const MAX_CHALLENGE_COUNT = 100_000;
 const MAX_USED_TOKEN_COUNT = 1_000_000;
 const MAX_TOKEN_LENGTH = 8192;
 /** Operators retire keys, so `cluster.json` is refreshed in the background at this age. */
-const MAX_CLUSTER_AGE_MS = 60_000;
+const UPDATE_INTERVAL_MS = 60_000;
+/** At this age, as after a start or an idle period, `verify` waits for the refresh. */
+const MAX_CLUSTER_AGE_MS = 120_000;
 /** Anyone can send a token that names an unknown key, so those refreshes are limited. */
 const MIN_UPDATE_INTERVAL_MS = 1000;
 
@@ -121,7 +123,8 @@ export class Verifier {
     const tolerance = this.#options.clockToleranceMs;
     const getVerdict = () =>
       this.#core.verify(tokenJson, proof, key, this.#audience, tolerance) as Verdict;
-    void this.#updateCluster(MAX_CLUSTER_AGE_MS);
+    const update = this.#updateCluster(UPDATE_INTERVAL_MS);
+    if (performance.now() > this.#updateTime + MAX_CLUSTER_AGE_MS) await update;
     let verdict = getVerdict();
     if ("reason" in verdict && verdict.mayNeedClusterUpdate) {
       await this.#updateCluster(MIN_UPDATE_INTERVAL_MS);
@@ -185,8 +188,9 @@ export class Verifier {
   /** Returns the update in progress, after starting one if the last is older than `maxAgeMs`. */
   #updateCluster(maxAgeMs: number): Promise<unknown> | undefined {
     if (!this.#update && performance.now() > this.#updateTime + maxAgeMs) {
-      this.#updateTime = performance.now();
-      this.#update = this.#core.updateCluster().finally(() => (this.#update = undefined));
+      this.#update = this.#core.updateCluster().finally(() => {
+        [this.#update, this.#updateTime] = [undefined, performance.now()];
+      });
     }
     return this.#update;
   }

@@ -81,7 +81,7 @@ pub async fn serve(arguments: &WebArguments, directory: &DevelopmentDirectory) -
     // Open connections share `operators`, and the nodes must end before their files are deleted.
     let _guard = scopeguard::guard(operators, |operators| operators.lock().clear());
     println!("Five operators are running. Open http://localhost:{}", listener.local_addr()?.port());
-    println!("Press Ctrl-C to stop them and delete their accounts.");
+    println!("Create an account there. Ctrl-C stops the operators and deletes all accounts.");
     Ok(axum::serve(listener, router).await?)
 }
 
