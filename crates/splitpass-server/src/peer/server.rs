@@ -138,7 +138,12 @@ async fn read_requests(
             FrameKind::Request | FrameKind::AdminRequest => {}
             FrameKind::Response => return Err(io::Error::other("unexpected Response frame")),
         }
-        let is_cancellable = classify_peer_request(&payload) == PeerRequestClass::ForwardedStart;
+        let class = classify_peer_request(&payload);
+        // The caller names the lane, and only the bulk lane accounts for large responses.
+        if class == PeerRequestClass::Bulk && caller.lane != Lane::Bulk {
+            return Err(io::Error::other("a bulk request arrived on the interactive lane"));
+        }
+        let is_cancellable = class == PeerRequestClass::ForwardedStart;
         let acquire =
             Arc::clone(&free_bytes).acquire_many_owned(payload.len().max(min_bytes) as u32);
         let permit = acquire.await.map_err(io::Error::other)?;

@@ -10,6 +10,7 @@ mod https;
 mod maintenance;
 mod monitoring;
 mod operations;
+mod peer_port;
 mod raw_http;
 mod recovery;
 mod resharding;

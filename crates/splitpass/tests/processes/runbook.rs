@@ -89,9 +89,11 @@ fn five_operators_set_up_a_cluster_from_public_files() {
     }
 
     let hosts = [(); 5].map(|()| Machine::new());
-    let mut nodes = Vec::new();
+    let (mut nodes, mut first_fingerprint) = (Vec::new(), None);
     for (operator, host) in operators.iter().zip(&hosts) {
-        operator.finish(CONTRIBUTIONS, PASSPHRASE).assert_success();
+        let output = operator.finish(CONTRIBUTIONS, PASSPHRASE).assert_success().stdout;
+        let fingerprint = output.lines().find(|line| line.contains("fingerprint")).unwrap();
+        assert_eq!(first_fingerprint.get_or_insert(fingerprint.to_owned()), fingerprint);
         for name in ["node.toml", "cluster.json", "operator.key", "node.pem"] {
             operator.send_file(&format!("operator/node-1/{name}"), [host]);
         }
