@@ -3,6 +3,7 @@
 //! A [`Simulation`] runs the production nodes and clients on one thread, with virtual time, an
 //! in-memory network and in-memory disks. Everything derives from one seed, so a failure repeats.
 
+pub mod attack;
 mod clock;
 mod disk;
 mod driver;

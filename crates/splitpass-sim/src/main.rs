@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Parser;
+use itertools::Itertools as _;
 use rayon::prelude::*;
-use splitpass_sim::scenario::run_scenario;
+use splitpass_sim::attack::run_attack;
+use splitpass_sim::scenario::{ScenarioResult, run_scenario};
 
 /// Runs random fault scenarios and checks each history against the promises.
 #[derive(Parser)]
@@ -16,6 +18,9 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Runs the timed attacks instead of random faults.
+    #[arg(long)]
+    attacks: bool,
     /// Prints each scenario's faults and operations.
     #[arg(long)]
     verbose: bool,
@@ -24,10 +29,11 @@ struct Arguments {
 type Counts = BTreeMap<String, u64>;
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, verbose } = Arguments::parse();
+    let Arguments { seed, count, attacks, verbose } = Arguments::parse();
+    let run = if attacks { run_attack } else { run_scenario };
     let seeds = (seed..seed.saturating_add(count)).into_par_iter();
     let counts =
-        seeds.map(|seed| run_seed(seed, verbose)).reduce(Counts::new, |mut total, counts| {
+        seeds.map(|seed| run_seed(run, seed, verbose)).reduce(Counts::new, |mut total, counts| {
             counts.into_iter().for_each(|(name, count)| *total.entry(name).or_default() += count);
             total
         });
@@ -36,9 +42,9 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(failure_count > 0))
 }
 
-fn run_seed(seed: u64, verbose: bool) -> Counts {
+fn run_seed(run: fn(u64) -> ScenarioResult, seed: u64, verbose: bool) -> Counts {
     // The panic's message and the seed are already on standard error.
-    let Ok(result) = std::panic::catch_unwind(|| run_scenario(seed)) else {
+    let Ok(result) = std::panic::catch_unwind(|| run(seed)) else {
         return Counts::from([("failed seeds".to_owned(), 1)]);
     };
     let mut counts = result.history.count_outcomes();
@@ -46,7 +52,7 @@ fn run_seed(seed: u64, verbose: bool) -> Counts {
         println!("{}", result.events.join("\n"));
         result.history.operations.iter().for_each(|operation| println!("{operation:?}"));
     }
-    if let Some(violation) = result.report.examples.first() {
+    for violation in result.report.examples.iter().unique_by(|violation| violation.promise as u8) {
         println!("seed {seed} violates {:?}: {}", violation.promise, violation.detail);
         counts.insert("failed seeds".to_owned(), 1);
     }

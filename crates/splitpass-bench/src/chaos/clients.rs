@@ -41,7 +41,7 @@ const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 const TICK_COUNT_PER_S: u32 = 100;
 
 pub(super) struct Clients {
-    workload: Workload,
+    pub(super) workload: Workload,
     first_cluster: Arc<Cluster>,
     /// Follows the updates of `cluster.json`.
     updater: Client,

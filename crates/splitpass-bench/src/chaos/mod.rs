@@ -74,19 +74,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .unwrap_or_default();
     let directory = DevelopmentDirectory(cluster_path.with_file_name(""));
     let clients = Clients::new(&cluster_path, &directory.get_application_key_path(), &arguments)?;
-    let mut history = run_phases(&runtime, &Arc::new(clients), injector.as_ref(), seed);
+    let clients = Arc::new(clients);
+    let mut history = run_phases(&runtime, &clients, injector.as_ref(), seed);
     if let Some(path) = &arguments.history {
         save_history(&history, path)?;
     }
     if injector.is_none() {
         history.excuse_all_refusals();
     }
-    let summary = Summary {
+    let mut summary = Summary {
         seed,
         fault_counts: injector.as_ref().map(FaultInjector::count_faults).unwrap_or_default(),
         outcome_counts: history.count_outcomes(),
         report: check(&mut history),
     };
+    clients.workload.explain_violations(&mut summary.report);
     println!("{}", serde_json::to_string_pretty(&summary)?);
     let has_violations = summary.report.count_violations() > 0;
     if let Some(mut injector) = injector.filter(|_| has_violations) {

@@ -78,7 +78,12 @@ impl Network {
         operator: u8,
         node_address: SocketAddr,
     ) -> Result<()> {
-        let mut outgoing = TcpStream::connect(node_address).await?;
+        let Ok(mut outgoing) = TcpStream::connect(node_address).await else {
+            // Closing with unread bytes sends a reset, which tells a client that the node sheds load.
+            incoming.shutdown().await?;
+            tokio::io::copy(&mut incoming, &mut tokio::io::sink()).await?;
+            return Ok(());
+        };
         let mut source = Host::Client;
         if is_for_peers {
             let network = Arc::clone(&self);

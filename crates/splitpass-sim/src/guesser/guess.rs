@@ -52,6 +52,11 @@ impl Guess {
         AttemptId::derive(self.guesser.cluster.get_id(), &self.request.account, &blinded_element)
     }
 
+    /// Sets the request's timestamp to the current time.
+    pub fn renew_timestamp(&mut self) {
+        self.request.timestamp = self.guesser.platform.get_wall_time();
+    }
+
     /// Signs the request, with its current timestamp, for the reserved part of the guess limit.
     pub fn add_device_proof(&mut self, device_key: &SigningKey) {
         let input = build_reserve_proof_input(&self.get_attempt(), self.request.timestamp);

@@ -14,11 +14,11 @@ use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use splitpass_crypto::Backend;
 use splitpass_history::{History, Outage, Report, check};
 use splitpass_protocol::node::Table;
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Timestamp};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, draw_duration};
-use crate::{Clock, Simulation, SimulationConfig};
+use crate::{Simulation, SimulationConfig};
 
 /// How long clients and faults run. Guess windows are shorter, so they slide within it.
 const ACTIVE_DURATION: Duration = Duration::from_secs(45);
@@ -94,15 +94,8 @@ impl Scenario {
         }
         let outages =
             operators.iter().map(|&operator| Outage { operator, start_us: 0, end_us: u64::MAX });
-        let clock = Clock::new(&simulation.scheduler);
-        let get_time = move || clock.get_wall_time().saturating_duration_since(Timestamp(0));
         Self {
-            workload: Workload::new(
-                "user".to_owned(),
-                ACCOUNT_COUNT,
-                get_time,
-                simulation.application_key.clone(),
-            ),
+            workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT),
             simulation,
             is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
             lost_disk_count: Cell::new(0),

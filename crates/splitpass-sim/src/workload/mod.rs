@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use rand::{Rng, RngExt as _};
-use splitpass_history::{Action, Operation, Outcome, PasswordId};
+use splitpass_history::{Action, Operation, Outcome, PasswordId, Report};
 use splitpass_protocol::client::{
     Client, ClientError, DeviceState, Platform, PlatformRng, RecoveryCode, Session, SessionRequest,
     WriteReceipt,
@@ -22,14 +22,16 @@ use splitpass_verifier::{ExchangeKey, Verifier};
 
 use self::account::Account;
 use self::platform::SlowPlatform;
-use crate::Simulation;
-use crate::guesser::{Guesser, SUBSETS};
+use crate::guesser::{Guess, Guesser, SUBSETS};
+use crate::{Clock, Simulation};
 
 /// Accounts that start unregistered, what their owners know, and all operations so far.
 pub struct Workload {
     username_prefix: String,
     accounts: Vec<Mutex<Account>>,
     operations: Mutex<Vec<Operation>>,
+    /// The client's explanation of each operation that got no answer, by its start time.
+    refusals: Mutex<Vec<(u64, String)>>,
     get_time: Box<dyn Fn() -> Duration + Send + Sync>,
     application_key: ExchangeKey,
 }
@@ -84,9 +86,17 @@ impl Workload {
             username_prefix,
             accounts: (0..account_count).map(|_| Mutex::default()).collect(),
             operations: Mutex::default(),
+            refusals: Mutex::default(),
             get_time: Box::new(get_time),
             application_key,
         }
+    }
+
+    /// Returns a workload on the simulation's clock.
+    pub fn for_simulation(simulation: &Simulation, account_count: usize) -> Self {
+        let clock = Clock::new(&simulation.scheduler);
+        let get_time = move || clock.get_wall_time().saturating_duration_since(Timestamp(0));
+        Self::new("user".to_owned(), account_count, get_time, simulation.application_key.clone())
     }
 
     /// Returns the number of accounts.
@@ -102,6 +112,17 @@ impl Workload {
     /// Removes and returns the recorded operations.
     pub fn take_operations(&self) -> Vec<Operation> {
         std::mem::take(&mut self.operations.lock())
+    }
+
+    /// Adds the client's error message to each violation that is a refusal.
+    pub fn explain_violations(&self, report: &mut Report) {
+        for violation in &mut report.examples {
+            let refusals = self.refusals.lock();
+            let is_named = |start_us| violation.detail.contains(&format!("start_us: {start_us},"));
+            if let Some((_, message)) = refusals.iter().find(|(start_us, _)| is_named(start_us)) {
+                violation.detail += &format!(": {message}");
+            }
+        }
     }
 
     /// Finds the account's password among those that may be current, and uses it on each subset.
@@ -145,6 +166,11 @@ impl Workload {
         let call_time = platform.get_monotonic_time();
         let result = self.call_client(&client, account, action, &mut device).await;
         let outcome = result.as_ref().map_or_else(Outcome::from, |(outcome, _)| *outcome);
+        if let Err(error @ (ClientError::Unavailable(_) | ClientError::OutcomeUnknown { .. })) =
+            &result
+        {
+            self.refusals.lock().push((recording.operation.start_us, error.to_string()));
+        }
         let recovery_code = match result {
             Ok((_, recovery_code)) | Err(ClientError::OutcomeUnknown { recovery_code, .. }) => {
                 recovery_code
@@ -170,16 +196,41 @@ impl Workload {
         platform: Arc<dyn Platform>,
         account: usize,
     ) {
-        let mut rng = PlatformRng(&*platform);
-        let operators = *SUBSETS.choose(&mut rng).expect("there are ten subsets");
-        let password = format!("guess {}", rng.random::<u64>());
+        let operators =
+            SUBSETS.choose(&mut PlatformRng(&*platform)).expect("there are ten subsets");
+        let guess = self.prepare_guess(cluster, platform, account);
+        self.run_prepared_guess(guess, account, operators, false).await;
+    }
+
+    /// Blinds a wrong password. Sends nothing.
+    pub fn prepare_guess(
+        &self,
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        account: usize,
+    ) -> Guess {
+        let password = format!("guess {}", PlatformRng(&*platform).random::<u64>());
         let guess = Guesser::new(cluster, platform)
             .prepare_guess(&self.format_username(account), &password);
-        let mut guess = guess.expect("the username and the password are valid");
-        let mut recording = self.start_recording(account, Action::Guess, &operators);
-        guess.request_evaluations(&operators).await;
+        guess.expect("the username and the password are valid")
+    }
+
+    /// Asks `operators` for the last evaluations of `guess`, and records whether it is now ruled out.
+    /// With `do_contexts_combine`, any three evaluations do that, whatever their version tags.
+    pub async fn run_prepared_guess(
+        &self,
+        mut guess: Guess,
+        account: usize,
+        operators: &[OperatorIndex],
+        do_contexts_combine: bool,
+    ) {
+        let mut recording = self.start_recording(account, Action::Guess, operators);
+        guess.request_evaluations(operators).await;
+        let has_output = |subset| guess.compute_oprf_output(subset).is_some();
+        let is_decided =
+            guess.is_decided() || do_contexts_combine && SUBSETS.into_iter().any(has_output);
         recording.operation.outcome =
-            if guess.is_decided() { Outcome::Rejected } else { Outcome::Unavailable };
+            if is_decided { Outcome::Rejected } else { Outcome::Unavailable };
     }
 
     async fn call_client(

@@ -1,5 +1,6 @@
 //! Tests of the production nodes and clients in the deterministic simulator, by topic.
 
+mod attacks;
 mod client;
 mod harness;
 mod login;
