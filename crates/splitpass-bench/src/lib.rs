@@ -5,6 +5,7 @@
 //! every operation. `docs/benchmarks.md` describes the commands.
 
 mod accounts;
+pub mod audit;
 pub mod chaos;
 pub mod check;
 mod cluster_file;

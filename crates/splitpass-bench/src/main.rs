@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use splitpass_bench::{chaos, check, load, preload, report};
+use splitpass_bench::{audit, chaos, check, load, preload, report};
 use splitpass_compare::node;
 
 /// A login's five TLS connections allocate a lot: see `journal/load-generator.md`.
@@ -25,6 +25,8 @@ enum Command {
     Merge(report::merge::Arguments),
     /// Run random operations on real processes under random faults, and check the history.
     Chaos(chaos::Arguments),
+    /// Try to confirm a password offline with the keys, data and logs of some operators.
+    Audit(audit::Arguments),
     /// Check recorded histories against the promises.
     Check(check::Arguments),
     /// Time the login cryptography, or whole nodes, against opaque-ke.
@@ -45,6 +47,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Load(arguments) => load::run(arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
         Command::Chaos(arguments) => chaos::run(arguments),
+        Command::Audit(arguments) => audit::run(arguments),
         Command::Check(arguments) => check::run(arguments),
         Command::Compare { cryptography, node } if node.whole_node => {
             node::run(&node, cryptography.json).map(|()| ExitCode::SUCCESS)

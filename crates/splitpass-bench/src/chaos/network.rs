@@ -8,8 +8,9 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 use splitpass_server::ListenConfig;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -122,11 +123,7 @@ impl Network {
     /// Returns the owner of the socket with these local and remote `ports`. TLS 1.3 encrypts the
     /// client's certificate, so only the operating system can tell.
     fn find_source(&self, ports: [u16; 2]) -> Result<Host> {
-        let addresses = format!(" 0100007F:{:04X} 0100007F:{:04X} ", ports[0], ports[1]);
-        let sockets = fs::read_to_string("/proc/net/tcp")?;
-        let inode = (sockets.lines().find(|line| line.contains(&addresses)))
-            .and_then(|line| line.split_whitespace().nth(9));
-        let name = format!("socket:[{}]", inode.ok_or(std::io::Error::other("no socket"))?);
+        let name = format!("socket:[{}]", find_socket_inode(ports)?);
         let owns_socket = |process_id: u32| {
             let descriptors = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten();
             (descriptors.flatten().flat_map(|descriptor| fs::read_link(descriptor.path())))
@@ -136,4 +133,44 @@ impl Network {
         let owner = process_ids.into_iter().find(|(_, process_id)| owns_socket(*process_id));
         Ok(owner.map_or(Host::Administrator, |((operator, _), _)| Host::Operator(operator)))
     }
+}
+
+/// Asks Linux's `sock_diag` for one loopback TCP socket. Reading `/proc/net/tcp` instead takes a
+/// tenth of a second per connection on a busy machine.
+fn find_socket_inode([local_port, remote_port]: [u16; 2]) -> Result<u32> {
+    const REQUEST_BYTES: u32 = 72;
+    const SOCK_DIAG_BY_FAMILY: u16 = 20;
+    const NLM_F_REQUEST: u16 = 1;
+    const AF_INET: u8 = 2;
+    const IPPROTO_TCP: u8 = 6;
+    const INODE_OFFSET: usize = 84;
+    let address = [&Ipv4Addr::LOCALHOST.octets()[..], &[0; 12]].concat();
+    let request: [&[u8]; _] = [
+        // struct nlmsghdr
+        &REQUEST_BYTES.to_ne_bytes(),
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &NLM_F_REQUEST.to_ne_bytes(),
+        &[0; 8],
+        // struct inet_diag_req_v2, for any state, interface and cookie
+        &[AF_INET, IPPROTO_TCP, 0, 0],
+        &[0xff; 4],
+        &local_port.to_be_bytes(),
+        &remote_port.to_be_bytes(),
+        &address,
+        &address,
+        &[0; 4],
+        &[0xff; 8],
+    ];
+    let socket = rustix::net::socket_with(
+        AddressFamily::NETLINK,
+        SocketType::DGRAM,
+        SocketFlags::CLOEXEC,
+        Some(netlink::SOCK_DIAG),
+    )?;
+    rustix::net::send(&socket, &request.concat(), SendFlags::empty())?;
+    let mut response = [0; 256];
+    rustix::net::recv(&socket, &mut response, RecvFlags::empty())?;
+    let is_found = response[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    let inode = response[INODE_OFFSET..].first_chunk().filter(|_| is_found);
+    Ok(u32::from_ne_bytes(*inode.context("the socket is closed")?))
 }
