@@ -175,6 +175,8 @@ pub struct Reply {
     pub time: Timestamp,
     /// The revision of the operator's `cluster.json`.
     pub cluster_revision: u64,
+    /// Its digest. Clients compare this, because one operator can raise a client's revision at will.
+    pub cluster_digest: Digest,
     /// The outcome.
     pub result: Result<Response, Refusal>,
 }

@@ -296,9 +296,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             let Completion { operator, request, result } = completion;
             let result = (result.map_err(Failure::from))
                 .and_then(|bytes| self.operation.read_reply(operator, &bytes));
-            if let Ok(Response::Cluster(document)) = &result {
-                self.operation.client.shared.merge_cluster(operator, document);
-            }
             let Some((sequence, tag)) = request else { continue };
             self.request_cluster_update(operator);
 
@@ -312,11 +309,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
     }
 
-    /// Fetches the `cluster.json` of `operator` if it is newer and was not requested recently.
+    /// Fetches the `cluster.json` of `operator` if it differs and was not requested recently.
     pub fn request_cluster_update(&mut self, operator: OperatorIndex) {
-        let revision = self.operation.get_cluster_revision(operator);
-        if revision > self.operation.cluster.get_revision()
-            && self.operation.client.shared.begin_cluster_update(operator, revision)
+        if self.operation.has_cluster_update(operator)
+            && self.operation.client.shared.begin_cluster_update(operator)
         {
             self.notify(operator, &Request::GetCluster);
         }

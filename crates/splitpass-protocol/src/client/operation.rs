@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use splitpass_crypto::Digest;
+
 use super::subsets::{OperatorSet, iter_quorums};
 use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
 use crate::cluster::Cluster;
@@ -55,7 +57,7 @@ pub(super) struct Operation {
 struct Report {
     /// Its time minus the client's monotonic time, in milliseconds.
     clock_offset: Option<i64>,
-    cluster_revision: u64,
+    cluster_digest: Option<Digest>,
     recorded_epochs: Option<Epochs>,
 }
 
@@ -105,7 +107,7 @@ impl Operation {
         channel.send(request)
     }
 
-    /// Decodes a reply and records the time, revision and epochs in it.
+    /// Decodes a reply and records the time, the epochs and the `cluster.json` in it.
     pub fn read_reply(
         &mut self,
         operator: OperatorIndex,
@@ -115,10 +117,13 @@ impl Operation {
         let clock_offset = to_milliseconds(reply.time).saturating_sub(self.get_monotonic_ms());
         let report = &mut self.reports[operator.to_offset()];
         report.clock_offset = Some(clock_offset);
-        report.cluster_revision = reply.cluster_revision;
+        report.cluster_digest = Some(reply.cluster_digest);
         match &reply.result {
             Err(Refusal::StaleEpochs(recorded)) => report.recorded_epochs = Some(*recorded),
             Err(Refusal::ClockSkew) => self.is_clock_refused = true,
+            Ok(Response::Cluster(document)) => {
+                self.client.shared.merge_cluster(operator, reply.cluster_digest, document);
+            }
             _ => {}
         }
         Ok(reply.result?)
@@ -188,15 +193,16 @@ impl Operation {
         }
     }
 
-    /// Returns the operators that have reported a newer `cluster.json` than the client's.
+    /// Returns the operators for which [`Self::has_cluster_update`] holds.
     pub fn list_updated_operators(&self) -> OperatorSet {
-        let revision = self.client.get_cluster().get_revision();
-        OperatorSet::from_fn(|operator| self.get_cluster_revision(operator) > revision)
+        OperatorSet::from_fn(|operator| self.has_cluster_update(operator))
     }
 
-    /// Returns the revision that `operator` reported.
-    pub fn get_cluster_revision(&self, operator: OperatorIndex) -> u64 {
-        self.reports[operator.to_offset()].cluster_revision
+    /// Returns whether `operator` has reported a `cluster.json` that the client has not merged.
+    pub fn has_cluster_update(&self, operator: OperatorIndex) -> bool {
+        self.reports[operator.to_offset()].cluster_digest.is_some_and(|digest| {
+            digest != *self.cluster.get_digest() && !self.client.shared.has_merged(operator, digest)
+        })
     }
 
     /// Switches to the client's latest `cluster.json`, and routes further requests by it.

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, RwLock};
+use splitpass_crypto::Digest;
 
 use super::Platform;
-use crate::cluster::{Cluster, ClusterDocument};
+use crate::cluster::{Cluster, ClusterDocument, ClusterError};
 use crate::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
@@ -27,6 +28,8 @@ struct State {
     /// The operators' time minus the wall clock, in milliseconds.
     clock_correction: i64,
     next_update_times: [Duration; OPERATOR_COUNT],
+    /// The digest of each operator's last document that left nothing to adopt.
+    merged_digests: [Option<Digest>; OPERATOR_COUNT],
     refreshing_accounts: BTreeSet<AccountId>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
@@ -47,12 +50,18 @@ impl Shared {
         Arc::clone(&self.cluster.read())
     }
 
-    /// Returns whether to ask `operator`, which reports `revision`, for its `cluster.json` now.
-    pub fn begin_cluster_update(&self, operator: OperatorIndex, revision: u64) -> bool {
-        let is_newer = revision > self.cluster.read().get_revision();
+    /// Returns whether the document that `operator` names by `digest` has nothing more to adopt.
+    pub fn has_merged(&self, operator: OperatorIndex, digest: Digest) -> bool {
+        let own_digest = *self.cluster.read().get_digest();
+        digest == own_digest
+            || self.state.lock().merged_digests[operator.to_offset()] == Some(digest)
+    }
+
+    /// Returns whether to ask `operator` for its `cluster.json` now.
+    pub fn begin_cluster_update(&self, operator: OperatorIndex) -> bool {
         let now = self.platform.get_monotonic_time();
         let next_time = &mut self.state.lock().next_update_times[operator.to_offset()];
-        let is_due = is_newer && *next_time <= now;
+        let is_due = *next_time <= now;
         if is_due {
             *next_time = now + CLUSTER_UPDATE_INTERVAL;
         }
@@ -60,15 +69,28 @@ impl Shared {
     }
 
     /// Adopts the updates in `document` that chain from the pinned `cluster.json`.
-    pub fn merge_cluster(&self, operator: OperatorIndex, document: &ClusterDocument) {
+    ///
+    /// A fork counts as merged: one operator could otherwise block a client's writes with one.
+    pub fn merge_cluster(
+        &self,
+        operator: OperatorIndex,
+        digest: Digest,
+        document: &ClusterDocument,
+    ) {
         let cluster = self.cluster.upgradable_read();
         match cluster.merge(document) {
             Ok(Some(merged)) => {
                 *parking_lot::RwLockUpgradableReadGuard::upgrade(cluster) = Arc::new(merged);
             }
             Ok(None) => {}
-            Err(error) => tracing::warn!(%operator, %error, "ignoring an operator's cluster.json"),
+            Err(error) => {
+                tracing::warn!(%operator, %error, "ignoring an operator's cluster.json");
+                if !matches!(error, ClusterError::Fork(_)) {
+                    return;
+                }
+            }
         }
+        self.state.lock().merged_digests[operator.to_offset()] = Some(digest);
     }
 
     pub fn get_clock_correction(&self) -> i64 {

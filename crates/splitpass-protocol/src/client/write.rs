@@ -264,15 +264,15 @@ async fn authorize_by_evidence(
     result
 }
 
-/// Waits while three operators, and so an honest one, report a `cluster.json` newer than the client's.
+/// Waits while three operators, and so an honest one, report a `cluster.json` that is not merged.
 async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
     let mut exchange = Exchange::<()>::new(operation.clone());
-    while operation.list_updated_operators().count() >= THRESHOLD {
+    while exchange.operation.list_updated_operators().count() >= THRESHOLD {
         if exchange.get_time() >= operation.deadline {
-            let detail = "their newer cluster.json does not chain from the client's";
+            let detail = "their cluster.json does not chain from the client's";
             return Err(ClientError::Unavailable(detail.to_owned()));
         }
-        for operator in operation.list_updated_operators().iter() {
+        for operator in exchange.operation.list_updated_operators().iter() {
             exchange.request_cluster_update(operator);
         }
         exchange.run_concurrently(operation.get_platform().sleep(UPDATE_POLL_INTERVAL)).await;

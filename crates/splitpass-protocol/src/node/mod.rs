@@ -102,11 +102,13 @@ impl Node {
         self.build_reply(result)
     }
 
-    /// Adds this node's time and `cluster.json` revision to `result`.
+    /// Adds this node's time and the identity of its `cluster.json` to `result`.
     pub fn build_reply(&self, result: Result<Response, Refusal>) -> Reply {
+        let (time, cluster) = (self.get_time(), self.cluster.read());
         Reply {
-            time: self.get_time(),
-            cluster_revision: self.cluster.read().get_revision(),
+            time,
+            cluster_revision: cluster.get_revision(),
+            cluster_digest: *cluster.get_digest(),
             result,
         }
     }

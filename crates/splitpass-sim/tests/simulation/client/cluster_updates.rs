@@ -2,6 +2,7 @@
 
 use futures::future::try_join_all;
 use itertools::Itertools;
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
@@ -50,6 +51,25 @@ fn change_is_never_sealed_to_retired_keys() {
     fixture.log_in(NEW_PASSWORD).0.unwrap();
 }
 
+/// The rotation has revision 15, so the client's is lower, equal and higher.
+#[test]
+fn updates_that_one_operator_shows_only_to_a_client_hide_no_rotation_and_block_no_change() {
+    for update_count in [1, 15, 20] {
+        let fixture = Fixture::new(6);
+        let keys = fixture.get_keys(get_name(5).operator);
+        let forked = (0..update_count).fold(fixture.get_cluster(), |cluster, _| {
+            let change = OperatorChange::PutNodes(Vec::new());
+            cluster.change_own_entry(&keys, change).unwrap().into()
+        });
+        let config = Simulation::build_client_config(&OperatorIndex::ALL);
+        let client = Client::new(forked, fixture.create_client_driver(), config);
+        fixture.rotate_keys();
+        let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+        assert!(fixture.block_on(change).is_ok(), "{update_count} updates");
+        assert_eq!(list_written_key_epochs(&fixture), [[1, 1, 1, 1, 0]]);
+    }
+}
+
 #[test]
 fn verifier_accepts_new_keys_after_an_update() {
     let fixture = Fixture::new(2);
@@ -83,7 +103,7 @@ fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_down
     document.operator_updates[victim.to_offset()].push(SignedUpdate { update, signatures });
     fixture.edit_replies(move |operator, reply| {
         if operator <= 2 {
-            reply.cluster_revision = u64::MAX;
+            reply.cluster_digest.0 = [0xff; 32];
             if let Ok(Response::Cluster(served)) = &mut reply.result {
                 **served = document.clone();
             }
