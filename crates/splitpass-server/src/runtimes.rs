@@ -80,7 +80,9 @@ impl Executors {
 
 impl Worker {
     fn start(index: usize) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        // The log thread wakes tasks through the global queue. By default a busy worker serves that
+        // queue once in 31 polls, so durable replies would wait behind new connections, unmeasured.
+        let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread =
