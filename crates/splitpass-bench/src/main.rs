@@ -7,7 +7,7 @@ use clap::Parser;
 use splitpass_bench::{audit, chaos, check, load, preload, report};
 use splitpass_compare::node;
 
-/// A login's five TLS connections allocate a lot: see `journal/load-generator.md`.
+/// The allocator that nodes use.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

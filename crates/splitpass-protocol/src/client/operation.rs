@@ -107,6 +107,13 @@ impl Operation {
         channel.send(request)
     }
 
+    /// Drops the channels to all but `operators`. Requests that were sent on them continue.
+    pub fn retain_channels(&mut self, operators: OperatorSet) {
+        for operator in OperatorIndex::ALL.into_iter().filter(|it| !operators.contains(*it)) {
+            self.channels[operator.to_offset()] = None;
+        }
+    }
+
     /// Decodes a reply and records the time, the epochs and the `cluster.json` in it.
     pub fn read_reply(
         &mut self,

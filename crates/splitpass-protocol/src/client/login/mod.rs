@@ -439,6 +439,11 @@ impl Login {
                 self.may_hold_room[operator.to_offset()] = false;
                 self.exchange.notify(operator, &request);
             }
+            if matches!(request, Request::Confirm(_)) {
+                // A silent operator must not keep the connections to the others open.
+                let outstanding = self.exchange.list_outstanding();
+                self.exchange.operation.retain_channels(outstanding);
+            }
             let Some(reply) = self.exchange.wait_for_reply().await else { return };
             self.handle_replies(reply);
         }

@@ -33,6 +33,19 @@ fn login_takes_two_round_trips_with_any_two_operators_paused() {
 }
 
 #[test]
+fn a_paused_operator_does_not_keep_the_channels_to_the_others_open() {
+    let fixture = Fixture::new(0);
+    let driver = fixture.create_client_driver();
+    let client = Client::new(fixture.get_cluster(), driver.clone(), ClientConfig::default());
+    // Each channel and each timer holds the driver's clock.
+    let idle_count = Arc::strong_count(&driver.clock);
+    fixture.pause(get_name(1));
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+    fixture.advance_time(2 * ROUND_TRIP);
+    assert_eq!(Arc::strong_count(&driver.clock) - idle_count, 2, "one channel and one timer");
+}
+
+#[test]
 fn late_operators_replace_two_that_stop_between_the_rounds() {
     let fixture = Fixture::new(1);
     fixture.delay_requests(|operator, request| match is_finish(request) {
