@@ -1,0 +1,86 @@
+# The load generator
+
+It must verify every result, keep an open-loop schedule through pauses and overload, and be cheap: with five new
+TLS connections per login, generators take more cores than the cluster that they test.
+
+## Knowing the passwords across runs
+
+A run with changes leaves passwords behind that the next run, perhaps with other generators, must know. These
+options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| A state file of changed accounts | It is lost with a machine or a killed run, and depends on the number of shards. |
+| Change A to B, and restore A later | A killed run leaves accounts at B. A reused password blurs the revocation check. |
+| Two alternating passwords, probed at the start | Each probe costs a guess; eight runs in an hour lock the account. |
+| Derive the password from the version, read from a peer port | `load` would need operators' private keys. |
+| Change to the same text | Equal work for the nodes, but no test that an old password fails. |
+
+Chosen: each run registers its own accounts, 20 for each change per second, and changes only those. Preloaded
+accounts are constant, so the checker knows every initial state. The cost is a few seconds of preparation, and
+that changed records are in the page cache, which a cold account among 40 million might not be.
+
+The botnet leaves state too: an attacked account stays at its limit for an hour. Device keys therefore derive from
+the seed, every odd account logs in with its key, and only odd accounts are attacked.
+
+## Threads
+
+"Quiet" is an otherwise idle machine with 32 AMD EPYC vCPUs and no IFMA, which also ran the five nodes; versions
+alternated, three runs each. "Shared" is a machine with IFMA and a load average of 25 to 65 from other work.
+
+The first design had one runtime per thread (last at `595a5cc`), on the guess that work stealing would cost too
+much CPU. But a login is about 4 ms of work, so clients that stand for separate devices queued behind each other
+while other threads were idle. Commit `881f66c` uses one work-stealing runtime and a thread that only keeps time.
+Quiet, with fresh connections:
+
+| Load | Figure | Runtime per thread | Work stealing |
+|---|---|---|---|
+| 500/s on 3 threads | p50, ms | 11.7, 11.0, 9.0 | 6.9, 6.2, 6.0 |
+| | p99, ms | 50.6, 51.6, 44.9 | 29.1, 17.4, 19.6 |
+| | Scheduling lag p99, ms | 13.4, 13.7, 12.2 | 1.2, 1.2, 1.2 |
+| | CPU per login, us | 4,228, 4,135, 3,792 | 4,434, 4,185, 4,083 |
+| 3,000/s | p99, ms | 1,007, 534, 237 | 484, 110, 38 |
+
+The host took 23 to 104 s of CPU time from each of the first two pairs of runs, and 2 to 3 s from the third. The
+gain also includes the time-keeping thread and, at 3,000/s, 32 threads in place of 16; they were not separated.
+
+## CPU per login with fresh connections
+
+| Change | Its own gain |
+|---|---|
+| P-256 certificates in place of `rcgen`'s default P-384 | P-384 was over a third of the profile. Not timed alone. |
+| Validate a chain once per second and node | Shared, four runs: 3,485 to 3,709 us without, 3,017 to 3,459 with |
+| mimalloc | None measurable: 2,985 to 3,429 us without, 3,017 to 3,459 with. The profile had suggested 10%. |
+| These three together | Quiet, 1,000/s: 5,936 to 6,434 us before, 3,872 to 4,032 after |
+| The SIMD back end | Shared, one run: 4,985 us without, 3,828 with |
+| TLS `Finished` and the start request in one packet | 11.2 to 9.2 TCP segments per connection; CPU unchanged (3,212 and 3,217 us) |
+
+The second change favours a long-lived client: a real device validates five chains for its one login. The nodes'
+work is the same.
+
+What remains is flat (shared, IFMA): kernel 32%, a third of it wake-ups; OPAQUE and Ed25519 20%; the handshake's P-256
+signature 13%; X25519 8%; allocation 6%; nothing else above 4%. Batching the client's X25519, or tables for the
+operators' static keys, would each give about 4% by estimate, and were not built.
+
+## 5,000 logins/s and 100 changes/s on one machine
+
+Quiet, without IFMA, for 8 or 10 s:
+
+| Commit | Connections | Logins that succeeded | p99, ms |
+|---|---|---|---|
+| `e23047a` | reused | all, in three runs | 319, 131, 62 |
+| `881f66c` | reused | 85%, 100%, 100% | infinite, 1,652, 51 |
+| `e23047a` | fresh | 87%, 91%, 94% | infinite |
+| `881f66c` | fresh | 71%, 88%, 96% | infinite |
+
+The second and fourth rows are the runs from which the host took CPU time. Fresh connections miss on this
+processor: 3.9 ms in the generator and 5 x 0.65 ms in the nodes need 36 vCPUs. No run had a wrong result.
+
+## A paused operator
+
+Sockets are limited per operator, so that a paused one cannot use up the descriptors. A test with a limit of 1,024
+descriptors still dropped 23% of 1,000 logins/s: a finished login waited 500 ms for the paused operator and kept
+its connections to the other four. The client now closes those at once, after which the same test had no failure (shared, p99 8.7 ms).
+
+The default Argon2id profile runs its four lanes in parallel, which takes a small generator's cores from all other
+clients. The sample of such clients now shares one thread of the lowest priority, so its latency is an upper bound.
