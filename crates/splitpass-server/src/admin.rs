@@ -178,3 +178,14 @@ impl AdminRequest {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<AdminRequest>("admin-request");
+        splitpass_fixtures::check_encoding::<AdminResponse>("admin-response");
+    }
+}

@@ -10,6 +10,8 @@ mod config;
 mod environment;
 mod error;
 mod files;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod https;
 mod logging;
 mod monitoring;

@@ -122,7 +122,11 @@ impl Clients {
         let log_in = |account| {
             let clients = Arc::clone(&self);
             let task = tokio::spawn(async move {
-                let build_caller = |operators: &_| clients.build_caller(operators);
+                // Isolated nodes decide no write, so each refresh would only hold five connections.
+                let build_caller = |operators: &_| Caller {
+                    refresh_at_login: false,
+                    ..clients.build_caller(operators)
+                };
                 clients.workload.log_in_on_subsets(account, &SUBSETS, build_caller).await;
             });
             async { task.await.expect("the logins do not panic") }

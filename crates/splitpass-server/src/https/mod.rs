@@ -2,7 +2,7 @@
 
 mod connection;
 mod handshake;
-mod request;
+pub(crate) mod request;
 mod response;
 
 use std::io::{ErrorKind, Read};

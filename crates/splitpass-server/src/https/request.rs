@@ -9,31 +9,31 @@ use http::StatusCode;
 use httparse::{Header, Status};
 use splitpass_protocol::message::{MAX_REQUEST_BYTES, REQUEST_PATH};
 
-pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
+pub(crate) const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_HEADER_COUNT: usize = 64;
 
 /// What the node needs of a valid head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Head {
-    pub(super) head_length: usize,
-    pub(super) body_length: usize,
-    pub(super) is_preflight: bool,
+pub(crate) struct Head {
+    pub(crate) head_length: usize,
+    pub(crate) body_length: usize,
+    pub(crate) is_preflight: bool,
     /// The client does not keep the connection alive.
-    pub(super) is_last: bool,
+    pub(crate) is_last: bool,
 }
 
 /// Why the bytes on a connection are not a request.
 #[derive(Debug)]
-pub(super) struct HttpError {
-    pub(super) status: StatusCode,
-    pub(super) reason: String,
+pub(crate) struct HttpError {
+    pub(crate) status: StatusCode,
+    pub(crate) reason: String,
 }
 
 /// The headers that were parsed, even if the head is incomplete or invalid.
-pub(super) struct Headers<'a>([Header<'a>; MAX_HEADER_COUNT]);
+pub(crate) struct Headers<'a>([Header<'a>; MAX_HEADER_COUNT]);
 
 /// Parses the start of `bytes`. The result is `None` if the head is incomplete.
-pub(super) fn parse_head<'a>(
+pub(crate) fn parse_head<'a>(
     bytes: &'a [u8],
     headers: &mut Headers<'a>,
 ) -> Result<Option<Head>, HttpError> {
@@ -65,28 +65,28 @@ pub(super) fn parse_head<'a>(
 }
 
 impl Head {
-    pub(super) fn get_request_length(&self) -> usize {
+    pub(crate) fn get_request_length(&self) -> usize {
         self.head_length + self.body_length
     }
 }
 
 impl HttpError {
-    pub(super) fn new(status: StatusCode, reason: impl Into<String>) -> Self {
+    pub(crate) fn new(status: StatusCode, reason: impl Into<String>) -> Self {
         Self { status, reason: reason.into() }
     }
 }
 
 impl<'a> Headers<'a> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self([httparse::EMPTY_HEADER; MAX_HEADER_COUNT])
     }
 
-    pub(super) fn get_origin(&self) -> Option<&'a [u8]> {
+    pub(crate) fn get_origin(&self) -> Option<&'a [u8]> {
         self.iter_values("origin").next()
     }
 
     /// Iterates over `X-Forwarded-For` from its last entry to the last one that is not an address.
-    pub(super) fn iter_forwarded_addresses(&self) -> impl Iterator<Item = IpAddr> {
+    pub(crate) fn iter_forwarded_addresses(&self) -> impl Iterator<Item = IpAddr> {
         self.iter_list("x-forwarded-for").rev().map_while(|entry| {
             let entry = str::from_utf8(entry).ok()?;
             entry.parse().or_else(|_| entry.parse().map(|address: SocketAddr| address.ip())).ok()

@@ -9,21 +9,21 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 /// Each side sends a frame at least this often.
-pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that delivers no byte for this long is closed, so that TCP's retransmission backoff
 /// does not outlast a partition and a paused peer holds no memory.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const BUFFER_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 13;
 
-pub(super) struct Frame {
-    pub(super) kind: FrameKind,
-    pub(super) call_id: u64,
-    pub(super) payload: Vec<u8>,
+pub(crate) struct Frame {
+    pub(crate) kind: FrameKind,
+    pub(crate) call_id: u64,
+    pub(crate) payload: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FrameKind {
+pub(crate) enum FrameKind {
     Keepalive,
     /// Holds a `PeerRequest`.
     Request,
@@ -34,10 +34,10 @@ pub(super) enum FrameKind {
     Response,
 }
 
-pub(super) struct FrameReader<R>(BufReader<R>);
+pub(crate) struct FrameReader<R>(BufReader<R>);
 
 impl Frame {
-    pub(super) fn new_empty(kind: FrameKind, call_id: u64) -> Self {
+    pub(crate) fn new_empty(kind: FrameKind, call_id: u64) -> Self {
         Self { kind, call_id, payload: Vec::new() }
     }
 }
@@ -48,11 +48,11 @@ impl FrameKind {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub(super) fn new(reader: R) -> Self {
+    pub(crate) fn new(reader: R) -> Self {
         Self(BufReader::with_capacity(BUFFER_BYTES, reader))
     }
 
-    pub(super) async fn read_frame(&mut self) -> io::Result<Frame> {
+    pub(crate) async fn read_frame(&mut self) -> io::Result<Frame> {
         let mut header = [0; HEADER_BYTES];
         self.fill_buffer(&mut header).await?;
         let [kind, call_id @ .., a, b, c, d] = header;
@@ -80,7 +80,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-pub(super) fn check_length(length: usize) -> io::Result<()> {
+pub(crate) fn check_length(length: usize) -> io::Result<()> {
     if length > MAX_PEER_MESSAGE_BYTES {
         let reason = format!("a message of {length} bytes exceeds {MAX_PEER_MESSAGE_BYTES}");
         return Err(io::Error::other(reason));
@@ -91,7 +91,7 @@ pub(super) fn check_length(length: usize) -> io::Result<()> {
 /// Writes the frame that `prepare` makes of each item in `queue`, and keepalives in between.
 ///
 /// Items that are queued together share a system call. Returns when `queue` is closed.
-pub(super) async fn write_frames<Item>(
+pub(crate) async fn write_frames<Item>(
     writer: impl AsyncWrite + Unpin,
     queue: &mut mpsc::Receiver<Item>,
     mut prepare: impl FnMut(Item) -> Option<Frame>,

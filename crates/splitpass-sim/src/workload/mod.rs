@@ -49,6 +49,8 @@ pub struct Caller {
     pub stretch_delay: Duration,
     /// Whether the client is the owner's usual device.
     pub has_device_state: bool,
+    /// Whether a login may go on to replace an outdated credential.
+    pub refresh_at_login: bool,
 }
 
 /// Records an operation when dropped: as abandoned, unless it got an outcome.
@@ -70,7 +72,14 @@ impl Caller {
         operators: &[OperatorIndex],
     ) -> Self {
         let operators = operators.to_vec();
-        Self { cluster, platform, operators, stretch_delay: Duration::ZERO, has_device_state: true }
+        Self {
+            cluster,
+            platform,
+            operators,
+            stretch_delay: Duration::ZERO,
+            has_device_state: true,
+            refresh_at_login: true,
+        }
     }
 }
 
@@ -154,7 +163,8 @@ impl Workload {
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
         let platform =
             Arc::new(SlowPlatform::new(Arc::clone(&caller.platform), caller.stretch_delay));
-        let config = Simulation::build_client_config(&caller.operators);
+        let mut config = Simulation::build_client_config(&caller.operators);
+        config.refresh_at_login = caller.refresh_at_login;
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
         let mut recording = self.start_recording(account, action, &caller.operators);
         let (mut device, write_count) = self.accounts[account].lock().begin(action);

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod client;
+mod formats;
 mod harness;
 mod login;
 mod recovery;

@@ -310,4 +310,10 @@ pub(super) mod tests {
         assert!(log.roll_back(&other));
         assert_eq!(log.get_entries(), [second]);
     }
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Vec<Entry>>("row-attempts");
+        splitpass_fixtures::check_encoding::<Vec<EntryKey>>("row-confirmations");
+    }
 }

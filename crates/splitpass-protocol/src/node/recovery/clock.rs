@@ -308,3 +308,13 @@ fn convert_duration(duration: Duration) -> i64 {
 fn convert_timestamp(timestamp: Timestamp) -> i64 {
     timestamp.0.min(MAX_TIME_MS) as i64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<ClockRow>("row-clock");
+    }
+}

@@ -353,3 +353,13 @@ fn write_row(
 fn build_row_key(partition: Partition) -> Vec<u8> {
     [b"recovery/partition/".as_slice(), &partition.0.to_be_bytes()].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<PartitionRow>("row-partition");
+    }
+}

@@ -316,4 +316,10 @@ mod tests {
         assert!(lacks(build_run(5, 9), 21), "the log never reached this run");
         assert!(!lacks(build_run(2, 9), 5), "the log has forgotten this run");
     }
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<RunLog>("row-runs");
+        splitpass_fixtures::check_encoding::<SignedPosition>("row-position");
+    }
 }

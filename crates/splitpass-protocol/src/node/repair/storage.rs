@@ -19,7 +19,7 @@ use crate::node::{Node, NodeParameters, StoreError, Table, WriteBatch};
 use crate::{AccountId, OPERATOR_COUNT};
 
 /// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RecordRow {
     version: u64,
     digest: Digest,
@@ -251,4 +251,18 @@ impl<'a> RecordBatch<'a> {
 pub(super) fn parse_key<const N: usize>(key: &[u8]) -> Result<[u8; N], DecodeError> {
     key.try_into()
         .map_err(|_| DecodeError::Malformed(format!("a key has {} bytes, not {N}", key.len())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<LoginRecord>("row-login");
+        splitpass_fixtures::check_encoding::<RecordRow>("row-record");
+        splitpass_fixtures::check_encoding::<Bucket>("row-digest");
+        splitpass_fixtures::check_encoding::<FeedCursor>("row-feed-cursor");
+        splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("row-feed");
+    }
 }

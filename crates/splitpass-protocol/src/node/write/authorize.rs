@@ -171,4 +171,9 @@ mod tests {
     fn placeholder_key_reaches_signature_verification() {
         assert!(VerifyingKey::parse(&PLACEHOLDER_KEY).is_ok());
     }
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Approval>("row-approval");
+    }
 }

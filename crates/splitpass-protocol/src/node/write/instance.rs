@@ -118,3 +118,13 @@ fn verify_import(node: &Node, account: &AccountId, state: &AcceptorState) -> Res
     verify_authorization(node, &state.authorization, now)?;
     state.accepted.iter().try_for_each(|it| it.verify_proposal(node, KeyPolicy::Historical))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<AcceptorState>("row-instance");
+    }
+}
