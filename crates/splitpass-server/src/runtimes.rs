@@ -82,7 +82,8 @@ impl Worker {
     fn start(index: usize) -> io::Result<Self> {
         // The log thread wakes tasks through the global queue. By default a busy worker serves that
         // queue once in 31 polls, so durable replies would wait behind new connections, unmeasured.
-        let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
+        let runtime =
+            Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread =

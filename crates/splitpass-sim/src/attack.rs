@@ -88,7 +88,7 @@ impl Attacker {
             self.run_action(account, REGISTRATION, all).await;
         }
         simulation.sleep(Duration::from_secs(1)).await;
-        for round in 0..ROUND_COUNT {
+        for (round, subset) in SUBSETS.into_iter().enumerate().take(ROUND_COUNT) {
             match attack {
                 Attack::BurstsAcrossPowerLoss => {
                     self.send_burst().await;
@@ -100,7 +100,7 @@ impl Attacker {
                 }
                 Attack::BurstsAcrossDiskLoss => {
                     self.send_burst().await;
-                    for operator in SUBSETS[round] {
+                    for operator in subset {
                         self.restart(&[operator], Simulation::wipe).await;
                     }
                 }

@@ -28,6 +28,8 @@ use crate::load::{Connections, create_platform};
 const OPERATIONS_PER_ACCOUNT: u64 = 25;
 /// Operations on the newest accounts overlap each other.
 const CONTENDED_ACCOUNT_COUNT: usize = 16;
+/// Most accounts are registered this many accounts before their turn. The others by a race.
+const REGISTRATION_LEAD: usize = 128;
 /// Operations on recent accounts span several faults.
 const RECENT_ACCOUNT_COUNT: usize = 2048;
 /// Guesses go to the newest accounts whose index is a multiple of this number.
@@ -35,8 +37,10 @@ const GUESSED_ACCOUNT_INTERVAL: usize = 512;
 const GUESSED_ACCOUNT_COUNT: usize = 16;
 /// The bound on concurrent operations, so that an outage does not end in an overload.
 const MAX_OPERATION_COUNT: usize = 384;
+/// The bound on those that contact only three operators, which wait out each fault of one of them.
+const MAX_SUBSET_OPERATION_COUNT: usize = 48;
 /// The number of accounts whose final logins run at once.
-const FINAL_LOGIN_CONCURRENCY: usize = 32;
+const FINAL_LOGIN_CONCURRENCY: usize = 64;
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 const TICK_COUNT_PER_S: u32 = 100;
 
@@ -47,6 +51,7 @@ pub(super) struct Clients {
     updater: Client,
     pooled_platform: Arc<dyn Platform>,
     fresh_platform: Arc<dyn Platform>,
+    subset_permits: Semaphore,
     operation_count: u64,
     rate: f64,
     shard: Shard,
@@ -85,6 +90,7 @@ impl Clients {
             first_cluster: cluster,
             pooled_platform,
             fresh_platform: create_platform(Connections::Fresh, MAX_OPERATION_COUNT),
+            subset_permits: Semaphore::new(MAX_SUBSET_OPERATION_COUNT),
             operation_count,
             rate: f64::from(arguments.rate.get()) / f64::from(shard.count),
             shard,
@@ -107,7 +113,7 @@ impl Clients {
             }
             let (clients, permit) = (Arc::clone(&self), Arc::clone(&permits).acquire_owned().await);
             tokio::spawn(async move {
-                clients.run_operation((index / OPERATIONS_PER_ACCOUNT) as usize).await;
+                clients.run_operation(index).await;
                 drop(permit);
             });
         }
@@ -152,12 +158,16 @@ impl Clients {
         }
     }
 
-    async fn run_operation(&self, newest_account: usize) {
+    async fn run_operation(&self, index: u64) {
+        let newest_account = (index / OPERATIONS_PER_ACCOUNT) as usize;
+        let future_account =
+            (newest_account + REGISTRATION_LEAD).min(self.workload.count_accounts() - 1);
         let draw_recent =
             |newest: usize, count: usize| random_range((newest + 1).saturating_sub(count)..=newest);
         let guessed_account = GUESSED_ACCOUNT_INTERVAL
             * draw_recent(newest_account / GUESSED_ACCOUNT_INTERVAL, GUESSED_ACCOUNT_COUNT);
         let account = match random_range(0..1000) {
+            0..900 if index.is_multiple_of(OPERATIONS_PER_ACCOUNT) => future_account,
             0..30 => {
                 let Caller { cluster, platform, .. } = self.build_caller(&OperatorIndex::ALL);
                 return self.workload.run_guess(cluster, platform, guessed_account).await;
@@ -167,7 +177,8 @@ impl Clients {
             400..900 => draw_recent(newest_account, RECENT_ACCOUNT_COUNT),
             _ => random_range(0..=newest_account),
         };
-        let subset = SUBSETS.choose(&mut rand::rng()).filter(|_| random_bool(0.1));
+        let permit = random_bool(0.1).then(|| self.subset_permits.try_acquire().ok()).flatten();
+        let subset = SUBSETS.choose(&mut rand::rng()).filter(|_| permit.is_some());
         let mut caller = self.build_caller(subset.map_or(&OperatorIndex::ALL[..], |it| it));
         if random_bool(0.1) {
             caller.platform = Arc::clone(&self.fresh_platform);
