@@ -1,4 +1,5 @@
 //! Committed samples of the messages, and committed data directories that must keep working.
+#![allow(clippy::unwrap_used)]
 
 use std::fs;
 use std::path::Path;
