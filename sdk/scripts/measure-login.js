@@ -29,13 +29,14 @@ async function measurePage({ cluster, password, loginCount }) {
   let client;
   const creation = await measure(async () => {
     client = await (await import("/browser/index.js")).Client.create({ cluster });
-    client.preconnect("alice");
   });
+  await sleep(100); // The user moves to the password field.
+  const preconnection = await measure(() => client.preconnect("alice"));
   await sleep(1000); // The user types the password.
   const logins = [];
   while (logins.length < loginCount)
     logins.push(await measure(() => client.login("alice", password)));
-  return { creation, logins };
+  return { creation, preconnection, logins };
 }
 
 function summarize(values) {
@@ -61,7 +62,8 @@ while (results.length < Number(process.argv[2] ?? 10)) {
 }
 await Promise.all([browser.close(), cluster.stop()]);
 const phases = {
-  "import, create and preconnect": results.map(({ creation }) => creation),
+  "import and create": results.map(({ creation }) => creation),
+  preconnect: results.map(({ preconnection }) => preconnection),
   "first login of a page": results.map(({ logins }) => logins[0]),
   "later logins": results.flatMap(({ logins }) => logins.slice(1)),
 };
