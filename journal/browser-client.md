@@ -5,6 +5,17 @@
 The targets: a login within 400 ms with the default Argon2 profile, and no block of the page longer than 50 ms.
 `sdk/scripts/measure-login.js` measures both. All times here are from Chromium on a shared 32-core Zen 5 machine.
 
+The last run, of ten pages at a load average of about 65, in ms:
+
+| | Minimum | Median | Maximum | Longest block |
+|---|---|---|---|---|
+| Import and `Client.create` | 92 | 110 | 131 | 33 |
+| First login of a page | 319 | 499 | 532 | 41 |
+| Later logins | 278 | 435 | 501 | 34 |
+
+The blocks meet their target. The median login misses it on this machine, and no idle machine was measured. Loading and `preconnect` in
+one task blocked for up to 81 ms, so the example calls `preconnect` when the password field gets the focus.
+
 **Only Argon2id runs in a worker.** The alternative, the whole client in the worker, was not built: Argon2id would stall its timers and
 replies. A profile of logins with the minimal Argon2 profile showed 20 to 55 ms of main-thread work per login, spread over its
 replies. The first measurement showed blocks of over 100 ms, but it began while Chromium was still starting the page's process, at a

@@ -1,6 +1,6 @@
 # The size of the npm package
 
-The goal was an archive of at most 200 KB. **It is not met: the archive has 372 KB.** The guess behind the goal came from a module with
+The goal was an archive of at most 200 KB. **It is not met: the archive has 373 KB.** The guess behind the goal came from a module with
 only the cryptography (104 KB gzipped, `argon2-and-wasm-size.md`). The protocol logic and Unicode are each about as large.
 
 ## Where the bytes are
