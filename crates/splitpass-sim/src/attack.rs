@@ -29,8 +29,8 @@ const CHANGE: Action = Action::Change { password: 1, new_password: 2 };
 /// One attacker's strategy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
-    /// Uses up the guess limit, and again after each power loss that follows at once.
-    BurstsAcrossPowerLoss,
+    /// Guesses, and cuts the power of the three operators right after each answer.
+    GuessesAcrossPowerLoss,
     /// Uses up the guess limit, and again after each login of the owner.
     BurstsAcrossLogins,
     /// Uses up the guess limit, and again after three operators in turn have lost their disks.
@@ -71,7 +71,7 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
 impl Attack {
     /// Every attack.
     pub const ALL: [Self; 7] = [
-        Self::BurstsAcrossPowerLoss,
+        Self::GuessesAcrossPowerLoss,
         Self::BurstsAcrossLogins,
         Self::BurstsAcrossDiskLoss,
         Self::EarlyAnswers,
@@ -90,9 +90,11 @@ impl Attacker {
         simulation.sleep(Duration::from_secs(1)).await;
         for (round, subset) in SUBSETS.into_iter().enumerate().take(ROUND_COUNT) {
             match attack {
-                Attack::BurstsAcrossPowerLoss => {
-                    self.send_burst().await;
-                    self.restart(all, Simulation::crash).await;
+                Attack::GuessesAcrossPowerLoss => {
+                    for operators in &SUBSETS[..OPERATOR_COUNT] {
+                        self.send_guess(operators).await;
+                        self.restart(operators, Simulation::crash).await;
+                    }
                 }
                 Attack::BurstsAcrossLogins => {
                     self.send_burst().await;
@@ -113,10 +115,13 @@ impl Attacker {
     }
 
     async fn send_burst(&self) {
-        // More guesses would wait for room, which gives the disks time to sync.
         for operators in &SUBSETS[..OPERATOR_COUNT * OPEN_LIMIT / THRESHOLD] {
-            self.workload.run_prepared_guess(self.prepare_guess(0), 0, operators, false).await;
+            self.send_guess(operators).await;
         }
+    }
+
+    async fn send_guess(&self, operators: &[OperatorIndex]) {
+        self.workload.run_prepared_guess(self.prepare_guess(0), 0, operators, false).await;
     }
 
     async fn combine_early_answers(&self, renews_timestamp: bool) {

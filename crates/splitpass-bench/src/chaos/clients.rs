@@ -39,6 +39,9 @@ const GUESSED_ACCOUNT_COUNT: usize = 16;
 const MAX_OPERATION_COUNT: usize = 384;
 /// The bound on those that contact only three operators, which wait out each fault of one of them.
 const MAX_SUBSET_OPERATION_COUNT: usize = 48;
+/// The bounds on open connections to one operator.
+pub(super) const MAX_POOLED_CONNECTION_COUNT: usize = 2 * MAX_OPERATION_COUNT;
+pub(super) const MAX_FRESH_CONNECTION_COUNT: usize = MAX_OPERATION_COUNT / 2;
 /// The number of accounts whose final logins run at once.
 const FINAL_LOGIN_CONCURRENCY: usize = 64;
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
@@ -74,7 +77,7 @@ impl Clients {
         let cluster = Arc::new(read_cluster(cluster_path)?);
         let shard = arguments.shard;
         let operation_count = shard.split_count(arguments.operations.get().into());
-        let pooled_platform = create_platform(Connections::Reused, 2 * MAX_OPERATION_COUNT);
+        let pooled_platform = create_platform(Connections::Reused, MAX_POOLED_CONNECTION_COUNT);
         Ok(Self {
             workload: Workload::new(
                 format!("chaos-{:016x}-", rand::random::<u64>()),
@@ -89,7 +92,7 @@ impl Clients {
             ),
             first_cluster: cluster,
             pooled_platform,
-            fresh_platform: create_platform(Connections::Fresh, MAX_OPERATION_COUNT),
+            fresh_platform: create_platform(Connections::Fresh, MAX_FRESH_CONNECTION_COUNT),
             subset_permits: Semaphore::new(MAX_SUBSET_OPERATION_COUNT),
             operation_count,
             rate: f64::from(arguments.rate.get()) / f64::from(shard.count),

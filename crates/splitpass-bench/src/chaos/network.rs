@@ -11,14 +11,20 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_server::ListenConfig;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
+
+use super::clients::{MAX_FRESH_CONNECTION_COUNT, MAX_POOLED_CONNECTION_COUNT};
 
 const NODE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+/// The bound on clients' connections to one operator. Those that a client abandons during a fault
+/// stay open until its end, and would use up the process's descriptors.
+const MAX_CLIENT_CONNECTION_COUNT: usize = MAX_POOLED_CONNECTION_COUNT + MAX_FRESH_CONNECTION_COUNT;
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,13 +43,21 @@ pub(super) struct Network {
     runtime: Handle,
     /// The blocked links, by the operator whose fault they are.
     blocked_links: watch::Sender<BTreeMap<u8, BTreeSet<Link>>>,
+    client_permits: [Arc<Semaphore>; OPERATOR_COUNT],
     /// The process of each node, by operator and node.
     pub(super) process_ids: Mutex<BTreeMap<(u8, u16), u32>>,
 }
 
 impl Network {
     pub(super) fn new(runtime: Handle) -> Self {
-        Self { runtime, blocked_links: watch::Sender::default(), process_ids: Mutex::default() }
+        Self {
+            runtime,
+            client_permits: std::array::from_fn(|_| {
+                Arc::new(Semaphore::new(MAX_CLIENT_CONNECTION_COUNT))
+            }),
+            blocked_links: watch::Sender::default(),
+            process_ids: Mutex::default(),
+        }
     }
 
     /// Starts proxies on the addresses in `listen`, and replaces these with the node's new ones.
@@ -59,8 +73,15 @@ impl Network {
             self.runtime.spawn(async move {
                 loop {
                     let (stream, _) = listener.accept().await.expect("the proxy can accept");
-                    let network = Arc::clone(&network);
-                    tokio::spawn(network.forward(stream, is_for_peers, operator, address));
+                    let permits = Arc::clone(&network.client_permits[usize::from(operator) - 1]);
+                    let permit =
+                        if is_for_peers { None } else { Some(permits.acquire_owned().await) };
+                    let copy =
+                        Arc::clone(&network).forward(stream, is_for_peers, operator, address);
+                    tokio::spawn(async move {
+                        copy.await.ok();
+                        drop(permit);
+                    });
                 }
             });
         }
