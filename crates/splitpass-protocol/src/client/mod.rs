@@ -29,7 +29,7 @@ pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng,
 pub use recovery_code::RecoveryCode;
 
 use self::exchange::{Event, Exchange};
-use self::login::{Proof, prove_password};
+use self::login::{Handshake, Proof, prove_password};
 use self::operation::Operation;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword, Write};
@@ -221,7 +221,8 @@ impl Client {
 
         let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
-        let proof = prove_password(&mut operation, &oprf_input, purpose, device).await?;
+        let handshake = Handshake::start(&operation, &oprf_input)?;
+        let proof = prove_password(&mut operation, handshake, purpose, device).await?;
         let Statement::Session(claims) = proof.certified.statement.clone() else {
             return Err(ClientError::build_wrong_statement_error());
         };
@@ -347,14 +348,13 @@ impl Client {
             && let Some(device_key) = proof.unwrap_device_key()
             && let Some(guard) = self.shared.begin_refresh(operation.account)
         {
-            let client = self.clone();
+            let (client, handshake) = (self.clone(), proof.handshake.clone());
             self.spawn(async move {
-                let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
                 let mut device = DeviceState::default();
                 device.set_device_key(Some(device_key.clone()));
                 let new_password =
                     NewPassword { username: &username, password: &password, device_key };
-                let authority = Authority::Refresh(&oprf_input, version);
+                let authority = Authority::Refresh(&handshake, version);
                 let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
                 let result =
                     client.set_password(new_password, build_value, authority, None, device);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use splitpass_crypto::SigningKey;
 
 use super::exchange::{Event, Exchange, OperatorReply};
-use super::login::prove_password;
+use super::login::{Handshake, prove_password};
 use super::operation::Operation;
 use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
 use super::{
@@ -28,8 +28,8 @@ const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) enum Authority<'a> {
     /// The OPRF input of the current password.
     Password(&'a [u8]),
-    /// As [`Self::Password`], for a refresh of the given version only.
-    Refresh(&'a [u8], u64),
+    /// The handshake of a completed login, for a refresh of that login's version only.
+    Refresh(&'a Handshake, u64),
     Registration(Option<&'a Grant>),
     RecoveryKey(&'a SigningKey),
 }
@@ -150,10 +150,12 @@ impl Write<'_> {
         let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
         match self.authority {
             Authority::Password(input) => {
-                authorize_by_login(operation, input, intent, device).await
+                let handshake = Handshake::start(operation, input)?;
+                authorize_by_login(operation, handshake, intent, device).await
             }
-            Authority::Refresh(input, version) => {
-                let certified = authorize_by_login(operation, input, intent, device).await?;
+            Authority::Refresh(handshake, version) => {
+                let certified =
+                    authorize_by_login(operation, handshake.clone(), intent, device).await?;
                 let is_same_version = certified.statement.instance.version == version + 1;
                 is_same_version.then_some(certified).ok_or(ClientError::Conflict)
             }
@@ -182,11 +184,11 @@ impl Write<'_> {
 
 async fn authorize_by_login(
     operation: &mut Operation,
-    oprf_input: &[u8],
+    handshake: Handshake,
     intent: WriteIntent,
     device: Option<&mut DeviceState>,
 ) -> Result<Certified<Authorization>, ClientError> {
-    let proof = prove_password(operation, oprf_input, Purpose::Write(intent), device).await?;
+    let proof = prove_password(operation, handshake, Purpose::Write(intent), device).await?;
     match proof.certified {
         Certified { statement: Statement::Write(statement), signatures } => {
             Ok(Certified { statement, signatures })

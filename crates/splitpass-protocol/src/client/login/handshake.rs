@@ -17,8 +17,9 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 /// The most Argon2id results that one login keeps: one per subset of three operators.
 const MAX_STRETCHED_COUNT: usize = 10;
 
-/// One blinded element, which every retry of the login reuses.
-pub(super) struct Handshake {
+/// One blinded element, which every retry of the login reuses, and so does its refresh.
+#[derive(Clone)]
+pub(in crate::client) struct Handshake {
     login: ClientLogin,
     /// The epoch of each 3DH key in `login`.
     key_epochs: [u32; OPERATOR_COUNT],
@@ -84,7 +85,7 @@ impl Handshake {
     }
 
     /// Tries the first three of `candidates`, and the other subsets if they would give other outputs.
-    pub async fn search(
+    pub(super) async fn search(
         &mut self,
         exchange: &mut Exchange<Step>,
         profile: Argon2Profile,
@@ -112,7 +113,7 @@ impl Handshake {
     }
 
     /// Completes the handshake of each candidate that holds `envelope` and has a valid MAC.
-    pub fn finish(
+    pub(super) fn finish(
         &self,
         envelope: &OpenedEnvelope,
         candidates: &[&Candidate],

@@ -10,7 +10,8 @@ use splitpass_crypto::{
     ClientSession, Digest, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
 
-use self::handshake::{Candidate, Handshake, SearchResult};
+pub(super) use self::handshake::Handshake;
+use self::handshake::{Candidate, SearchResult};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
@@ -34,6 +35,7 @@ pub(super) struct Proof {
     /// The lowest of the signers' values, so that two operators cannot prevent refreshes. Not zero.
     pub refresh_interval: u32,
     pub wrapped_device_key: WrappedDeviceKey,
+    pub handshake: Handshake,
     envelope: OpenedEnvelope,
 }
 
@@ -106,14 +108,14 @@ struct Rejection {
     is_consistent: bool,
 }
 
-/// Proves the password in `oprf_input`. The attempt's cleanup continues in the background.
+/// Proves the password in `handshake`. The attempt's cleanup continues in the background.
 pub(super) async fn prove_password(
     operation: &mut Operation,
-    oprf_input: &[u8],
+    handshake: Handshake,
     purpose: Purpose,
     device: Option<&mut DeviceState>,
 ) -> Result<Proof, ClientError> {
-    let mut login = Login::new(operation.clone(), oprf_input, purpose, device.as_deref())?;
+    let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref());
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
     match (&result, device) {
@@ -147,11 +149,10 @@ impl Proof {
 impl Login {
     fn new(
         operation: Operation,
-        oprf_input: &[u8],
+        handshake: Handshake,
         purpose: Purpose,
         device: Option<&DeviceState>,
-    ) -> Result<Self, ClientError> {
-        let handshake = Handshake::start(&operation, oprf_input)?;
+    ) -> Self {
         let blinded_element = handshake.get_ke1().get_blinded_element();
         let mut reserve_keys: Vec<ReserveKey> = Vec::new();
         if let Some(device) = device {
@@ -162,7 +163,7 @@ impl Login {
                 reserve_keys.push((key.clone(), ReserveProof::Device));
             }
         }
-        Ok(Self {
+        Self {
             handshake,
             attempt: AttemptId::derive(
                 operation.cluster.get_id(),
@@ -188,7 +189,7 @@ impl Login {
             payloads: SignatureCollector::default(),
             refresh_interval: u32::MAX,
             exchange: Exchange::new(operation),
-        })
+        }
     }
 
     async fn run(&mut self) -> Result<Proof, ClientError> {
@@ -323,6 +324,7 @@ impl Login {
             argon2_profile,
             refresh_interval,
             wrapped_device_key,
+            handshake: self.handshake.clone(),
             envelope,
         })
     }

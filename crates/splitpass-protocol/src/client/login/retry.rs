@@ -108,7 +108,7 @@ impl Login {
     }
 
     pub(super) fn build_deadline_error(&self) -> ClientError {
-        if self.rejection.is_some_and(Rejection::is_credible) {
+        if self.rejection.is_some() {
             return ClientError::InvalidCredentials;
         }
         self.build_throttled_error().unwrap_or_else(|| self.exchange.build_unavailable_error())
@@ -116,7 +116,9 @@ impl Login {
 
     /// Returns whether more answers could not turn `rejection` into a success, or are not awaited.
     fn is_final(&self, rejection: Rejection) -> bool {
-        if rejection.context != self.context || !rejection.is_credible() {
+        // After a proven lie, a missing operator may be the third honest one.
+        let is_credible = rejection.is_consistent || rejection.members.count() == OPERATOR_COUNT;
+        if rejection.context != self.context || !is_credible {
             return false;
         }
         // These may answer once the client has other epochs or a newer cluster.json.
@@ -161,12 +163,5 @@ impl Login {
         delays.sort_unstable();
         let retry_after_s = delays.get(THRESHOLD - 1).copied().filter(|delay| *delay > 0)?;
         Some(ClientError::Throttled { retry_after_s })
-    }
-}
-
-impl Rejection {
-    /// Returns `false` if an operator has lied and three honest ones may not have answered.
-    fn is_credible(self) -> bool {
-        self.is_consistent || self.members.count() == OPERATOR_COUNT
     }
 }

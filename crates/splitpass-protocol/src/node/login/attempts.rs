@@ -185,6 +185,13 @@ impl AttemptLog {
         }
     }
 
+    /// Moves the entry of `old_key` to `new_key`, which tests the same guess.
+    pub(super) fn replace_key(&mut self, old_key: EntryKey, new_key: EntryKey) {
+        for entry in self.0.iter_mut().filter(|entry| entry.key == old_key) {
+            entry.key = new_key;
+        }
+    }
+
     /// Returns the proof that the entry of `key` has after a request with `proof`.
     pub(super) fn merge_proof(
         &self,

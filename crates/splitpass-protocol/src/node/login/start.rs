@@ -145,6 +145,20 @@ impl Start<'_> {
         ProofVerifier { keys: &self.keys, account: &self.account, record }
     }
 
+    /// Loads the log. A refresh keeps the password, so a retry across one renews its entry as `key`.
+    fn load_log(&self, key: EntryKey) -> Result<AttemptLog, StoreError> {
+        let mut log = AttemptLog::load(self.node, &self.account)?;
+        let previous_key = EntryKey { version: key.version.wrapping_sub(1), ..key };
+        if log.find_entry(&previous_key).is_some()
+            && log.find_entry(&key).is_none()
+            && repair::read_write_kind(self.node, &self.account, key.version)?
+                == Some(WriteKind::Refresh)
+        {
+            log.replace_key(previous_key, key);
+        }
+        Ok(log)
+    }
+
     /// Obtains room, verifying the request's proof and waiting only if there is none without.
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
         let mut has_unverified_proof = request.reserve_proof.is_some();
@@ -191,8 +205,13 @@ impl Start<'_> {
         if confirmation::is_confirmed(node, &applicant.key.to_confirmation(*account)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
+        // A refresh runs unattended, and its password may have been replaced. It must cost no attempt.
+        if matches!(request.purpose, Purpose::Write(intent) if intent.kind == WriteKind::Refresh) {
+            let message = "a refresh must reuse the KE1 of a recent login at the current version";
+            return Err(Refusal::InvalidRequest(message.to_owned()));
+        }
 
-        let mut log = AttemptLog::load(node, account)?;
+        let mut log = self.load_log(applicant.key)?;
         if applicant.class == Class::Owner
             && log.resolve_proofs(limits, &self.build_verifier(&snapshot.record))
         {
@@ -279,7 +298,7 @@ impl Start<'_> {
         let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
         check_freshness(node, timestamp, limits)?;
 
-        let mut log = AttemptLog::load(node, account)?;
+        let mut log = self.load_log(key)?;
         let (position, progress) =
             if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
                 (node.store.get_written_position(), Progress::NothingToUndo)

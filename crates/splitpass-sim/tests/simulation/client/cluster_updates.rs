@@ -3,9 +3,10 @@
 use futures::future::try_join_all;
 use itertools::Itertools;
 use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
+use splitpass_sim::guesser::Guesser;
 use splitpass_verifier::Verifier;
 
 use super::*;
@@ -39,6 +40,50 @@ fn login_learns_a_full_key_rotation_and_refreshes_the_credential_once() {
     assert_eq!(log_in(), (2, generation, device_key));
     assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
     assert_eq!(fixture.client.get_cluster().get_digest(), fixture.get_cluster().get_digest());
+}
+
+/// Returns a fixture whose client has logged in, and whose refresh starts arrive 500 ms later.
+fn begin_delayed_refresh(seed: u64) -> Fixture {
+    let fixture = Fixture::new(seed);
+    fixture.rotate_keys();
+    fixture.block_on(fixture.client.update_cluster());
+    fixture.delay_requests(|_, request| {
+        let is_refresh = matches!(request, Request::Start(StartRequest {
+            purpose: Purpose::Write(intent), ..
+        }) if intent.kind == WriteKind::Refresh);
+        delay_if(is_refresh, SECOND / 2)
+    });
+    fixture.log_in(PASSWORD).0.unwrap();
+    assert!(fixture.client.is_refreshing());
+    fixture
+}
+
+#[test]
+fn refresh_that_a_change_overtakes_costs_no_attempt() {
+    let fixture = begin_delayed_refresh(7);
+    let client = fixture.create_client();
+    fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!([1, 2, 3, 4, 5].map(|operator| fixture.count_attempts(operator)), [0; 5]);
+}
+
+#[test]
+fn guess_that_is_repeated_across_a_refresh_is_one_attempt_and_across_a_change_two() {
+    let fixture = begin_delayed_refresh(8);
+    let guesser = Guesser::new(fixture.get_cluster(), fixture.create_client_driver());
+    let mut guess = guesser.prepare_guess(USERNAME, "wrong").unwrap();
+    let mut evaluate = || {
+        let responses = fixture.block_on(guess.request_evaluations(&OperatorIndex::ALL));
+        (responses[0].as_ref().unwrap().version_tag, fixture.count_attempts(1))
+    };
+    let (first_tag, _) = evaluate();
+    fixture.block_on(fixture.client.wait_until_idle());
+    let (second_tag, attempt_count) = evaluate();
+    assert_ne!(first_tag, second_tag);
+    assert_eq!(attempt_count, 1);
+    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    fixture.block_on(change).unwrap();
+    assert_eq!(evaluate().1, 2);
 }
 
 #[test]

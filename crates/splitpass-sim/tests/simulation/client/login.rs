@@ -332,12 +332,16 @@ fn liar_and_a_slow_sync_do_not_turn_the_password_into_a_wrong_one() {
 }
 
 #[test]
-fn proven_lie_without_five_answers_is_unavailable_and_not_a_wrong_password() {
+fn wrong_password_after_a_proven_lie_is_reported_with_five_answers_or_at_the_timeout() {
     let fixture = Fixture::new(19);
     fixture.edit_replies(corrupt_evaluations(2));
-    assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(duration < 2 * ROUND_TRIP);
+    fixture.edit_replies(corrupt_evaluations(1));
     fixture.crash(get_name(5));
-    assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!((result.unwrap_err(), duration), (ClientError::InvalidCredentials, TIMEOUT));
 }
 
 #[test]
