@@ -9,10 +9,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::ClusterDocument;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
 use splitpass_protocol::node::{NetworkError, Store};
-use splitpass_protocol::{AccountId, OperatorIndex};
 
 use crate::server::Server;
 
@@ -93,19 +93,13 @@ pub enum AdminError {
     Invalid(#[from] DecodeError),
 }
 
-/// Returns an encoded `Result<AdminResponse, String>`.
+/// Returns an encoded `Result<AdminResponse, String>`. The caller is of this node's operator.
 pub(crate) async fn handle_admin_request(
     server: &Arc<Server>,
-    caller: OperatorIndex,
     address: SocketAddr,
     payload: &[u8],
 ) -> Vec<u8> {
-    let operator = server.config.operator;
-    let request = if caller == operator {
-        decode::<AdminRequest>(payload).map_err(|error| error.to_string())
-    } else {
-        Err(format!("operator {caller} cannot administer a node of operator {operator}"))
-    };
+    let request = decode::<AdminRequest>(payload).map_err(|error| error.to_string());
     let action = request.as_ref().map_or(Some("invalid"), AdminRequest::get_audited_action);
     let result = match request {
         Ok(request) => serve_request(server, request).await.map_err(|error| error.to_string()),
@@ -113,7 +107,7 @@ pub(crate) async fn handle_admin_request(
     };
     if let Some(action) = action {
         let error = result.as_ref().err();
-        tracing::info!(target: "audit", action, %caller, %address, error, "administrative request");
+        tracing::info!(target: "audit", action, %address, error, "administrative request");
     }
     encode(&result)
 }

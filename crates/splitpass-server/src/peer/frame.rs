@@ -13,6 +13,8 @@ pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that delivers no byte for this long is closed, so that TCP's retransmission backoff
 /// does not outlast a partition and a paused peer holds no memory.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A peer that takes longer to read one frame is disconnected, which frees its queued frames.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const BUFFER_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 13;
 
@@ -53,6 +55,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     pub(crate) async fn read_frame(&mut self) -> io::Result<Frame> {
+        let (kind, call_id, length) = self.read_header().await?;
+        Ok(Frame { kind, call_id, payload: self.read_payload(length).await? })
+    }
+
+    /// Returns the kind, the call identifier and the payload length.
+    pub(super) async fn read_header(&mut self) -> io::Result<(FrameKind, u64, usize)> {
         let mut header = [0; HEADER_BYTES];
         self.fill_buffer(&mut header).await?;
         let [kind, call_id @ .., a, b, c, d] = header;
@@ -60,9 +68,13 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let kind = *(FrameKind::ALL.get(usize::from(kind)))
             .ok_or_else(|| io::Error::other(format!("unknown frame kind {kind}")))?;
         check_length(length)?;
+        Ok((kind, u64::from_be_bytes(call_id), length))
+    }
+
+    pub(super) async fn read_payload(&mut self, length: usize) -> io::Result<Vec<u8>> {
         let mut payload = vec![0; length];
         self.fill_buffer(&mut payload).await?;
-        Ok(Frame { kind, call_id: u64::from_be_bytes(call_id), payload })
+        Ok(payload)
     }
 
     async fn fill_buffer(&mut self, mut buffer: &mut [u8]) -> io::Result<()> {
@@ -108,15 +120,19 @@ pub(crate) async fn write_frames<Item>(
                 None => return Ok(()),
             },
         };
-        if let Some(frame) = frame {
-            writer.write_u8(frame.kind as u8).await?;
-            writer.write_u64(frame.call_id).await?;
-            writer.write_u32(frame.payload.len().try_into().unwrap_or(u32::MAX)).await?;
-            writer.write_all(&frame.payload).await?;
-        }
-        if queue.is_empty() {
-            writer.flush().await?;
-        }
+        let write = async {
+            if let Some(frame) = frame {
+                writer.write_u8(frame.kind as u8).await?;
+                writer.write_u64(frame.call_id).await?;
+                writer.write_u32(frame.payload.len().try_into().unwrap_or(u32::MAX)).await?;
+                writer.write_all(&frame.payload).await?;
+            }
+            if queue.is_empty() {
+                writer.flush().await?;
+            }
+            io::Result::Ok(())
+        };
+        timeout(WRITE_TIMEOUT, write).await??;
     }
 }
 
@@ -142,6 +158,13 @@ mod tests {
         let frame = FrameReader::new(&expected_bytes[..]).read_frame().await.unwrap();
         assert_eq!((frame.kind, frame.call_id), (FrameKind::Response, 258));
         assert_eq!(frame.payload, [7, 8]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gives_up_on_a_peer_that_does_not_read() {
+        let ((writer, _unread), (_sender, mut queue)) = (tokio::io::duplex(64), mpsc::channel(1));
+        let error = write_frames(writer, &mut queue, Some).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
     }
 
     #[tokio::test]

@@ -27,6 +27,8 @@ const MAX_HANDSHAKES: usize = 512;
 const MAX_CONNECTIONS_PER_OPERATOR: usize = 640;
 /// Bounds the requests in progress on one connection. Beyond it, the connection is not read.
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
+/// Bounds the same over all connections of one operator on one lane.
+const MAX_OPERATOR_IN_FLIGHT_BYTES: usize = 2 * MAX_IN_FLIGHT_BYTES;
 /// The least that a request counts toward [`MAX_IN_FLIGHT_BYTES`], for its task and its response.
 const MIN_INTERACTIVE_BYTES: usize = 8 << 10;
 const MIN_BULK_BYTES: usize = 1 << 20;
@@ -35,8 +37,15 @@ const MIN_BULK_BYTES: usize = 1 << 20;
 struct Handshake {
     address: SocketAddr,
     deadline: Instant,
-    operator_limits: Arc<[Arc<ConnectionLimit>; OPERATOR_COUNT]>,
+    operator_limits: Arc<[OperatorLimits; OPERATOR_COUNT]>,
     permit: ConnectionPermit,
+}
+
+/// What one operator can occupy on this node, so that it cannot starve the others.
+struct OperatorLimits {
+    connections: Arc<ConnectionLimit>,
+    /// By lane.
+    free_bytes: [Arc<Semaphore>; 2],
 }
 
 /// The authenticated end of a connection.
@@ -49,8 +58,10 @@ struct Caller {
 
 pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, listener: TcpListener) {
     let handshake_limit = ConnectionLimit::new(MAX_HANDSHAKES);
-    let operator_limits =
-        Arc::new(std::array::from_fn(|_| ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR)));
+    let operator_limits = Arc::new(std::array::from_fn(|_| OperatorLimits {
+        connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
+        free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
+    }));
     loop {
         let (stream, address) = accept_connection(|| listener.accept()).await;
         let Some(permit) = handshake_limit.try_acquire() else { continue };
@@ -93,7 +104,9 @@ async fn serve_connection(
     let stream = (timeout_at(handshake.deadline, accept).await?)
         .inspect_err(|_| _ = server.metrics.peer_handshake_failures.inc())?;
     drop(handshake.permit);
-    let _permit = handshake.operator_limits[operator.to_offset()]
+    let limits = &handshake.operator_limits[operator.to_offset()];
+    let _permit = limits
+        .connections
         .try_acquire()
         .ok_or_else(|| io::Error::other(format!("operator {operator} has too many connections")))?;
 
@@ -105,16 +118,17 @@ async fn serve_connection(
     tokio::select! {
         biased;
         error = wait_for_revocation(tls, operator, chain) => Err(error),
-        result = write_frames(writer, &mut responses, |(frame, _permit)| Some(frame)) => result,
-        result = read_requests(&server, caller, reader, response_sender) => result,
+        result = write_frames(writer, &mut responses, |(frame, _permits)| Some(frame)) => result,
+        result = read_requests(&server, caller, &limits.free_bytes[lane as usize], reader, response_sender) => result,
     }
 }
 
 async fn read_requests(
     server: &Arc<Server>,
     caller: Caller,
+    operator_free_bytes: &Arc<Semaphore>,
     reader: impl AsyncRead + Unpin,
-    responses: mpsc::Sender<(Frame, OwnedSemaphorePermit)>,
+    responses: mpsc::Sender<(Frame, [OwnedSemaphorePermit; 2])>,
 ) -> io::Result<()> {
     let mut reader = FrameReader::new(reader);
     let free_bytes = Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES));
@@ -123,39 +137,48 @@ async fn read_requests(
     let mut handlers = JoinSet::new();
     let mut cancellable_handlers = HashMap::<u64, AbortHandle>::new();
     loop {
-        let Frame { kind, call_id, payload } = reader.read_frame().await?;
+        let (kind, call_id, length) = reader.read_header().await?;
         while let Some(result) = handlers.try_join_next() {
             if let Ok(finished_call_id) = result {
                 cancellable_handlers.remove(&finished_call_id);
             }
         }
         match kind {
-            FrameKind::Keepalive => continue,
-            FrameKind::Cancel => {
+            FrameKind::Keepalive if length == 0 => continue,
+            FrameKind::Cancel if length == 0 => {
                 cancellable_handlers.remove(&call_id).inspect(|handler| handler.abort());
                 continue;
             }
-            FrameKind::Request | FrameKind::AdminRequest => {}
-            FrameKind::Response => return Err(io::Error::other("unexpected Response frame")),
+            FrameKind::Request => {}
+            FrameKind::AdminRequest if caller.operator == server.config.operator => {}
+            _ => {
+                let operator = caller.operator;
+                tracing::warn!(%operator, ?kind, length, "a peer sent a frame that it may not send");
+                return Err(io::ErrorKind::InvalidData.into());
+            }
         }
+        // The permits come first, so that they also bound the payloads that are being received.
+        let acquire = async |semaphore: &Arc<Semaphore>| {
+            let permit = Arc::clone(semaphore).acquire_many_owned(length.max(min_bytes) as u32);
+            permit.await.map_err(io::Error::other)
+        };
+        let permits = [acquire(&free_bytes).await?, acquire(operator_free_bytes).await?];
+        let payload = reader.read_payload(length).await?;
         let class = classify_peer_request(&payload);
         // The caller names the lane, and only the bulk lane accounts for large responses.
         if class == PeerRequestClass::Bulk && caller.lane != Lane::Bulk {
             return Err(io::Error::other("a bulk request arrived on the interactive lane"));
         }
         let is_cancellable = class == PeerRequestClass::ForwardedStart;
-        let acquire =
-            Arc::clone(&free_bytes).acquire_many_owned(payload.len().max(min_bytes) as u32);
-        let permit = acquire.await.map_err(io::Error::other)?;
         let (server, responses) = (Arc::clone(server), responses.clone());
         let handler = handlers.spawn(async move {
             let payload = if kind == FrameKind::AdminRequest {
-                handle_admin_request(&server, caller.operator, caller.address, &payload).await
+                handle_admin_request(&server, caller.address, &payload).await
             } else {
                 server.node.handle_peer_request(caller.operator, &payload).await
             };
             let _ = responses
-                .send((Frame { kind: FrameKind::Response, call_id, payload }, permit))
+                .send((Frame { kind: FrameKind::Response, call_id, payload }, permits))
                 .await;
             call_id
         });

@@ -1,14 +1,17 @@
 //! The client port: bad input, slow senders, CORS, TLS and limits.
 
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use splitpass_crypto::{Ke1, Ke3};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{FinishRequest, Request, Response, StartRequest};
 use splitpass_protocol::{HandshakeId, Timestamp};
-use splitpass_testkit::wait_until;
+use splitpass_testkit::{TestCluster, wait_until};
 
 use crate::raw_http::{
     ORIGIN, RawConnection, build_post, build_start, connect_tcp, read_metric, start_single_node,
@@ -220,4 +223,27 @@ fn starts_are_limited_per_source_and_only_a_trusted_proxy_names_the_source() {
         assert_eq!(responses.iter().all(|response| response.status == 200), is_trusted);
         assert_eq!(post("192.0.2.1", &Request::GetStatus).status, 200);
     }
+}
+
+#[test]
+fn a_client_does_not_reconnect_once_three_operators_reset_it() {
+    let cluster = TestCluster::create(Default::default());
+    // A mock in place of each node reads the ClientHello, and resets the connection as a node does.
+    let accept_counts = [1, 2, 3, 4, 5].map(|operator| {
+        let listener = TcpListener::bind(cluster.read_config(operator, 1).listen.client).unwrap();
+        let accept_count = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&accept_count);
+        std::thread::spawn(move || {
+            for socket in listener.incoming() {
+                counter.fetch_add(1, Ordering::SeqCst);
+                // Closing a socket with unread input resets it.
+                let _ = socket.unwrap().peek(&mut [0]);
+            }
+        });
+        accept_count
+    });
+    let output = cluster.login("alice", "correct horse battery").assert_result("unavailable");
+    let total_count: usize = accept_counts.iter().map(|count| count.load(Ordering::SeqCst)).sum();
+    // Retrying until the timeout of 60 s would open about 400 connections.
+    assert!((3..=25).contains(&total_count), "{total_count} connections: {output:?}");
 }

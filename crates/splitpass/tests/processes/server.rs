@@ -1,6 +1,7 @@
 //! A node's start-up checks, peer authentication, administration, reload and shutdown.
 
 use std::fs::Permissions;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -9,7 +10,7 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_server::{AdminError, AdminRequest, AdminResponse, PeerClient};
 use splitpass_testkit::{Signal, TestCluster, build_command, run_command, wait_until};
 
-use crate::raw_http::{RawConnection, build_start, read_metric, start_single_node};
+use crate::raw_http::{RawConnection, build_start, connect_tcp, read_metric, start_single_node};
 
 /// Sends `request` to node 1 of operator 1, with the administrator's certificate of `caller`.
 fn administer(
@@ -139,4 +140,22 @@ fn shutdown_refuses_new_logins_and_serves_other_requests_until_it_ends() {
     connection.wait_until_closed();
     assert!(cluster.stop_node(1, 1).success());
     assert!(read_audit_log(&cluster).contains("node stopped"));
+}
+
+#[test]
+fn a_resumed_node_discards_abandoned_connections_without_a_handshake() {
+    let cluster = start_single_node(|_| {});
+    cluster.pause_operator(1);
+    for _ in 0..50 {
+        // The first bytes of a ClientHello. Parsing them would count as a failed handshake.
+        connect_tcp(&cluster).unwrap().write_all(&[22, 3, 1]).unwrap();
+    }
+    cluster.resume_operator(1);
+    wait_until("the backlog is discarded", || {
+        read_metric(&cluster, r#"splitpass_connections_total{result="abandoned"}"#) >= 40.0
+    });
+    assert_eq!(
+        RawConnection::open(&cluster).unwrap().post_request(&Request::GetStatus).status,
+        200
+    );
 }
