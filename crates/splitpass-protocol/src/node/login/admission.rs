@@ -37,6 +37,8 @@ pub(super) struct Applicant {
     /// [`Class::Owner`] if the request's proof has been verified.
     pub class: Class,
     pub is_claim: bool,
+    /// Whether only the claim of an existing reservation may add an entry.
+    pub needs_reservation: bool,
 }
 
 /// What an [`Applicant`] may do with the room that it now holds.
@@ -188,6 +190,9 @@ impl Queue {
                     log.list_counted(Some(key), limits).len() + self.reservations.len();
                 let class = select_class(used_count, applicant.class, limits)?;
                 self.reserve(key.attempt, class, now);
+                if applicant.needs_reservation {
+                    return Some(Admission::Reserve);
+                }
                 (class, used_count < limits.immediate)
             }
         };
@@ -251,7 +256,13 @@ mod tests {
 
     fn build_applicant(index: u8, class: Class) -> Applicant {
         let timestamp = Timestamp(index.into());
-        Applicant { key: build_key(index), timestamp, class, is_claim: false }
+        Applicant {
+            key: build_key(index),
+            timestamp,
+            class,
+            is_claim: false,
+            needs_reservation: false,
+        }
     }
 
     fn admit(queue: &mut Queue, applicant: Applicant, log: &AttemptLog) -> Option<Admission> {

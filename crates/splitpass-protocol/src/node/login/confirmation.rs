@@ -5,6 +5,7 @@ use futures::future::join_all;
 use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statement};
+use crate::AttemptId;
 use crate::account::WriteKind;
 use crate::cluster::KeyPolicy;
 use crate::message::{Refusal, Response};
@@ -32,8 +33,12 @@ pub(in crate::node) fn confirm(
 
 /// Returns whether a recent proof of the password covers the evaluation that `entry` names.
 pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
-    let version = node.login.confirmed.lock_shard(&entry.attempt).get(&entry.attempt).copied();
-    version.is_some_and(|version| is_covered(node, entry, version))
+    get_version(node, &entry.attempt).is_some_and(|version| is_covered(node, entry, version))
+}
+
+/// Returns the highest version whose password `attempt` recently proved.
+pub(super) fn get_version(node: &Node, attempt: &AttemptId) -> Option<u64> {
+    node.login.confirmed.lock_shard(attempt).get(attempt).copied()
 }
 
 /// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `entry`.
@@ -41,7 +46,7 @@ pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
 /// An older version is covered only if this node knows that a holder of its password replaced it.
 /// Otherwise whoever can reset the account could alternate between a copied credential and one of
 /// its own, and free each guess at the first with a login to the second.
-fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
+pub(super) fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
     entry.version == proved_version
         || entry.version < proved_version
             && repair::read_write_kind(node, &entry.account, entry.version + 1)

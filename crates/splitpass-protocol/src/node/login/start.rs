@@ -12,7 +12,7 @@ use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
 use super::proof::{Proof, ProofVerifier};
 use super::{confirmation, credential};
-use crate::account::WriteKind;
+use crate::account::{WriteIntent, WriteKind};
 use crate::cluster::{Cluster, OperatorKeys};
 use crate::context::build_opaque_context;
 use crate::message::{
@@ -145,6 +145,20 @@ impl Start<'_> {
         ProofVerifier { keys: &self.keys, account: &self.account, record }
     }
 
+    /// Refuses a write's start that would leave an entry which no client confirms.
+    fn check_unconfirmed_write(&self, intent: &WriteIntent) -> Result<(), Refusal> {
+        let message = if intent.kind == WriteKind::Refresh {
+            // A refresh runs unattended, and its password may have been replaced.
+            "a refresh must reuse the KE1 of a recent login at the current version"
+        } else if repair::is_committed(self.node, &self.account, intent)? {
+            // A delayed start would test the old password against the version that it created.
+            "the write is already committed"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::InvalidRequest(message.to_owned()))
+    }
+
     /// Loads the log. A refresh keeps the password, so a retry across one renews its entry as `key`.
     fn load_log(&self, key: EntryKey) -> Result<AttemptLog, StoreError> {
         let mut log = AttemptLog::load(self.node, &self.account)?;
@@ -195,20 +209,22 @@ impl Start<'_> {
         let guard = node.lock_account(account);
         let epochs = guard.check_epochs(request.epochs)?;
         let record = credential::load_record(node, account)?;
+        let confirmed_version = confirmation::get_version(node, &self.attempt);
         let applicant = Applicant {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
             class: if proved_version == Some(record.version) { Class::Owner } else { Class::Open },
             is_claim: request.claim_reservation,
+            // The attempt proved another version's password, so its client may have finished.
+            needs_reservation: confirmed_version.is_some(),
         };
         let snapshot = Snapshot { record, epochs };
-        if confirmation::is_confirmed(node, &applicant.key.to_confirmation(*account)) {
+        let entry = applicant.key.to_confirmation(*account);
+        if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
-        // A refresh runs unattended, and its password may have been replaced. It must cost no attempt.
-        if matches!(request.purpose, Purpose::Write(intent) if intent.kind == WriteKind::Refresh) {
-            let message = "a refresh must reuse the KE1 of a recent login at the current version";
-            return Err(Refusal::InvalidRequest(message.to_owned()));
+        if let Purpose::Write(intent) = &request.purpose {
+            self.check_unconfirmed_write(intent)?;
         }
 
         let mut log = self.load_log(applicant.key)?;

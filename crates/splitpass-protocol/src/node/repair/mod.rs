@@ -22,7 +22,7 @@ pub(super) use self::adoption::{Source, adopt_records, delete_partition};
 pub(super) use self::compare::copy_partition;
 pub use self::feed::{FeedCursor, FeedPage};
 pub(super) use self::serve::handle_peer_request;
-pub(super) use self::storage::{read_record, read_write_kind};
+pub(super) use self::storage::{is_committed, read_record, read_write_kind};
 use self::summary::ShareStatus;
 pub use self::summary::{BucketRange, Summary};
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};

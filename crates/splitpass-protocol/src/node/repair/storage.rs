@@ -10,7 +10,7 @@ use splitpass_crypto::{Digest, SealedShare};
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
-use crate::account::{Credential, LiveAccount, WriteKind};
+use crate::account::{Credential, LiveAccount, WriteIntent, WriteKind};
 use crate::encoding::{DecodeError, decode};
 use crate::node::write::{
     AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
@@ -161,6 +161,16 @@ pub(in crate::node) fn read_write_kind(
         let index = usize::try_from(row.version.checked_sub(version)?).ok()?;
         Some(row.recent_writes.get(index)?.kind)
     }))
+}
+
+/// Returns whether `intent` is among the account's recent writes.
+pub(in crate::node) fn is_committed(
+    node: &Node,
+    account: &AccountId,
+    intent: &WriteIntent,
+) -> Result<bool, StoreError> {
+    let row = RecordRow::read(node, account)?;
+    Ok(row.is_some_and(|row| row.recent_writes.contains(&RecentWrite::from(intent))))
 }
 
 impl Index {

@@ -345,6 +345,33 @@ fn wrong_password_after_a_proven_lie_is_reported_with_five_answers_or_at_the_tim
 }
 
 #[test]
+fn start_that_arrives_after_its_change_is_committed_costs_no_attempt() {
+    let fixture = Fixture::new(21);
+    fixture.delay_requests(|operator, request| {
+        delay_if(operator == 5 && matches!(request, Request::Start(_)), SECOND / 4)
+    });
+    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    fixture.block_on(change).unwrap();
+    fixture.advance_time(TIMEOUT);
+    assert_eq!(fixture.count_attempts(5), 0);
+}
+
+#[test]
+fn duplicate_start_of_a_completed_login_costs_no_attempt_at_a_later_version() {
+    for claim_reservation in [false, true] {
+        let fixture = Fixture::new(22);
+        fixture.log_in(PASSWORD).0.unwrap();
+        let start = StartRequest { claim_reservation, ..fixture.list_starts().remove(0) };
+        let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+        fixture.block_on(change).unwrap();
+        fixture.advance_time(SECOND);
+        let node = fixture.get_node(get_name(1));
+        fixture.block_on(node.handle_request(Request::Start(start))).result.unwrap();
+        assert_eq!(fixture.count_attempts(1), 0);
+    }
+}
+
+#[test]
 fn invalid_and_echoed_elements_are_named_in_the_error() {
     for (behavior, expected) in [
         (Behavior::EchoedElement, "operator 1: the reply echoes the blinded element"),

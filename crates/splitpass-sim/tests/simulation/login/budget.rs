@@ -122,6 +122,8 @@ fn proof_of_an_old_password_does_not_cover_a_guess_at_the_new_one() {
     let mut guess = fixture.open_handshakes(&ALL);
     let token = Request::Confirm(certify(&fixture, &guess));
     fixture.change_password("new password");
+    // Operators that saw the proof only reserve at first.
+    fixture.block_on(guess.request_evaluations(&ALL));
     fixture.block_on(guess.request_evaluations(&ALL));
     for operator in ALL {
         assert_eq!(fixture.send(operator, &token), Ok(Response::Done));
