@@ -4,6 +4,11 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::{Action, Operation, Outage, Outcome, Parameters};
 
+/// How long after a login's result an operator may not yet have synced the removal of its entry.
+const SYNC_DELAY_US: u64 = 250_000;
+/// How long after its outage an operator may need to ask its peers about an entry: two tries.
+const PEER_CHECK_DELAY_US: u64 = 5_000_000;
+
 /// Each operator's outages.
 pub(crate) struct Outages([Vec<Outage>; OPERATOR_COUNT]);
 
@@ -23,17 +28,56 @@ impl Outages {
         }))
     }
 
-    /// Returns whether three of the operation's operators worked from its start to its end.
-    fn has_quorum(&self, operation: &Operation) -> bool {
-        let overlaps = |outage: &Outage| {
-            outage.start_us <= operation.end_us && operation.start_us <= outage.end_us
-        };
-        let is_working = |operator: &OperatorIndex| {
-            operation.operators.contains(*operator)
-                && !self.0[operator.to_offset()].iter().any(overlaps)
-        };
-        OperatorIndex::ALL.into_iter().filter(is_working).count() >= THRESHOLD
+    /// Iterates over the outages of `operator` that overlap the interval.
+    fn iter_overlapping(
+        &self,
+        operator: OperatorIndex,
+        start_us: u64,
+        end_us: u64,
+    ) -> impl Iterator<Item = &Outage> {
+        let outages = self.0[operator.to_offset()].iter();
+        outages.filter(move |outage| outage.start_us <= end_us && start_us <= outage.end_us)
     }
+
+    /// Iterates over the operation's operators that worked from its call to its end.
+    fn iter_working(&self, operation: &Operation) -> impl Iterator<Item = OperatorIndex> {
+        let (call_us, end_us) = (get_call_time(operation), operation.end_us);
+        OperatorIndex::ALL.into_iter().filter(move |operator| {
+            operation.operators.contains(*operator)
+                && self.iter_overlapping(*operator, call_us, end_us).next().is_none()
+        })
+    }
+
+    fn has_quorum(&self, operation: &Operation) -> bool {
+        self.iter_working(operation).count() >= THRESHOLD
+    }
+
+    /// Returns whether a proof of the password may have left an entry that nothing can remove.
+    ///
+    /// That needs an operator that missed the proof through an outage, or imported the entry, and a
+    /// loss of memory after which fewer than three operators certainly remember the proof.
+    fn may_lose_proof(&self, attempt: &Operation) -> bool {
+        let (call_us, sync_us) =
+            (get_call_time(attempt), attempt.end_us.saturating_add(SYNC_DELAY_US));
+        let recovery_us = (OperatorIndex::ALL.into_iter())
+            .flat_map(|operator| self.iter_overlapping(operator, call_us, sync_us))
+            .filter(|outage| outage.loses_memory || attempt.operators.contains(outage.operator))
+            .map(|outage| outage.end_us)
+            .filter(|end_us| *end_us != u64::MAX)
+            .max();
+        let Some(recovery_us) = recovery_us else { return false };
+        let check_us = recovery_us.max(sync_us).saturating_add(PEER_CHECK_DELAY_US);
+        let forgets = |operator: &OperatorIndex| {
+            attempt.operators.contains(*operator)
+                && self.iter_overlapping(*operator, call_us, check_us).any(|it| it.loses_memory)
+        };
+        OperatorIndex::ALL.iter().any(forgets)
+            && self.iter_working(attempt).filter(|it| !forgets(it)).count() < THRESHOLD
+    }
+}
+
+fn get_call_time(operation: &Operation) -> u64 {
+    operation.start_us.saturating_sub(operation.held_us)
 }
 
 impl<'a> Obligations<'a> {
@@ -43,32 +87,32 @@ impl<'a> Obligations<'a> {
         outages: &'a Outages,
         operations: &[Operation],
     ) -> Self {
-        // A refusal that is itself a violation does not excuse the next one.
-        let may_leave_entry = |operation: &&Operation| {
-            operation.action.is_attempt()
-                && match operation.outcome {
-                    Outcome::Rejected | Outcome::Abandoned => true,
-                    Outcome::Unavailable if !outages.has_quorum(operation) => true,
-                    _ => operation.action == Action::Guess,
-                }
-        };
-        // An attempt leaves one entry for each version at which it is evaluated.
+        let writes: Vec<_> = operations.iter().filter(|it| it.action.is_write()).collect();
         let count_entries = |attempt: &Operation| {
-            let may_change_version = |write: &&Operation| {
-                write.action.is_write()
-                    && matches!(
-                        write.outcome,
-                        Outcome::Ok { .. } | Outcome::Unknown | Outcome::Abandoned
-                    )
+            let overlapping_writes = writes.iter().filter(|write| {
+                matches!(write.outcome, Outcome::Ok { .. } | Outcome::Unknown | Outcome::Abandoned)
                     && write.start_us <= attempt.end_us
-                    && attempt.start_us <= write.end_us
-            };
-            1 + operations.iter().filter(may_change_version).count()
+                    && get_call_time(attempt) <= write.end_us
+            });
+            let has_failed = attempt.action == Action::Guess
+                || matches!(attempt.outcome, Outcome::Rejected | Outcome::Abandoned)
+                || attempt.outcome == Outcome::Unavailable && !outages.has_quorum(attempt);
+            match attempt.outcome {
+                // An attempt leaves one entry for each version at which it is evaluated.
+                _ if has_failed => 1 + overlapping_writes.count(),
+                // A refusal that is itself a violation does not excuse the next one.
+                Outcome::Unavailable => 0,
+                // Its password may have been wrong for the version before a write.
+                Outcome::Throttled => overlapping_writes.count(),
+                _ => usize::from(outages.may_lose_proof(attempt)),
+            }
         };
         let find_nth_start = |count: usize, includes_guesses: bool| {
-            (operations.iter().filter(may_leave_entry))
+            (operations.iter().filter(|operation| operation.action.is_attempt()))
                 .filter(|attempt| includes_guesses || attempt.action != Action::Guess)
-                .flat_map(|attempt| std::iter::repeat_n(attempt.start_us, count_entries(attempt)))
+                .flat_map(|attempt| {
+                    std::iter::repeat_n(get_call_time(attempt), count_entries(attempt))
+                })
                 .nth(count.saturating_sub(1))
                 .unwrap_or(u64::MAX)
         };

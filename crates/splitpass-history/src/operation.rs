@@ -49,6 +49,9 @@ pub struct Operation {
     /// The time of the call. For a successful login that was held open, the time before its first
     /// finish request: the password must still be current after that.
     pub start_us: u64,
+    /// How long before `start_us` such a login was called.
+    #[serde(default)]
+    pub held_us: u64,
     /// The time of the result.
     pub end_us: u64,
     /// The operators that the client was allowed to contact.
@@ -124,6 +127,16 @@ pub struct Outage {
     pub start_us: u64,
     /// The end.
     pub end_us: u64,
+    /// Whether a node restarted or was taken over, and so forgot the logins that it had seen succeed.
+    #[serde(default)]
+    pub loses_memory: bool,
+}
+
+impl Outage {
+    /// Returns an outage that lasts for the whole history.
+    pub fn build_permanent(operator: OperatorIndex) -> Self {
+        Self { operator, start_us: 0, end_us: u64::MAX, loses_memory: false }
+    }
 }
 
 impl History {
@@ -140,8 +153,7 @@ impl History {
 
     /// Records every operator as faulty at all times, for a history whose outages are unknown.
     pub fn excuse_all_refusals(&mut self) {
-        let build_outage = |operator| Outage { operator, start_us: 0, end_us: u64::MAX };
-        self.outages.extend(OperatorIndex::ALL.map(build_outage));
+        self.outages.extend(OperatorIndex::ALL.map(Outage::build_permanent));
     }
 
     /// Returns the number of operations by kind of action and of outcome, such as `Login Ok`.

@@ -27,6 +27,7 @@ fn build_history(rows: &[Row]) -> History {
         action,
         outcome,
         start_us: start_s * 1_000_000,
+        held_us: 0,
         end_us: end_s * 1_000_000,
         operators: OperatorSet::ALL,
         has_device_key: false,
@@ -139,7 +140,8 @@ fn refusal_needs_three_outages() {
     for row in [(OLD_LOGIN, Unavailable, 10, 20), (CHANGE, Unknown, 10, 20)] {
         for (outage_count, expected) in [(2, vec![Availability]), (3, vec![])] {
             let mut history = build_history(&[row]);
-            let build_outage = |&operator| Outage { operator, start_us: 0, end_us: 11_000_000 };
+            let build_outage =
+                |&operator| Outage { end_us: 11_000_000, ..Outage::build_permanent(operator) };
             history.outages.extend(OperatorIndex::ALL[..outage_count].iter().map(build_outage));
             assert_eq!(list_broken_promises(history), expected);
         }
@@ -155,6 +157,37 @@ fn throttling_needs_failed_attempts_and_spares_a_device_key() {
     let mut history = build_history(&rows);
     history.operations[8].has_device_key = true;
     assert_eq!(list_broken_promises(history), [Availability]);
+}
+
+#[test]
+fn successes_excuse_throttling_only_if_fewer_than_three_operators_remember_them() {
+    let mut rows = vec![(OLD_LOGIN, succeed(1), 10, 11); 8];
+    rows.push((OLD_LOGIN, Throttled, 50, 51));
+    for (outage_count, start_s, loses_memory, expected) in [
+        (3, 11, true, vec![]),
+        (2, 11, true, vec![Availability]),
+        (3, 12, true, vec![Availability]),
+        (3, 11, false, vec![Availability]),
+    ] {
+        let mut history = build_history(&rows);
+        let (start_us, end_us) = (start_s * 1_000_000, 20_000_000);
+        let build_outage = |&operator| Outage { operator, start_us, end_us, loses_memory };
+        history.outages.extend(OperatorIndex::ALL[..outage_count].iter().map(build_outage));
+        assert_eq!(list_broken_promises(history), expected);
+    }
+}
+
+#[test]
+fn throttled_attempts_excuse_later_ones_only_if_they_overlap_a_write() {
+    for (change_end_s, expected) in [(10, vec![]), (9, vec![Availability])] {
+        let mut rows = vec![(Guess, Rejected, 1, 2); 8];
+        rows.push((CHANGE, succeed(2), 8, change_end_s));
+        rows.extend([(NEW_LOGIN, Throttled, 10, 11); 4]);
+        rows.push((NEW_LOGIN, Throttled, 20, 21));
+        let mut history = build_history(&rows);
+        history.operations[13].has_device_key = true;
+        assert_eq!(list_broken_promises(history), expected);
+    }
 }
 
 #[test]

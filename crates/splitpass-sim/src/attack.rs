@@ -202,7 +202,12 @@ impl Attacker {
 
     fn record_outages(&self, operators: &[OperatorIndex], start_us: u64) {
         let end_us = self.workload.get_time_us();
-        let outages = operators.iter().map(|&operator| Outage { operator, start_us, end_us });
+        let outages = operators.iter().map(|&operator| Outage {
+            operator,
+            start_us,
+            end_us,
+            loses_memory: false,
+        });
         self.outages.borrow_mut().extend(outages);
     }
 

@@ -150,7 +150,9 @@ impl FaultInjector {
             state.active_faults.remove(&operator);
             if fault != Fault::KeyRotation {
                 let operator = OperatorIndex::try_from(operator)?;
-                state.outages.push(Outage { operator, start_us, end_us });
+                let loses_memory = fault.needs_takeover()
+                    || matches!(fault, Fault::Kill | Fault::KillAll | Fault::TornLogTail);
+                state.outages.push(Outage { operator, start_us, end_us, loses_memory });
             }
         }
         Ok(())

@@ -232,6 +232,7 @@ impl User {
             start_us: clock.get_time_us(),
             end_us: u64::MAX,
             operators: OperatorSet::ALL,
+            held_us: 0,
             has_device_key: self.device.is_some(),
         }
     }

@@ -175,8 +175,7 @@ impl Report {
     /// A generator does not know which faults were injected, so it excuses every refusal here. The
     /// refusals appear as failed operations with infinite latency.
     pub fn check_history(&mut self, mut history: History) {
-        let build_outage = |operator| Outage { operator, start_us: 0, end_us: u64::MAX };
-        history.outages = OperatorIndex::ALL.map(build_outage).to_vec();
+        history.outages = OperatorIndex::ALL.map(Outage::build_permanent).to_vec();
         self.history.merge(splitpass_history::check(&mut history));
     }
 

@@ -60,6 +60,17 @@ const FAULTS: [Fault; 19] = {
     ]
 };
 
+impl Fault {
+    /// Returns whether the fault may restart a node or move its partitions.
+    fn may_lose_memory(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            PowerLoss | PowerLossOfAll | EmptyDisk | OldDisk | ClockStep | Resharding | Replacement
+        )
+    }
+}
+
 impl Scenario {
     pub(super) async fn run_faults(&self) {
         loop {
@@ -105,8 +116,13 @@ impl Scenario {
             let end_us = self.workload.get_time_us();
             self.log_event(format!("{fault:?} ends at {operators:?}"));
             if !matches!(fault, Fault::KeyRotation | Fault::SlowDisk) {
-                let outages =
-                    operators.iter().map(|&operator| Outage { operator, start_us, end_us });
+                let loses_memory = fault.may_lose_memory();
+                let outages = operators.iter().map(|&operator| Outage {
+                    operator,
+                    start_us,
+                    end_us,
+                    loses_memory,
+                });
                 self.outages.borrow_mut().extend(outages);
             }
             set_active(false);

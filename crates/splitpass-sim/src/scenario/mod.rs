@@ -92,8 +92,7 @@ impl Scenario {
             events.push(format!("{operators:?} are malicious: {behavior:?}"));
             Coalition::new(&simulation, &operators, behavior).install();
         }
-        let outages =
-            operators.iter().map(|&operator| Outage { operator, start_us: 0, end_us: u64::MAX });
+        let outages = operators.iter().copied().map(Outage::build_permanent);
         Self {
             workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT),
             simulation,

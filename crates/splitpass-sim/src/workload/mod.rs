@@ -193,7 +193,8 @@ impl Workload {
         if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
             // No finish request leaves before the first Argon2 run ends.
             let stretch_time = platform.get_first_stretch_time().unwrap_or(call_time);
-            operation.start_us += (stretch_time - call_time).as_micros() as u64;
+            operation.held_us = (stretch_time - call_time).as_micros() as u64;
+            operation.start_us += operation.held_us;
         }
         self.accounts[account].lock().end(action, outcome, recovery_code, device, write_count);
         outcome
@@ -310,6 +311,7 @@ impl Workload {
             action,
             outcome: Outcome::Abandoned,
             start_us,
+            held_us: 0,
             end_us: start_us,
             operators: operators.into(),
             has_device_key: false,
