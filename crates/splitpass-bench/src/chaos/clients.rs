@@ -3,12 +3,14 @@
 //! The checker excuses refusals on an account after a few failed attempts. So new accounts keep
 //! coming into use, each gets few operations, and only a few are guessed at.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use futures::{StreamExt as _, stream};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use rand::{random_bool, random_range};
 use splitpass_history::History;
@@ -45,11 +47,14 @@ pub(super) const MAX_FRESH_CONNECTION_COUNT: usize = MAX_OPERATION_COUNT / 2;
 /// The number of accounts whose final logins run at once.
 const FINAL_LOGIN_CONCURRENCY: usize = 64;
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
+/// Some clients lag this many updates. One whose `cluster.json` lists no running node cannot connect.
+const RECENT_CLUSTER_COUNT: usize = 8;
 const TICK_COUNT_PER_S: u32 = 100;
 
 pub(super) struct Clients {
     pub(super) workload: Workload,
-    first_cluster: Arc<Cluster>,
+    /// The results of the last updates, the oldest first.
+    recent_clusters: Mutex<VecDeque<Arc<Cluster>>>,
     /// Follows the updates of `cluster.json`.
     updater: Client,
     pooled_platform: Arc<dyn Platform>,
@@ -90,7 +95,7 @@ impl Clients {
                 Arc::clone(&pooled_platform),
                 ClientConfig::default(),
             ),
-            first_cluster: cluster,
+            recent_clusters: Mutex::new(VecDeque::from(vec![cluster; RECENT_CLUSTER_COUNT])),
             pooled_platform,
             fresh_platform: create_platform(Connections::Fresh, MAX_FRESH_CONNECTION_COUNT),
             subset_permits: Semaphore::new(MAX_SUBSET_OPERATION_COUNT),
@@ -146,7 +151,7 @@ impl Clients {
 
     /// Returns the operations so far. Different shards have different account numbers.
     pub(super) fn take_history(&self) -> History {
-        let mut history = History::new(self.first_cluster.get_settings(), None);
+        let mut history = History::new(self.updater.get_cluster().get_settings(), None);
         history.operations = self.workload.take_operations();
         for operation in &mut history.operations {
             operation.account += u64::from(self.shard.index) << 32;
@@ -156,7 +161,12 @@ impl Clients {
 
     async fn follow_cluster_updates(self: Arc<Self>) {
         loop {
-            self.updater.update_cluster().await;
+            let cluster = self.updater.update_cluster().await;
+            {
+                let mut recent_clusters = self.recent_clusters.lock();
+                recent_clusters.pop_front();
+                recent_clusters.push_back(cluster);
+            }
             tokio::time::sleep(CLUSTER_UPDATE_INTERVAL).await;
         }
     }
@@ -187,7 +197,7 @@ impl Clients {
             caller.platform = Arc::clone(&self.fresh_platform);
         }
         if random_bool(0.02) {
-            caller.cluster = Arc::clone(&self.first_cluster);
+            caller.cluster = Arc::clone(&self.recent_clusters.lock()[0]);
         }
         caller.stretch_delay = draw_duration(0.001, 0.3);
         caller.has_device_state = random_bool(0.7);
