@@ -70,11 +70,16 @@ Quiet, without IFMA, for 8 or 10 s:
 |---|---|---|---|
 | `e23047a` | reused | all, in three runs | 319, 131, 62 |
 | `881f66c` | reused | 85%, 100%, 100% | infinite, 1,652, 51 |
+| `0dd593f` | reused | all, in three runs | 121, 45, 49 |
 | `e23047a` | fresh | 87%, 91%, 94% | infinite |
 | `881f66c` | fresh | 71%, 88%, 96% | infinite |
+| `0dd593f` | fresh | 89%, 90%, 93% | infinite |
 
-The second and fourth rows are the runs from which the host took CPU time. Fresh connections miss on this
+The rows of `881f66c` are the runs from which the host took CPU time. Alternating with `0dd593f`, the baseline
+completed 66 to 73% with reused and 59 to 63% with fresh connections. Fresh connections miss on this
 processor: 3.9 ms in the generator and 5 x 0.65 ms in the nodes need 36 vCPUs. No run had a wrong result.
+No idle machine with IFMA was available. On the shared one, reused connections held in both runs; fresh ones
+reached 90% at best, beside other work that used over half of the cores.
 
 ## A paused operator
 
