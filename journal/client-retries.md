@@ -31,7 +31,7 @@ same period, so the seed counts are not the effect of these fixes alone.
 |---|---|
 | "Username taken" and "wrong recovery code" were reported once fewer than three operators remained, so one stale operator of three contacted could cause them | Five such refusals, or three after a `sync` |
 | A liar and two current operators gave three equal tags while the third honest one was stale, and the login ended before its sync did | Operators with another tag are remembered, and awaited until four answers are consistent |
-| After the two fixes above, 29 of 1,000 seeds still failed. In the two that we read, two liars sent invalid elements after an honest operator had rotated its keys. | An ignored answer counts as dissent. With an evaluation off the polynomial and fewer than five answers, the result is `unavailable`; the design said `invalid_credentials`. Then 0 of 2,000. |
+| After the two fixes above, 29 of 1,000 seeds still failed. In the two that we read, two liars sent invalid elements after an honest operator had rotated its keys. | An ignored answer counts as dissent. With an evaluation off the polynomial and fewer than five answers, the result is `unavailable`; the design said `invalid_credentials`. Then 0 of 2,000. The second rule was later reverted: see `history-checker.md`. |
 | That made a wrong password `unavailable` with one operator echoing and one down (3 of 2,000 seeds reported unavailability) | An invalid or echoed element identifies its sender, so it is dropped before the search. Then 0 of 2,000. |
 | A login that timed out never answered evaluations that arrived just afterwards, so overload could lock a busy account | The cleanup searches and finishes them |
 

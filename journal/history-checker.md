@@ -38,3 +38,43 @@ The checker was wrong three times, and was changed:
 
 A wrong guess: I expected the first failures in Paxos or in fencing. None was there. Most were in what the client
 concludes from fewer than three replies.
+
+## The last failures in a thousand
+
+Five of seeds 0 to 2,999 still failed, all on availability. A temporary trace of every start and every write to the
+attempt log showed where each entry of a throttled account came from. All but one of the throttled seeds that were
+read had L = 6, so the later searches ran only those seeds, a fifth of all.
+
+| Finding | Change to the system |
+|---|---|
+| A refresh logged in anew in the background. If a change or reset came first, it was a wrong guess that no user made. | A refresh reuses its login's `KE1`, and nodes refuse it unless that attempt is confirmed at the current version. This also saves one Argon2id run. |
+| A wrong password that was retried across a refresh left two entries. | The retry renews the entry: a refresh keeps the password. |
+| A paused operator served a change's start after it had adopted that change, and so tested the old password against the new one. | A node refuses the start of a write that it has committed. |
+| A duplicate of a finished login's start arrived after a refresh or change. | An attempt that is confirmed at another version must reserve before it is evaluated. |
+| A wrong password with one lying operator and one down was `unavailable`. | It is `invalid_credentials` at the timeout, as first designed. With two liars and one operator down a correct password gets the same result, which the threat model states. |
+
+Rejected, by reasoning only: letting a proof cover the next version if a refresh created it. Whoever can reset an account
+could prove many elements against a credential of its own, "refresh" to a copy of the victim's, and test them all for free.
+
+### Changes to the checker
+
+Both only add to the attempts that may have left an entry, which excuse a later refusal once they could fill the limit.
+
+1. **An attempt that proved the password counts if the proof may be lost.** An operator must have had an outage during
+   the attempt (or 250 ms after it), one of the attempt's operators must have lost its memory by 5 s after that outage,
+   and fewer than three must remain that certainly saw and remember the proof. With exactly three participants and one
+   lost disk only two can vouch for a login, and accepting two is unsafe. Storing every confirmation would cover
+   restarts but not lost disks, at the cost of a second row per login; it was not built. The history has two new fields
+   for this rule: `Outage::loses_memory`, and `Operation::held_us`, which gives the call time of a held login.
+2. **A throttled attempt counts once per write that it overlaps.** It can be evaluated at the version for which its
+   password is wrong, and then be refused at the other.
+
+In the seeds with L = 6 among the first 12,000, the first rule lowers the operations that had to be served from 67,216 to
+48,419, and 3 seeds fail without it.
+
+A wrong guess: suspensions that delay expiry were suspected. They explained none of the seeds that were read.
+
+### Speed
+
+A seed took 0.4 CPU-seconds on the loaded machine. About half is curve arithmetic and SHA-512, and no other function has
+more than 5%, so nothing cheap was found.
