@@ -52,6 +52,7 @@ read had L = 6, so the later searches ran only those seeds, a fifth of all.
 | A paused operator served a change's start after it had adopted that change, and so tested the old password against the new one. | A node refuses the start of a write that it has committed. |
 | A duplicate of a finished login's start arrived after a refresh or change. | An attempt that is confirmed at another version must reserve before it is evaluated. |
 | A wrong password with one lying operator and one down was `unavailable`. | It is `invalid_credentials` at the timeout, as first designed. With two liars and one operator down a correct password gets the same result, which the threat model states. |
+| One liar, one operator down and one slow disk made a correct password look wrong (seed 7842): any three answers are consistent, and the client waited only 100 ms for more. | With exactly three answers it waits at least 500 ms for an outstanding one. A wrong password takes that much longer while two operators are silent. |
 
 Rejected, by reasoning only: letting a proof cover the next version if a refresh created it. Whoever can reset an account
 could prove many elements against a credential of its own, "refresh" to a copy of the victim's, and test them all for free.

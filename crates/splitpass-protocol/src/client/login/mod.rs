@@ -6,6 +6,8 @@
 mod handshake;
 mod retry;
 
+use std::time::Duration;
+
 use splitpass_crypto::{
     ClientSession, Digest, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
@@ -106,6 +108,8 @@ struct Rejection {
     group: (Digest, Epochs),
     members: OperatorSet,
     is_consistent: bool,
+    /// The monotonic time of the login's first such search.
+    first_time: Duration,
 }
 
 /// Proves the password in `handshake`. The attempt's cleanup continues in the background.
@@ -375,8 +379,10 @@ impl Login {
                 self.delay_hedge();
             }
             SearchResult::Rejected { is_consistent } => {
-                let context = self.context;
-                self.rejection = Some(Rejection { context, group, members, is_consistent });
+                let (context, now) = (self.context, self.exchange.get_time());
+                let first_time = self.rejection.map_or(now, |previous| previous.first_time);
+                self.rejection =
+                    Some(Rejection { context, group, members, is_consistent, first_time });
             }
         }
         Ok(())

@@ -1,11 +1,16 @@
 //! When a login retries, whom it asks again, and when it gives up.
 
+use std::time::Duration;
+
 use super::{Context, Login, Rejection, Stage};
 use crate::client::operation::Failure;
 use crate::client::subsets::OperatorSet;
 use crate::client::{ChannelError, ClientError};
 use crate::message::{Refusal, Request};
 use crate::{OPERATOR_COUNT, THRESHOLD};
+
+/// How long a rejection waits for a fourth answer. Any three are consistent, even if one is a lie.
+const FOURTH_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Login {
     /// Returns all operators, or a random selection if the client hedges.
@@ -129,12 +134,13 @@ impl Login {
             let group = self.latest_groups[operator.to_offset()];
             group.is_some_and(|group| group != rejection.group) || excluded.contains(operator)
         }) - rejection.members;
-        if dissenters.is_empty() && rejection.is_consistent && !self.requires_all_answers {
+        let is_corroborated = rejection.is_consistent && rejection.members.count() > THRESHOLD;
+        let has_waited = self.exchange.get_time() >= rejection.first_time + FOURTH_ANSWER_TIMEOUT;
+        if dissenters.is_empty() && (is_corroborated || has_waited) && !self.requires_all_answers {
             return true;
         }
         // A dissenter may be the stale third of three honest operators, and a member a liar. Only
         // four consistent answers and a sync make that unlikely enough to end the login early.
-        let is_corroborated = rejection.is_consistent && rejection.members.count() > THRESHOLD;
         let is_conclusive = self.exchange.operation.sync && is_corroborated;
         let may_be_stale = !(dissenters.is_empty() || is_conclusive);
         let may_answer_later = self.exchange.list_failed(|failure| {

@@ -119,10 +119,19 @@ fn wrong_password_is_reported_after_five_answers_or_100_ms_after_the_third() {
 #[test]
 fn fast_liar_blocks_one_login_but_not_the_next() {
     let (fixture, mut device) = (Fixture::new(6), DeviceState::default());
-    fixture.intercept(|operator, _| delay_if(operator >= 4, SECOND / 2), corrupt_evaluations(1));
+    fixture.intercept(|operator, _| delay_if(operator >= 4, 2 * SECOND), corrupt_evaluations(1));
     let mut log_in = || fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
     assert_eq!(log_in().unwrap_err(), ClientError::InvalidCredentials);
     log_in().unwrap();
+}
+
+#[test]
+fn rejection_by_exactly_three_operators_waits_for_a_slow_fourth() {
+    let fixture = Fixture::new(23);
+    fixture.crash(get_name(4));
+    let delay = Duration::from_millis(400);
+    fixture.intercept(move |operator, _| delay_if(operator == 5, delay), corrupt_evaluations(1));
+    assert_eq!(fixture.log_in(PASSWORD).0.unwrap().get_operators().map(u8::from), [2, 3, 5]);
 }
 
 #[test]
