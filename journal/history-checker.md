@@ -59,7 +59,7 @@ could prove many elements against a credential of its own, "refresh" to a copy o
 
 ### Changes to the checker
 
-Both only add to the attempts that may have left an entry, which excuse a later refusal once they could fill the limit.
+The first two only add to the attempts that may have left an entry, which excuse a later refusal once they could fill the limit.
 
 1. **An attempt that proved the password counts if the proof may be lost.** An operator must have had an outage during
    the attempt (or 250 ms after it), one of the attempt's operators must have lost its memory by 5 s after that outage,
@@ -69,6 +69,10 @@ Both only add to the attempts that may have left an entry, which excuse a later 
    for this rule: `Outage::loses_memory`, and `Operation::held_us`, which gives the call time of a held login.
 2. **A throttled attempt counts once per write that it overlaps.** It can be evaluated at the version for which its
    password is wrong, and then be refused at the other.
+3. **With a malicious operator, a held login is ordered from its call**, not from its first finish request. In seed
+   11960 two malicious operators and a partitioned honest one signed a handshake that was held across a deletion. The threat
+   model states this limit. A login that is called after the acknowledgement must still fail, and so must a held one
+   when all operators are honest.
 
 In the seeds with L = 6 among the first 12,000, the first rule lowers the operations that had to be served from 67,216 to
 48,419, and 3 seeds fail without it.

@@ -41,7 +41,7 @@ impl Outages {
 
     /// Iterates over the operation's operators that worked from its call to its end.
     fn iter_working(&self, operation: &Operation) -> impl Iterator<Item = OperatorIndex> {
-        let (call_us, end_us) = (get_call_time(operation), operation.end_us);
+        let (call_us, end_us) = (operation.get_call_time(), operation.end_us);
         OperatorIndex::ALL.into_iter().filter(move |operator| {
             operation.operators.contains(*operator)
                 && self.iter_overlapping(*operator, call_us, end_us).next().is_none()
@@ -58,7 +58,7 @@ impl Outages {
     /// loss of memory after which fewer than three operators certainly remember the proof.
     fn may_lose_proof(&self, attempt: &Operation) -> bool {
         let (call_us, sync_us) =
-            (get_call_time(attempt), attempt.end_us.saturating_add(SYNC_DELAY_US));
+            (attempt.get_call_time(), attempt.end_us.saturating_add(SYNC_DELAY_US));
         let recovery_us = (OperatorIndex::ALL.into_iter())
             .flat_map(|operator| self.iter_overlapping(operator, call_us, sync_us))
             .filter(|outage| outage.loses_memory || attempt.operators.contains(outage.operator))
@@ -76,10 +76,6 @@ impl Outages {
     }
 }
 
-fn get_call_time(operation: &Operation) -> u64 {
-    operation.start_us.saturating_sub(operation.held_us)
-}
-
 impl<'a> Obligations<'a> {
     /// `operations` are sorted by their start.
     pub(crate) fn new(
@@ -92,7 +88,7 @@ impl<'a> Obligations<'a> {
             let overlapping_writes = writes.iter().filter(|write| {
                 matches!(write.outcome, Outcome::Ok { .. } | Outcome::Unknown | Outcome::Abandoned)
                     && write.start_us <= attempt.end_us
-                    && get_call_time(attempt) <= write.end_us
+                    && attempt.get_call_time() <= write.end_us
             });
             let has_failed = attempt.action == Action::Guess
                 || matches!(attempt.outcome, Outcome::Rejected | Outcome::Abandoned)
@@ -111,7 +107,7 @@ impl<'a> Obligations<'a> {
             (operations.iter().filter(|operation| operation.action.is_attempt()))
                 .filter(|attempt| includes_guesses || attempt.action != Action::Guess)
                 .flat_map(|attempt| {
-                    std::iter::repeat_n(get_call_time(attempt), count_entries(attempt))
+                    std::iter::repeat_n(attempt.get_call_time(), count_entries(attempt))
                 })
                 .nth(count.saturating_sub(1))
                 .unwrap_or(u64::MAX)

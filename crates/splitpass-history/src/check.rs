@@ -54,8 +54,15 @@ pub struct Report {
     pub examples: Vec<Violation>,
 }
 
-/// Checks `history` against every [`Promise`]. It sorts the operations.
+/// Checks `history` against every [`Promise`]. It sorts the operations, and may move their starts.
 pub fn check(history: &mut History) -> Report {
+    // Malicious and stale operators together can complete a handshake that was held across a write.
+    if history.parameters.malicious_count > 0 {
+        for operation in &mut history.operations {
+            operation.start_us = operation.get_call_time();
+            operation.held_us = 0;
+        }
+    }
     history.operations.sort_unstable_by_key(|operation| (operation.account, operation.start_us));
     let outages = availability::Outages::new(&history.outages);
     let parameters = &history.parameters;

@@ -132,6 +132,13 @@ pub struct Outage {
     pub loses_memory: bool,
 }
 
+impl Operation {
+    /// Returns the time of the call, also for a login that was held open.
+    pub fn get_call_time(&self) -> u64 {
+        self.start_us.saturating_sub(self.held_us)
+    }
+}
+
 impl Outage {
     /// Returns an outage that lasts for the whole history.
     pub fn build_permanent(operator: OperatorIndex) -> Self {

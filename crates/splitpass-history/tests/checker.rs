@@ -191,6 +191,20 @@ fn throttled_attempts_excuse_later_ones_only_if_they_overlap_a_write() {
 }
 
 #[test]
+fn old_password_succeeds_only_in_a_held_handshake_with_a_malicious_operator() {
+    let revoked = vec![Linearizability, Revocation];
+    for (malicious_count, held_s, expected) in
+        [(1, 3, vec![]), (1, 1, revoked.clone()), (0, 3, revoked)]
+    {
+        let mut history =
+            build_history(&[(CHANGE, succeed(2), 1, 3), (OLD_LOGIN, succeed(1), 5, 6)]);
+        history.parameters.malicious_count = malicious_count;
+        history.operations[1].held_us = held_s * 1_000_000;
+        assert_eq!(list_broken_promises(history), expected);
+    }
+}
+
+#[test]
 fn files_of_several_machines_concatenate() {
     let history = build_history(&[(CHANGE, succeed(2), 1, 3), (Guess, Rejected, 2, 5)]);
     let mut bytes = Vec::new();
