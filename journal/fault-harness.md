@@ -23,6 +23,15 @@ removed. My explanation, which I did not isolate: the proxy of a dead node close
 reset, and three resets in a TLS handshake mean overload to a client with an old `cluster.json`. The proxy now closes with FIN, and
 neither kind came back. A real TCP proxy in front of dead nodes can cause the same.
 
+## Runs that failed
+
+| Run | Result | Cause |
+|---|---|---|
+| 200,000 operations, at a load average of 75 on 32 cores | 69 availability violations, none of another kind | 66 fell within 30 s in which the harness's own 100 ms timers fired up to 1.7 s late. Three, just after a partition healed, are unexplained; the run did not keep their error messages. |
+| 1,000,000 operations, stopped at 600,000 | Not checked | 2% of the clients held the first `cluster.json`, and by then every node in it had been replaced. Such a client cannot connect. They now lag eight updates of the harness's own copy, about 16 s. |
+
+The next run of 1,000,000 operations, with the same seed and a higher scheduling priority, had no violation.
+
 ## An availability check that applies
 
 The checker excuses all refusals on an account after a few failed attempts. With a fixed set of accounts, a long
