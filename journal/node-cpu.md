@@ -21,6 +21,10 @@ microseconds of CPU per login: the median, then the range.
 
 At 85% the nodes were overloaded whenever other processes took their cores. Failed logins add to the CPU and not to the count.
 
+Without IFMA, on an idle machine, with 200,000 accounts and three runs of 4 s at 85%, no login failed and both targets are missed.
+`opaque-ke` took 283 (270-287) against the node's 483 (478-486), **0.59x**, and its server 716 (714-722) against 727 (713-730),
+**0.99x**. The portable threshold cryptography alone costs nearly as much as `opaque-ke`'s.
+
 **The target with reused connections is missed.** A profile at 4,500 logins/s is flat:
 
 | Share | Where |
@@ -53,4 +57,5 @@ which the client's pool kept reconnecting. [overload-control.md](overload-contro
 ## Latency when idle
 
 At 10 logins/s, the start and finish requests together took 0.6 to 1.0 ms longer than one `fdatasync` (means of the five nodes'
-metrics, on the shared machine). While a preload ran beside them it was 2.6 to 3.3 ms.
+metrics, on the shared machine). While a preload ran beside them it was 2.6 to 3.3 ms. On the idle machine without IFMA it was
+0.89 ms: 1.33 ms for start and 0.12 ms for finish, against 0.56 ms per commit (one node, 100 logins).
