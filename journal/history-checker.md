@@ -75,7 +75,8 @@ The first two only add to the attempts that may have left an entry, which excuse
    when all operators are honest.
 
 In the seeds with L = 6 among the first 12,000, the first rule lowers the operations that had to be served from 67,216 to
-48,419, and 3 seeds fail without it.
+48,419, and 3 seeds fail without it. With all changes, seeds 0 to 14,999 pass. There the rule lowers the count from
+806,814 to 684,366, and 4 seeds fail without it. The 5,993 seeds with malicious operators from 15,000 to 38,999 pass too.
 
 A wrong guess: suspensions that delay expiry were suspected. They explained none of the seeds that were read.
 
