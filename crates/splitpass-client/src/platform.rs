@@ -63,7 +63,7 @@ impl NativePlatform {
         }
     }
 
-    /// Replaces the endpoint, and with it the pool, when the operator's entry has been updated.
+    /// Replaces the operator's endpoints, and with them the pools, when its entry has been updated.
     fn get_endpoint(
         &self,
         cluster: &Cluster,
@@ -78,7 +78,13 @@ impl NativePlatform {
         }
         let limit = Arc::clone(&self.connection_limits[operator.to_offset()]);
         let endpoint = Arc::new(Endpoint::new(cluster, operator, node, self.options, limit));
-        self.endpoints.write().insert(key, Arc::clone(&endpoint));
+        let mut endpoints = self.endpoints.write();
+        // The idle connections to a removed node would otherwise hold their permits forever.
+        endpoints.retain(|(cluster_id, other_operator, _), other| {
+            (*cluster_id, *other_operator) != (key.0, operator)
+                || other.revision >= endpoint.revision
+        });
+        endpoints.insert(key, Arc::clone(&endpoint));
         endpoint
     }
 }

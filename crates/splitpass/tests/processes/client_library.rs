@@ -162,6 +162,26 @@ async fn channels_share_connections_only_if_reused_and_respect_the_limit() {
 }
 
 #[tokio::test]
+async fn idle_connections_to_a_removed_node_do_not_count_against_the_limit() {
+    let node_counts = [2, 1, 1, 1, 1];
+    let test_cluster =
+        TestCluster::start_with(ClusterOptions { node_counts, ..Default::default() });
+    let platform = NativePlatform::new(NativeOptions {
+        connections: ConnectionMode::Reused,
+        max_connections_per_operator: 1,
+    });
+    let request_status_of = async |node| {
+        let cluster = Arc::new(test_cluster.open_operator(1).get_cluster().clone());
+        let operator = OperatorIndex::ALL[0];
+        let node = cluster.get_operator(operator).get_node(NodeId(node)).unwrap();
+        request_status(&*platform.open_channel(&cluster, operator, node, 0)).await
+    };
+    request_status_of(1).await.unwrap();
+    test_cluster.run_operator(1, &["reshard", "--remove", "1"]).assert_success();
+    request_status_of(2).await.unwrap();
+}
+
+#[tokio::test]
 async fn another_operators_certificate_is_refused_before_the_request_is_sent() {
     let test_cluster = TestCluster::start();
     let (cluster, [first, second, ..]) = (test_cluster.read_cluster(), OperatorIndex::ALL);
