@@ -40,6 +40,8 @@ pub(super) struct Exchange<T> {
     settled_since: Option<Duration>,
     retry_time: Option<Duration>,
     backoff: Duration,
+    /// How often nodes other than the account's owners were asked for `cluster.json`.
+    discovery_count: usize,
     timer: Option<(Duration, PlatformFuture<()>)>,
 }
 
@@ -92,6 +94,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             settled_since: None,
             retry_time: None,
             backoff: MIN_BACKOFF,
+            discovery_count: 0,
             timer: None,
         }
     }
@@ -135,6 +138,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                     self.retry_time = None;
                     self.settled_since = self.settled_since.map(|_| self.get_time());
                     self.operation.adopt_cluster();
+                    self.discover_nodes();
                 }
                 Event::Hedge => self.hedge_time = None,
                 Event::Reply(_) | Event::Deadline => {}
@@ -284,6 +288,15 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     fn push_request(&mut self, operator: OperatorIndex, bytes: Vec<u8>, request: Option<(u32, T)>) {
         let reply = self.operation.send(operator, bytes);
+        self.push_reply(operator, reply, request);
+    }
+
+    fn push_reply(
+        &mut self,
+        operator: OperatorIndex,
+        reply: PlatformFuture<Result<Vec<u8>, ChannelError>>,
+        request: Option<(u32, T)>,
+    ) {
         self.requests.push(Box::pin(reply.map(move |result| Completion {
             operator,
             request,
@@ -296,7 +309,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             let Completion { operator, request, result } = completion;
             let result = (result.map_err(Failure::from))
                 .and_then(|bytes| self.operation.read_reply(operator, &bytes));
-            let Some((sequence, tag)) = request else { continue };
+            let Some((sequence, tag)) = request else {
+                self.finish_discovery();
+                continue;
+            };
             self.request_cluster_update(operator);
 
             let status = &mut self.statuses[operator.to_offset()];
@@ -315,6 +331,48 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             && self.operation.client.shared.begin_cluster_update(operator)
         {
             self.notify(operator, &Request::GetCluster);
+        }
+    }
+
+    /// Asks other nodes for `cluster.json` while fewer than three operators have replied: an old
+    /// document may name only removed nodes as the account's owners.
+    ///
+    /// An operator that sheds load, or is silent for the first time, gets no additional connection.
+    fn discover_nodes(&mut self) {
+        let silent = self.operation.list_silent_operators();
+        if self.operation.has_quorum_without(silent) {
+            return;
+        }
+        let now = self.get_time();
+        let possibly_present = self.list_operators(|status| match status {
+            Status::Outstanding { timeout, due_time, .. } => {
+                *timeout == REQUEST_TIMEOUT || *due_time > now
+            }
+            Status::Failed(failure) => *failure == Failure::Channel(ChannelError::Shed),
+            Status::NotContacted | Status::Answered => true,
+        });
+        let mut has_sent = false;
+        for operator in (silent - possibly_present).iter() {
+            if let Some(node) = self.operation.select_other_node(operator, self.discovery_count)
+                && self.operation.client.shared.begin_cluster_update(operator)
+            {
+                let channel = self.operation.open_channel(operator, node);
+                self.push_reply(operator, channel.send(encode(&Request::GetCluster)), None);
+                has_sent = true;
+            }
+        }
+        self.discovery_count += usize::from(has_sent);
+    }
+
+    /// Makes the requests to silent nodes due, if [`Self::discover_nodes`] has found an update.
+    fn finish_discovery(&mut self) {
+        if self.discovery_count > 0 && self.operation.has_newer_cluster() {
+            let now = self.get_time();
+            for status in &mut self.statuses {
+                if let Status::Outstanding { due_time, .. } = status {
+                    *due_time = now;
+                }
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use splitpass_crypto::Digest;
 
 use super::subsets::{OperatorSet, iter_quorums};
 use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, NodeAddress};
 use crate::encoding::{DecodeError, decode};
 use crate::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
 use crate::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
@@ -100,11 +100,28 @@ impl Operation {
         operator: OperatorIndex,
         request: Vec<u8>,
     ) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
-        let channel = self.channels[operator.to_offset()].get_or_insert_with(|| {
-            let node = self.cluster.get_owner(operator, self.cluster.get_partition(&self.account));
-            self.client.shared.platform.open_channel(&self.cluster, operator, node, self.id).into()
-        });
-        channel.send(request)
+        let channel = (self.channels[operator.to_offset()].take())
+            .unwrap_or_else(|| self.open_channel(operator, self.get_owner(operator)).into());
+        self.channels[operator.to_offset()].insert(channel).send(request)
+    }
+
+    pub fn open_channel(&self, operator: OperatorIndex, node: &NodeAddress) -> Box<dyn Channel> {
+        self.get_platform().open_channel(&self.cluster, operator, node, self.id)
+    }
+
+    /// Returns a node of `operator` that does not own the account. Successive values of `index`
+    /// give all such nodes, starting at a random one.
+    pub fn select_other_node(&self, operator: OperatorIndex, index: usize) -> Option<&NodeAddress> {
+        let owner = self.get_owner(operator).id;
+        let nodes = self.cluster.get_operator(operator).iter_nodes();
+        let index = (self.id as usize).wrapping_add(index).checked_rem(nodes.len() - 1)?;
+        nodes.filter(|node| node.id != owner).nth(index)
+    }
+
+    /// Returns the operators that have not replied in this operation.
+    pub fn list_silent_operators(&self) -> OperatorSet {
+        let is_silent = |it: &OperatorIndex| self.reports[it.to_offset()].cluster_digest.is_none();
+        self.get_operators().iter().filter(is_silent).collect()
     }
 
     /// Drops the channels to all but `operators`. Requests that were sent on them continue.
@@ -212,13 +229,21 @@ impl Operation {
         })
     }
 
+    /// Returns whether the client has merged a `cluster.json` that this operation does not use yet.
+    pub fn has_newer_cluster(&self) -> bool {
+        !Arc::ptr_eq(&self.client.get_cluster(), &self.cluster)
+    }
+
     /// Switches to the client's latest `cluster.json`, and routes further requests by it.
     pub fn adopt_cluster(&mut self) {
-        let cluster = self.client.get_cluster();
-        if !Arc::ptr_eq(&cluster, &self.cluster) {
-            self.cluster = cluster;
+        if self.has_newer_cluster() {
+            self.cluster = self.client.get_cluster();
             self.channels = Default::default();
         }
+    }
+
+    fn get_owner(&self, operator: OperatorIndex) -> &NodeAddress {
+        self.cluster.get_owner(operator, self.cluster.get_partition(&self.account))
     }
 
     fn get_monotonic_ms(&self) -> i64 {

@@ -1,5 +1,6 @@
 //! Adding, removing and replacing nodes.
 
+use splitpass_protocol::{AccountId, OperatorIndex};
 use splitpass_testkit::{ClusterOptions, TestCluster};
 
 use crate::background_load::BackgroundLoad;
@@ -91,6 +92,21 @@ fn a_replaced_node_that_comes_back_does_not_answer() {
     }
     cluster.start_node(1, node);
     cluster.login_through("1,4,5", "alice", NEW_PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn a_client_that_knows_only_removed_owners_asks_the_other_nodes() {
+    let node_counts = [2; 5];
+    let cluster = TestCluster::start_with(ClusterOptions { node_counts, ..Default::default() });
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let genesis = cluster.read_cluster();
+    let partition = genesis.get_partition(&AccountId::derive(genesis.get_id(), "alice"));
+    for operator in OperatorIndex::ALL {
+        let owner = genesis.get_owner(operator, partition).id.0;
+        administer(&cluster, operator.get(), &["reshard", "--remove", &owner.to_string()]);
+        cluster.kill_node(operator.get(), owner);
+    }
+    cluster.login("alice", PASSWORD).assert_result("ok");
 }
 
 #[test]

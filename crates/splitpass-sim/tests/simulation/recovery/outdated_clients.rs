@@ -1,0 +1,82 @@
+//! Clients whose `cluster.json` names only removed nodes as the owners of an account.
+
+use parking_lot::Mutex;
+use splitpass_protocol::AccountId;
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::message::Request;
+
+use super::*;
+
+/// Moves [`USERNAME`] to another node at every operator. Returns the first `cluster.json` and the
+/// previous owners. In that document only operator 4 has further nodes.
+fn move_account(seed: u64) -> (Simulation, Arc<Cluster>, [NodeName; 5]) {
+    let config = SimulationConfig { node_counts: [1, 1, 1, 2, 1], ..SimulationConfig::default() };
+    let simulation = Simulation::with_config(seed, config);
+    simulation.block_on(register_account(&simulation, USERNAME));
+    let first_cluster = simulation.get_cluster();
+    let partition =
+        first_cluster.get_partition(&AccountId::derive(first_cluster.get_id(), USERNAME));
+    let previous_owners = OperatorIndex::ALL.map(|operator| {
+        add_node(&simulation, NodeName { operator, id: NodeId(3) }, &[3]);
+        simulation.block_on(simulation.wait_until_ready());
+        simulation.block_on(simulation.sleep(5 * SECOND));
+        NodeName { operator, id: first_cluster.get_owner(operator, partition).id }
+    });
+    (simulation, first_cluster, previous_owners)
+}
+
+fn create_outdated_client(simulation: &Simulation, cluster: &Arc<Cluster>) -> Client {
+    let config = Simulation::build_client_config(&OperatorIndex::ALL);
+    Client::new(Arc::clone(cluster), simulation.create_client_driver(), config)
+}
+
+#[test]
+fn client_learns_the_new_owners_from_any_listed_node_that_still_runs() {
+    // A crashed node refuses connections, and a paused one is silent.
+    for (seed, remove_node) in (0..).zip([Simulation::crash, Simulation::pause]) {
+        let (simulation, first_cluster, previous_owners) = move_account(seed);
+        previous_owners.into_iter().for_each(|name| remove_node(&simulation, name));
+        let create_client = || create_outdated_client(&simulation, &first_cluster);
+        let start_time = simulation.scheduler.get_elapsed_time();
+        simulation.block_on(async {
+            let request = SessionRequest::default();
+            create_client().login(USERNAME, OLD_PASSWORD, &request, None).await.unwrap();
+            assert!(simulation.scheduler.get_elapsed_time() - start_time < 4 * SECOND);
+            let result = create_client().register(USERNAME, NEW_PASSWORD, None, None).await;
+            assert_eq!(result, Err(ClientError::UsernameTaken));
+        });
+    }
+}
+
+#[test]
+fn client_asks_no_other_node_while_three_operators_reply_or_in_the_first_seconds_of_silence() {
+    let config = SimulationConfig { node_counts: [2; 5], ..SimulationConfig::default() };
+    let simulation = Simulation::with_config(2, config);
+    simulation.block_on(register_account(&simulation, USERNAME));
+    let requests = Arc::new(Mutex::new(Vec::<Request>::new()));
+    let recorded_requests = Arc::clone(&requests);
+    simulation.network.set_interceptor(move |network, call| {
+        if call.source == Host::Client {
+            recorded_requests.lock().push(decode(&call.request).unwrap());
+        }
+        network.transmit(call)
+    });
+    let list_nodes = |minimum_operator| {
+        simulation.list_nodes().into_iter().filter(move |it| it.operator.get() >= minimum_operator)
+    };
+
+    list_nodes(1).for_each(|name| simulation.pause(name));
+    let resume_nodes = async {
+        simulation.sleep(5 * SECOND / 2).await;
+        list_nodes(1).for_each(|name| simulation.resume(name));
+    };
+    let login = log_in(&simulation, &[1, 2, 3, 4, 5], OLD_PASSWORD);
+    assert_eq!(simulation.block_on(futures::future::join(login, resume_nodes)).0, "ok");
+
+    // A registration of a taken name retries once, with `sync`.
+    list_nodes(4).for_each(|name| simulation.crash(name));
+    let client = simulation.create_client();
+    let result = simulation.block_on(client.register(USERNAME, NEW_PASSWORD, None, None));
+    assert_eq!(result, Err(ClientError::UsernameTaken));
+    assert!(!requests.lock().contains(&Request::GetCluster));
+}
