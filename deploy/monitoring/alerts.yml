@@ -30,6 +30,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Two certified records have one version. An operator is faulty or compromised."
+      - alert: SplitpassRetiredKeyWrite
+        expr: increase(splitpass_retired_key_writes_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A new write was signed with retired keys. Unless the node was down during a rotation, it may be forged: see the audit log."
+      - alert: SplitpassChainForked
+        expr: delta(splitpass_forked_keys[1d]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Operator {{ $labels.owner }} signed contradicting updates of cluster.json. Replace its entry."
       - alert: SplitpassNoSpareOperator
         expr: count without (peer) (splitpass_unreachable_peer_nodes > 0) >= 2
         for: 2m

@@ -181,7 +181,7 @@ impl OperatorDirectory {
     /// An outdated `operator.key` must never replace the nodes' copies: it lacks an HPKE key.
     fn ensure_current_keys(&self) -> Result<()> {
         let key_epoch = self.get_entry().get_newest_key_epoch();
-        let public_keys = self.get_entry().get_keys(key_epoch, KeyPolicy::Historical)?;
+        let public_keys = self.get_entry().get_keys(key_epoch, KeyPolicy::Listed)?;
         ensure!(
             self.keys.get_epoch(key_epoch).is_some_and(|keys| keys.matches(public_keys)),
             "{} lacks key epoch {key_epoch} of cluster.json; restore the latest keys.backup",

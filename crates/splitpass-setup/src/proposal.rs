@@ -11,7 +11,7 @@ use splitpass_protocol::cluster::{
     SignedUpdate,
 };
 use splitpass_protocol::statement::OperatorSignature;
-use splitpass_protocol::{THRESHOLD, implement_signable};
+use splitpass_protocol::{OperatorIndex, THRESHOLD, implement_signable};
 
 use crate::OperatorDirectory;
 use crate::ceremony::EntryFile;
@@ -50,12 +50,21 @@ impl Proposal {
     }
 
     /// Proposes to replace an operator's entry with the one in the file `entry_path`.
-    pub fn for_replacement(cluster: &Cluster, entry_path: &Path) -> Result<Self> {
+    ///
+    /// `views` are the clusters that operators' nodes hold. If the operator has forked its chain, the
+    /// replacement supersedes all branches that the other operators follow.
+    pub fn for_replacement(
+        cluster: &Cluster,
+        views: &[(OperatorIndex, Cluster)],
+        entry_path: &Path,
+    ) -> Result<Self> {
         let file: EntryFile = read_json(entry_path)?;
         let operator = file.operator;
         let change =
             OperatorChange::Replace(file.into_entry(cluster.get_settings().partition_count));
-        Ok(Self::new(Update::Replacement(cluster.propose_operator_change(operator, change))))
+        let others = views.iter().filter(|(holder, _)| *holder != operator).map(|(_, view)| view);
+        let predecessor = cluster.find_common_link(operator, others);
+        Ok(Self::new(Update::Replacement(OperatorUpdate { operator, predecessor, change })))
     }
 
     /// Reads a proposal file.
@@ -98,7 +107,14 @@ impl Proposal {
                     update.operator,
                     crate::ceremony::compute_fingerprint(&entry.keys, &entry.nodes)
                 );
-                Ok(std::iter::once(summary).chain(nodes).collect())
+                let chain = &cluster.get_document().operator_updates[update.operator.to_offset()];
+                let later_count = chain
+                    .iter()
+                    .skip_while(|it| it.update.predecessor != update.predecessor)
+                    .count();
+                let superseded = (later_count > 0)
+                    .then(|| format!("its last {later_count} updates are superseded"));
+                Ok(std::iter::once(summary).chain(superseded).chain(nodes).collect())
             }
         }
     }
@@ -166,7 +182,7 @@ impl Proposal {
             SealedEnumerationKey,
         >| {
             let signature = signatures.first()?;
-            cluster.verify_signature(update, signature, KeyPolicy::Historical).ok()?;
+            cluster.verify_signature(update, signature, KeyPolicy::Listed).ok()?;
             let bytes = keys.sealing_key.open(ASSOCIATED_DATA, &update.0).ok()?;
             Some((signature.operator, SymmetricKey::from_bytes(bytes.as_slice().try_into().ok()?)))
         };

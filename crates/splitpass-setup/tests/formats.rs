@@ -36,7 +36,7 @@ fn cluster_json_and_proposals_verify_and_encode_identically() {
     assert_eq!((cluster.get_revision(), cluster.get_key_epochs()), (9, [1, 1, 0, 0, 0]));
     let apply = |name| Proposal::read(&get_path(name)).unwrap().apply(&cluster).unwrap();
     assert_eq!(apply("settings.json").get_digest(), cluster.get_digest());
-    assert_eq!(apply("replacement.json").get_key_epochs(), [1, 1, 0, 0, 1]);
+    assert_eq!(apply("replacement.json").get_key_epochs(), [1, 1, 0, 0, 10_000]);
 }
 
 #[test]

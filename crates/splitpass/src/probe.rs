@@ -65,6 +65,18 @@ pub async fn fetch_documents(
         .collect()
 }
 
+/// Returns the valid `cluster.json` of each node that replies, with the node's operator.
+pub async fn fetch_views(cluster: &Cluster) -> Vec<(OperatorIndex, Cluster)> {
+    let targets = list_targets(cluster, usize::MAX);
+    let mut documents: Vec<_> = std::iter::zip(&targets, fetch_documents(cluster, &targets).await)
+        .filter_map(|((operator, _), document)| Some((*operator, document.ok()?)))
+        .collect();
+    documents.dedup();
+    let verify =
+        |(operator, document): (_, Box<_>)| Some((operator, Cluster::verify(*document).ok()?));
+    documents.into_iter().filter_map(verify).collect()
+}
+
 /// Returns `cluster` with the updates that chain from it. Fails if no node replies.
 pub async fn fetch_updates(cluster: &Cluster) -> Result<Cluster> {
     let targets = list_targets(cluster, SAMPLED_NODE_COUNT);

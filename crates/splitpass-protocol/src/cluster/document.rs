@@ -25,6 +25,8 @@ pub struct ClusterDocument {
     pub operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
     /// The updates to the settings, oldest first.
     pub settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
+    /// The [`OperatorChange::AddKeys`] updates of branches that fork from `operator_updates`.
+    pub forked_keys: Vec<SignedUpdate<OperatorUpdate>>,
 }
 
 /// The JSON form also states the identifier, so that an edited file is refused by name instead of
@@ -37,6 +39,8 @@ struct JsonDocument {
     genesis: Genesis,
     operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
     settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    forked_keys: Vec<SignedUpdate<OperatorUpdate>>,
 }
 
 /// The state of a cluster at setup.
@@ -87,7 +91,7 @@ pub enum OperatorChange {
     RemoveNode(NodeId),
     /// Reassigns partitions.
     SetShardMap(ShardMap),
-    /// Starts a new key epoch and retires all others. Signed by three operators.
+    /// Starts at the next multiple of 10,000 as key epoch and retires all others. Signed by three operators.
     Replace(OperatorEntry),
 }
 
@@ -115,6 +119,7 @@ impl ClusterDocument {
             genesis,
             operator_updates: Default::default(),
             settings_updates: Vec::new(),
+            forked_keys: Vec::new(),
         }
     }
 
@@ -131,10 +136,22 @@ impl ClusterDocument {
 
 impl From<ClusterDocument> for JsonDocument {
     fn from(document: ClusterDocument) -> Self {
-        let ClusterDocument { format_version, genesis, operator_updates, settings_updates } =
-            document;
+        let ClusterDocument {
+            format_version,
+            genesis,
+            operator_updates,
+            settings_updates,
+            forked_keys,
+        } = document;
         let cluster_id = genesis.compute_cluster_id();
-        Self { format_version, cluster_id, genesis, operator_updates, settings_updates }
+        Self {
+            format_version,
+            cluster_id,
+            genesis,
+            operator_updates,
+            settings_updates,
+            forked_keys,
+        }
     }
 }
 
@@ -148,12 +165,13 @@ impl TryFrom<JsonDocument> for ClusterDocument {
             genesis,
             operator_updates,
             settings_updates,
+            forked_keys,
         } = json;
         if cluster_id != genesis.compute_cluster_id() {
             return Err("cluster_id is not the hash of genesis: the file was edited; \
                         only `splitpass operator` commands can change a cluster");
         }
-        Ok(Self { format_version, genesis, operator_updates, settings_updates })
+        Ok(Self { format_version, genesis, operator_updates, settings_updates, forked_keys })
     }
 }
 

@@ -10,13 +10,15 @@ use splitpass_crypto::{
 };
 
 use super::error::{ClusterError, SignatureError, ensure_valid};
+use super::fork::ForkedKeys;
 use super::settings::name_field;
 use super::{KeyPolicy, OperatorChange, ShardMap};
 use crate::{NodeId, OperatorIndex, Partition};
 
-/// The revision steps of a [`OperatorChange::Replace`]: more than a chain can have updates, so that
-/// the revision also increases when a replacement supersedes a longer branch.
-const REPLACEMENT_REVISION_STEP: u64 = 10_000;
+/// How far a [`OperatorChange::Replace`] advances the revision and the key epoch: further than a
+/// chain of own updates can, so that both exceed those of any branch that it supersedes.
+const REPLACEMENT_STEP: u32 = 10_000;
+pub(super) const MAX_TLS_ROOT_BYTES: usize = 4096;
 
 /// What an operator publishes at setup, or after it lost its keys.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -61,8 +63,9 @@ pub struct NodeAddress {
 #[derive(Clone, Debug)]
 pub struct Operator {
     index: OperatorIndex,
-    /// Indexed by key epoch.
-    keys: Vec<(PublicKeys, VerifyingKey)>,
+    /// By key epoch.
+    keys: BTreeMap<u32, (PublicKeys, VerifyingKey)>,
+    pub(super) forked_keys: ForkedKeys,
     key_epoch: u32,
     oldest_active_epoch: u32,
     nodes: BTreeMap<NodeId, NodeAddress>,
@@ -99,7 +102,7 @@ impl Operator {
 
     /// Returns the highest listed epoch. It exceeds [`Self::get_key_epoch`] during a rotation.
     pub fn get_newest_key_epoch(&self) -> u32 {
-        self.keys.len() as u32 - 1
+        self.keys.last_key_value().map_or(0, |(key_epoch, _)| *key_epoch)
     }
 
     /// Returns the lowest epoch that is not retired.
@@ -109,7 +112,7 @@ impl Operator {
 
     /// Returns the keys of [`Self::get_key_epoch`].
     pub fn get_current_keys(&self) -> &PublicKeys {
-        &self.keys[self.key_epoch as usize].0
+        &self.keys[&self.key_epoch].0
     }
 
     /// Returns the keys of `key_epoch`.
@@ -132,8 +135,16 @@ impl Operator {
 
     /// Iterates over the DER root certificates of all epochs that are not retired.
     pub fn iter_tls_roots(&self) -> impl Iterator<Item = &[u8]> {
-        let active_keys = self.keys.iter().skip(self.oldest_active_epoch as usize);
-        active_keys.map(|(keys, _)| keys.tls_root.as_slice())
+        self.keys.range(self.oldest_active_epoch..).map(|(_, (keys, _))| keys.tls_root.as_slice())
+    }
+
+    /// Returns the number of known keys that the operator added on forked chains.
+    pub fn count_forked_keys(&self) -> usize {
+        self.forked_keys.count_keys()
+    }
+
+    pub(super) fn iter_signing_keys(&self) -> impl Iterator<Item = PublicSigningKey> {
+        self.keys.values().map(|(keys, _)| keys.signing_key)
     }
 
     /// Iterates over the nodes in ascending order of identifier.
@@ -174,7 +185,8 @@ impl Operator {
     ) -> Result<Self, ClusterError> {
         let mut operator = Self {
             index,
-            keys: Vec::new(),
+            keys: BTreeMap::new(),
+            forked_keys: ForkedKeys::default(),
             key_epoch: 0,
             oldest_active_epoch: 0,
             nodes: BTreeMap::new(),
@@ -183,7 +195,7 @@ impl Operator {
             revision: 0,
             head,
         };
-        operator.replace_entry(entry, partition_count)?;
+        operator.replace_entry(0, entry, partition_count)?;
         Ok(operator)
     }
 
@@ -195,7 +207,9 @@ impl Operator {
     ) -> Result<(), ClusterError> {
         self.revision += 1;
         match change {
-            OperatorChange::AddKeys(keys) => self.add_keys(keys)?,
+            OperatorChange::AddKeys(keys) => {
+                self.add_keys(self.get_newest_key_epoch() + 1, keys)?
+            }
             &OperatorChange::ActivateKeys(key_epoch) => {
                 ensure_valid!(
                     self.key_epoch < key_epoch && key_epoch <= self.get_newest_key_epoch(),
@@ -221,8 +235,9 @@ impl Operator {
                 self.set_shard_map(shard_map, partition_count)?
             }
             OperatorChange::Replace(entry) => {
-                self.revision += REPLACEMENT_REVISION_STEP - 1;
-                self.replace_entry(entry, partition_count)?;
+                self.revision += u64::from(REPLACEMENT_STEP) - 1;
+                let key_epoch = (self.key_epoch + 1).next_multiple_of(REPLACEMENT_STEP);
+                self.replace_entry(key_epoch, entry, partition_count)?;
             }
         }
         Ok(())
@@ -237,33 +252,24 @@ impl Operator {
             return Err(SignatureError::RetiredKeyEpoch(self.index, key_epoch));
         }
         let error = SignatureError::UnknownKeyEpoch(self.index, key_epoch);
-        self.keys.get(key_epoch as usize).ok_or(error)
+        self.keys.get(&key_epoch).ok_or(error)
     }
 
     fn replace_entry(
         &mut self,
+        key_epoch: u32,
         entry: &OperatorEntry,
         partition_count: u16,
     ) -> Result<(), ClusterError> {
-        self.add_keys(&entry.keys)?;
-        self.key_epoch = self.get_newest_key_epoch();
-        self.oldest_active_epoch = self.key_epoch;
+        self.add_keys(key_epoch, &entry.keys)?;
+        (self.key_epoch, self.oldest_active_epoch) = (key_epoch, key_epoch);
         self.nodes.clear();
         self.put_nodes(&entry.nodes)?;
         self.set_shard_map(&entry.shard_map, partition_count)
     }
 
-    fn add_keys(&mut self, keys: &PublicKeys) -> Result<(), ClusterError> {
-        let verifying_key =
-            VerifyingKey::parse(&keys.signing_key).map_err(name_field("signing_key"))?;
-        validate_element(&keys.exchange_key, "public key").map_err(name_field("exchange_key"))?;
-        validate_sealing_key(&keys.sealing_key).map_err(name_field("sealing_key"))?;
-        ensure_valid!(
-            (1..=4096).contains(&keys.tls_root.len()),
-            "tls_root has {} bytes; it must have 1 to 4096",
-            keys.tls_root.len()
-        );
-        self.keys.push((keys.clone(), verifying_key));
+    fn add_keys(&mut self, key_epoch: u32, keys: &PublicKeys) -> Result<(), ClusterError> {
+        self.keys.insert(key_epoch, (keys.clone(), parse_keys(keys)?));
         Ok(())
     }
 
@@ -302,4 +308,18 @@ impl Operator {
         }
         Ok(())
     }
+}
+
+/// Validates `keys` and returns the parsed signing key.
+pub(super) fn parse_keys(keys: &PublicKeys) -> Result<VerifyingKey, ClusterError> {
+    let verifying_key =
+        VerifyingKey::parse(&keys.signing_key).map_err(name_field("signing_key"))?;
+    validate_element(&keys.exchange_key, "public key").map_err(name_field("exchange_key"))?;
+    validate_sealing_key(&keys.sealing_key).map_err(name_field("sealing_key"))?;
+    ensure_valid!(
+        (1..=MAX_TLS_ROOT_BYTES).contains(&keys.tls_root.len()),
+        "tls_root has {} bytes; it must have 1 to {MAX_TLS_ROOT_BYTES}",
+        keys.tls_root.len()
+    );
+    Ok(verifying_key)
 }

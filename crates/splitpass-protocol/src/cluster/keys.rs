@@ -129,7 +129,7 @@ impl OperatorKeys {
     pub fn adopt_sealing_keys(&mut self, old_keys: &Self, cluster: &Cluster) -> usize {
         let entry = cluster.get_operator(self.operator);
         let find_key = |key_epoch| {
-            let listed_key = entry.get_keys(key_epoch, KeyPolicy::Historical).ok()?.sealing_key;
+            let listed_key = entry.get_keys(key_epoch, KeyPolicy::Listed).ok()?.sealing_key;
             let key = old_keys.get_sealing_key(key_epoch)?;
             (key.get_public_key() == listed_key).then(|| (key_epoch, key.clone()))
         };
@@ -254,7 +254,7 @@ pub fn combine_contributions(
             matching.len()
         );
         let SignedUpdate { update, signatures } = matching[0];
-        cluster.verify_distinct_signatures(update, signatures, KeyPolicy::Historical).map_err(
+        cluster.verify_distinct_signatures(update, signatures, KeyPolicy::Listed).map_err(
             |_| {
                 ClusterError::InvalidValue(format!(
                     "the contribution of operator {sender} is not signed for cluster {}",

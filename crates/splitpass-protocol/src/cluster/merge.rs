@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use borsh::BorshSerialize;
 use splitpass_crypto::Digest;
 
+use super::entry::MAX_TLS_ROOT_BYTES;
 use super::error::ensure_valid;
+use super::fork::MAX_FORKED_KEY_COUNT;
 use super::{
     Cluster, ClusterDocument, ClusterError, KeyPolicy, Operator, OperatorChange, OperatorKeys,
     OperatorUpdate, Settings, SettingsUpdate, SignedUpdate,
@@ -18,8 +20,11 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 /// too large to transmit.
 const MAX_PART_BYTES: usize = 448 << 10;
 const MAX_REPLACEMENT_BYTES: usize = 128 << 10;
+const MAX_FORKED_BYTES: usize = MAX_FORKED_KEY_COUNT * (MAX_TLS_ROOT_BYTES + 256);
 const _: () = assert!(
-    2 * MAX_PART_BYTES + OPERATOR_COUNT * (MAX_PART_BYTES + MAX_REPLACEMENT_BYTES) + 1024
+    2 * MAX_PART_BYTES
+        + OPERATOR_COUNT * (MAX_PART_BYTES + MAX_REPLACEMENT_BYTES + MAX_FORKED_BYTES)
+        + 1024
         < crate::message::MAX_REPLY_BYTES
 );
 const SETTINGS_CHAIN: &str = "the settings";
@@ -29,6 +34,14 @@ impl Cluster {
     ///
     /// The genesis is taken on trust. Use [`Self::merge`] for a document from the network.
     pub fn verify(document: ClusterDocument) -> Result<Self, ClusterError> {
+        Self::verify_with_forks(document, &[])
+    }
+
+    /// As [`Self::verify`], and keeps the keys that `branches` add and `document` lacks.
+    fn verify_with_forks(
+        mut document: ClusterDocument,
+        branches: &[&ClusterDocument],
+    ) -> Result<Self, ClusterError> {
         let mut cluster = Self::from_genesis(&document)?;
         let mut operator_chains = document.operator_updates.each_ref().map(|c| c.iter().peekable());
         // An update waits until its signers' keys are listed, so no two can vouch for each other.
@@ -48,12 +61,15 @@ impl Cluster {
                 cluster.apply_operator_update(operator, signed)?;
             }
         }
+        document.forked_keys = cluster.collect_forked_keys(&[branches, &[&document]].concat());
         for signed in &document.settings_updates {
             cluster.apply_settings_update(signed)?;
         }
         let operator_revisions: u64 = cluster.operators.iter().map(Operator::get_revision).sum();
-        cluster.revision = operator_revisions + document.settings_updates.len() as u64;
-        let heads = (cluster.operators.each_ref().map(|entry| entry.head), cluster.settings_head);
+        cluster.revision = operator_revisions
+            + (document.settings_updates.len() + document.forked_keys.len()) as u64;
+        let heads = cluster.operators.each_ref().map(|it| (it.head, it.forked_keys.summarize()));
+        let heads = (heads, cluster.settings_head);
         cluster.digest = hash_with_domain("splitpass/1/cluster-heads", &heads);
         cluster.document = document;
         Ok(cluster)
@@ -64,8 +80,8 @@ impl Cluster {
     /// An older document rolls nothing back. A chain that forks from the pinned one is adopted only
     /// if it has more updates signed by three operators, which is how they override a stolen key.
     /// Any other fork is skipped, so that an equivocating operator cannot hold up the others'
-    /// updates, and is an error if nothing else is new. A key that this cluster has retired cannot
-    /// sign a new update, whatever `document` claims.
+    /// updates, and is an error if nothing else is new. The keys of both branches are kept. A key that
+    /// this cluster has retired, or a forked one, cannot sign a new update, whatever `document` claims.
     pub fn merge(&self, document: &ClusterDocument) -> Result<Option<Self>, ClusterError> {
         if document.genesis != self.document.genesis {
             let actual = document.genesis.compute_cluster_id();
@@ -84,22 +100,34 @@ impl Cluster {
             });
             refusal = result.and(refusal);
         }
+        let mut cluster = None;
+        if merged != self.document || self.lacks_keys(document) {
+            let verified = Self::verify_with_forks(merged, &[&self.document, document])?;
+            merged = verified.document.clone();
+            cluster = Some(verified);
+        }
+
         // The last update vouches for those before it. A node that saw a signer's retirement before
         // an update therefore catches up at the next one.
+        let signers = cluster.as_ref().unwrap_or(self);
+        let check_signers = |new: &[SignedUpdate<SettingsUpdate>]| {
+            new.last().map_or(Ok(()), |SignedUpdate { update, signatures }| {
+                self.reject_retired_keys(signatures)?;
+                Ok(signers.verify_distinct_signatures(update, signatures, KeyPolicy::Listed)?)
+            })
+        };
         let (chain, candidate) = (&mut merged.settings_updates, &document.settings_updates);
-        let result = merge_chain(
-            SETTINGS_CHAIN.to_owned(),
-            chain,
-            candidate,
-            |_| true,
-            |new| new.last().map_or(Ok(()), |signed| self.reject_retired_keys(&signed.signatures)),
-        );
-        if merged == self.document {
-            return result.and(refusal);
+        let result =
+            merge_chain(SETTINGS_CHAIN.to_owned(), chain, candidate, |_| true, check_signers);
+        if merged.settings_updates != self.document.settings_updates {
+            let verified = Self::verify(merged)?;
+            self.settings.validate_successor(&verified.settings)?;
+            cluster = Some(verified);
         }
-        let merged = Self::verify(merged)?;
-        self.settings.validate_successor(&merged.settings)?;
-        Ok(Some(merged))
+        match cluster.filter(|cluster| cluster.digest != self.digest) {
+            None => result.and(refusal),
+            cluster => Ok(cluster),
+        }
     }
 
     /// Returns the unsigned update that applies `change` to the entry of `operator`.
@@ -136,9 +164,8 @@ impl Cluster {
     /// Returns this cluster with `signed` at the end of its operator's chain.
     ///
     /// A replacement may follow an earlier link, and then supersedes the operator's own later
-    /// updates. Otherwise a stolen key could stay ahead of the three signers indefinitely. It may
-    /// not supersede added keys: stored certificates and claims under them would no longer verify,
-    /// and no node could take over their partitions.
+    /// updates. Otherwise a stolen key could stay ahead of the three signers indefinitely. The keys
+    /// that those updates added become forked keys.
     pub fn append_operator_update(
         &self,
         signed: SignedUpdate<OperatorUpdate>,
@@ -151,18 +178,10 @@ impl Cluster {
             && needs_quorum(&signed.update)
             && !chain[index..].iter().any(|superseded| needs_quorum(&superseded.update))
         {
-            let adds_keys = |superseded: &SignedUpdate<OperatorUpdate>| {
-                matches!(superseded.update.change, OperatorChange::AddKeys(_))
-            };
-            ensure_valid!(
-                !chain[index..].iter().any(adds_keys),
-                "operator {operator} has added keys since the proposal was made; block its peer \
-                 traffic at every node, then propose the replacement again"
-            );
             chain.truncate(index);
         }
         chain.push(signed);
-        Self::verify(document)
+        Self::verify_with_forks(document, &[&self.document])
     }
 
     /// Returns this cluster with `signed` at the end of the settings' chain.
@@ -170,7 +189,7 @@ impl Cluster {
         &self,
         signed: SignedUpdate<SettingsUpdate>,
     ) -> Result<Self, ClusterError> {
-        self.reject_retired_keys(&signed.signatures)?;
+        self.verify_distinct_signatures(&signed.update, &signed.signatures, KeyPolicy::Active)?;
         let mut document = self.document.clone();
         document.settings_updates.push(signed);
         Self::verify(document)
@@ -220,9 +239,7 @@ impl Cluster {
     }
 
     fn lists_keys(&self, signatures: &[OperatorSignature]) -> bool {
-        signatures
-            .iter()
-            .all(|signed| self.get_verifying_key(signed, KeyPolicy::Historical).is_ok())
+        signatures.iter().all(|signed| self.get_verifying_key(signed, KeyPolicy::Listed).is_ok())
     }
 
     fn apply_operator_update(
@@ -273,16 +290,14 @@ impl Cluster {
             let required = "the signatures of three operators";
             return Err(ClusterError::Unauthorized { chain, required });
         }
+        // Forked keys are collected after the operators' chains, so they count only for the settings.
         Ok(self.verify_distinct_signatures(update, signatures, KeyPolicy::Historical)?)
     }
 
     fn reject_retired_keys(&self, signatures: &[OperatorSignature]) -> Result<(), ClusterError> {
-        for &OperatorSignature { operator, key_epoch, .. } in signatures {
-            if key_epoch < self.get_operator(operator).get_oldest_active_epoch() {
-                return Err(super::SignatureError::RetiredKeyEpoch(operator, key_epoch).into());
-            }
-        }
-        Ok(())
+        signatures.iter().find(|it| self.has_retired_key(it)).map_or(Ok(()), |retired| {
+            Err(super::SignatureError::RetiredKeyEpoch(retired.operator, retired.key_epoch).into())
+        })
     }
 }
 

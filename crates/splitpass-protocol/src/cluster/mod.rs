@@ -8,6 +8,7 @@
 mod document;
 mod entry;
 mod error;
+mod fork;
 mod generate;
 mod key_file;
 mod keys;
@@ -51,7 +52,9 @@ pub struct Cluster {
 pub enum KeyPolicy {
     /// Only keys that are not retired: for tokens, authorizations and votes.
     Active,
-    /// Any key that the operator ever had: for stored commit certificates.
+    /// Any key on the operator's chain, even a retired one.
+    Listed,
+    /// Any key that the operator ever had, even on a forked chain: for stored certificates and claims.
     Historical,
 }
 
@@ -130,7 +133,7 @@ impl Cluster {
         self.get_operator(operator).get_shard_map().list_partitions(node)
     }
 
-    /// Returns the key that verifies `signature`.
+    /// Returns the listed key that `signature` names.
     pub fn get_verifying_key(
         &self,
         signature: &OperatorSignature,
@@ -171,19 +174,34 @@ impl Cluster {
             if std::mem::replace(&mut has_signed[operator.to_offset()], true) {
                 return Err(SignatureError::DuplicateSigner(*operator));
             }
-            let key = self.get_verifying_key(signature, policy)?;
-            inputs.push((key, statement.build_signing_input(&self.id, *operator, *key_epoch)));
+            let message = statement.build_signing_input(&self.id, *operator, *key_epoch);
+            if !self.is_forked_signature(&message, signature, policy) {
+                inputs.push((self.get_verifying_key(signature, policy)?, message, signature));
+            }
         }
-        let jobs: Vec<_> = std::iter::zip(&inputs, signatures)
-            .map(|((key, message), signed)| VerifyJob {
-                key,
-                message,
-                signature: &signed.signature,
-            })
+        let jobs: Vec<_> = (inputs.iter())
+            .map(|(key, message, signed)| VerifyJob { key, message, signature: &signed.signature })
             .collect();
-        match std::iter::zip(verify_batch(&jobs), signatures).find(|(is_valid, _)| !is_valid) {
-            Some((_, signature)) => Err(SignatureError::Invalid(signature.operator)),
+        match std::iter::zip(verify_batch(&jobs), &inputs).find(|(is_valid, _)| !is_valid) {
+            Some((_, (.., signature))) => Err(SignatureError::Invalid(signature.operator)),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether `policy` accepts `signature` over `message` under a key of a forked chain.
+    pub(crate) fn is_forked_signature(
+        &self,
+        message: &[u8],
+        signature: &OperatorSignature,
+        policy: KeyPolicy,
+    ) -> bool {
+        let forked_keys = &self.get_operator(signature.operator).forked_keys;
+        policy == KeyPolicy::Historical
+            && forked_keys.accepts_signature(message, &signature.signature)
+    }
+
+    /// Returns whether the key that `signature` names is retired.
+    pub(crate) fn has_retired_key(&self, signature: &OperatorSignature) -> bool {
+        signature.key_epoch < self.get_operator(signature.operator).get_oldest_active_epoch()
     }
 }

@@ -35,6 +35,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("adopted_records", "Records adopted from any source", repair.adopted_count),
         ("fetched_records", "Records fetched from peers", repair.fetched_count),
         ("record_conflicts", "Certified records that differ at an equal version", repair.conflict_count),
+        ("retired_key_writes", "New writes with a signature under a retired key", write.retired_key_write_count),
         ("account_syncs", "Pulls of one account from the peers", repair.sync_count),
         ("limited_account_syncs", "Pulls refused by their rate limit", repair.limited_sync_count),
         ("takeovers", "Partitions taken over", recovery.takeover_count),
@@ -84,6 +85,12 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
 
     let account_counts = repair.account_counts_by_key_epoch.into_iter();
     registry.register("accounts", "Registered accounts", build_gauges("key_epoch", account_counts));
+    let cluster = server.node.get_cluster();
+    let forked_key_counts = OperatorIndex::ALL.into_iter().map(|operator| {
+        (operator.get().into(), cluster.get_operator(operator).count_forked_keys() as u64)
+    });
+    let help = "Keys that the operator added on forked chains of cluster.json";
+    registry.register("forked_keys", help, build_gauges("owner", forked_key_counts));
     let lags = repair.feed_lags.into_iter().map(|(peer, lag)| (peer.get().into(), lag.as_secs()));
     registry.register(
         "peer_lag_seconds",

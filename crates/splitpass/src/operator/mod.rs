@@ -139,12 +139,9 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         }
         OperatorCommand::ProposeReplacement { proposal: path, entry } => {
             let directory = open_directory(&arguments.dir).await?;
-            sign_proposal(
-                &directory,
-                Proposal::for_replacement(directory.get_cluster(), &entry)?,
-                &path,
-                true,
-            )
+            let views = crate::probe::fetch_views(directory.get_cluster()).await;
+            let proposal = Proposal::for_replacement(directory.get_cluster(), &views, &entry)?;
+            sign_proposal(&directory, proposal, &path, true)
         }
         OperatorCommand::Sign { proposal: path, yes } => {
             let proposal = Proposal::read(&path)?;

@@ -217,7 +217,7 @@ pub(super) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     if position.node != node.id
         || signature.operator != node.operator
         || position.served.iter().any(|(range, _)| range.validate(&cluster).is_err())
-        || cluster.verify_signature(position, signature, KeyPolicy::Historical).is_err()
+        || cluster.verify_signature(position, signature, KeyPolicy::Listed).is_err()
     {
         return false;
     }

@@ -10,7 +10,10 @@ use super::storage::{RecordBatch, RecordRow, read_record, read_version};
 use super::summary::ShareStatus;
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Refusal;
-use crate::node::write::{AcceptorState, LoginRecord, Record, SignatureChecks, reencrypt_shares};
+use crate::node::write::{
+    AcceptorState, LoginRecord, Record, SignatureChecks, reencrypt_shares,
+    report_retired_signatures,
+};
 use crate::node::{Node, StoreError, Table};
 use crate::{AccountId, Partition};
 
@@ -180,6 +183,7 @@ fn store_records(
     let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
     let mut guard = node.lock_account(&records[0].record.account);
     guard.admit_records()?;
+    let (is_serving, mut new_writes) = (guard.check_serving().is_ok(), Vec::new());
     let mut changes = RecordBatch::new(node);
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;
@@ -198,11 +202,17 @@ fn store_records(
         if source == Source::Live {
             changes.feed_entries.push((*account, version));
         }
+        if is_serving && held_version.is_none_or(|held| held.digest != version.digest) {
+            new_writes.extend(record.write_certificate.as_ref().map(|it| (account, it)));
+        }
         adopted.push(record);
     }
     changes.commit()?;
     drop(guard);
 
+    for (account, certificate) in new_writes {
+        report_retired_signatures(node, account, &certificate.signatures);
+    }
     let counters = &node.repair.counters;
     counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);
     for Record { account, state, .. } in conflicting {

@@ -27,7 +27,7 @@ pub(super) use self::login_record::reencrypt_shares;
 pub use self::login_record::{LoginCredential, LoginRecord};
 pub use self::proposal::{Accepted, AcceptedDigest, Promise, Proposal, SignedPromise};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
-pub(super) use self::signatures::SignatureChecks;
+pub(super) use self::signatures::{SignatureChecks, report_retired_signatures};
 pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
 pub(super) use self::submit::submit;
 use super::{Node, NodeParameters, StoreError};
@@ -82,6 +82,8 @@ pub struct WriteStatistics {
     pub ballot_count: u64,
     /// Of those, ballots that followed a failed one in the same instance.
     pub retried_ballot_count: u64,
+    /// Records and re-proposals that a serving node took although a signer's key was retired.
+    pub retired_key_write_count: u64,
     /// Instances that this node is waiting for or proposing in now.
     pub driven_instance_count: u64,
 }
@@ -97,6 +99,7 @@ pub(super) struct State {
 struct Counters {
     ballot_count: AtomicU64,
     retried_ballot_count: AtomicU64,
+    retired_key_write_count: AtomicU64,
 }
 
 impl State {
@@ -124,6 +127,7 @@ impl Node {
         WriteStatistics {
             ballot_count: counters.ballot_count.load(Ordering::Relaxed),
             retried_ballot_count: counters.retried_ballot_count.load(Ordering::Relaxed),
+            retired_key_write_count: counters.retired_key_write_count.load(Ordering::Relaxed),
             driven_instance_count: self.write.driven.count_instances() as u64,
         }
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 
 use super::ballot::Ballot;
-use super::signatures::{SignatureChecks, check_distinct_signers};
+use super::signatures::{SignatureChecks, check_distinct_signers, report_retired_signatures};
 use crate::account::{Instance, WriteValue};
 use crate::cluster::KeyPolicy;
 use crate::message::Refusal;
@@ -123,7 +123,12 @@ impl Accepted {
             checks.add_signature(&promise, signature)?;
         }
         checks.verify()?;
-        self.verify_proposal(node, KeyPolicy::Historical)
+        self.verify_proposal(node, KeyPolicy::Historical)?;
+        if self.proposal.value.is_some() {
+            let signatures = &self.proposal.authorization.signatures;
+            report_retired_signatures(node, &self.get_instance().account, signatures);
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Batched verification of operators' signatures, each at most once per node.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, compute_digest, verify_batch};
@@ -9,7 +10,7 @@ use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Refusal;
 use crate::node::Node;
 use crate::statement::{OperatorSignature, Signable};
-use crate::{OperatorIndex, THRESHOLD};
+use crate::{AccountId, OperatorIndex, THRESHOLD};
 
 /// The cache holds between one and two times this many signatures.
 const GENERATION_CAPACITY: usize = 16 * 1024;
@@ -60,11 +61,15 @@ impl<'a> SignatureChecks<'a> {
         statement: &impl Signable,
         signature: &OperatorSignature,
     ) -> Result<(), Refusal> {
+        let (message, cache_key) = build_message(self.cluster, statement, signature);
+        // It stays out of the cache, which checks under other policies share.
+        if self.cluster.is_forked_signature(&message, signature, self.policy) {
+            return Ok(());
+        }
         let key = self
             .cluster
             .get_verifying_key(signature, self.policy)
             .map_err(|_| Refusal::InvalidProof)?;
-        let (message, cache_key) = build_message(self.cluster, statement, signature);
         if !self.cache.contains(&cache_key) {
             self.unverified.push(Check { key, message, signature: *signature, cache_key });
         }
@@ -120,6 +125,23 @@ pub(super) fn verify_signature(
     let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Active);
     checks.add_signature(statement, signature)?;
     checks.verify()
+}
+
+/// Raises an alarm if a write that is new to a serving node has a signature under a retired key.
+///
+/// Such a write is either older than the retirement or forged, and a node cannot tell which.
+pub(in crate::node) fn report_retired_signatures(
+    node: &Node,
+    account: &AccountId,
+    signatures: &[OperatorSignature; THRESHOLD],
+) {
+    let cluster = node.get_cluster();
+    let retired = signatures.iter().filter(|signature| cluster.has_retired_key(signature));
+    let operators: Vec<_> = retired.map(|signature| signature.operator.get()).collect();
+    if !operators.is_empty() {
+        node.write.counters.retired_key_write_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(target: "audit", %account, ?operators, "a new write is signed with retired keys");
+    }
 }
 
 pub(super) fn check_distinct_signers(signers: [OperatorIndex; THRESHOLD]) -> Result<(), Refusal> {

@@ -3,6 +3,7 @@
 mod acceptor;
 mod consensus;
 mod fixture;
+mod keys;
 mod lifecycle;
 mod malicious;
 mod repair;
