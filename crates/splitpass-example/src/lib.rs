@@ -27,7 +27,7 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde_json::json;
 use splitpass_client::{Client, ClientConfig, create_client};
-use splitpass_verifier::{Cluster, ExchangeKey, Nonce, Subject};
+use splitpass_verifier::{Cluster, ExchangeKey, Nonce, Subject, Verifier};
 use tower_http::services::ServeDir;
 use tower_http::set_header::SetResponseHeaderLayer;
 
@@ -56,6 +56,7 @@ pub struct Config {
 /// The state that a real application keeps in its database.
 struct Application {
     client: Client,
+    verifier: Verifier,
     development_relay: Option<String>,
     challenges: Mutex<ExpiringMap<Nonce, Arc<ExchangeKey>>>,
     sessions: Mutex<ExpiringMap<String, Arc<Session>>>,
@@ -79,8 +80,10 @@ pub fn build_router(config: Config) -> Router {
     );
     let policy = HeaderValue::try_from(policy).expect("development_relay is a URL");
     let page = include_str!("../page/index.html").replace("<!-- side panel -->", config.side_panel);
+    let client = create_client(config.cluster, ClientConfig::default());
     let application = Arc::new(Application {
-        client: create_client(config.cluster, ClientConfig::default()),
+        verifier: Verifier::new(client.clone(), AUDIENCE),
+        client,
         development_relay: config.development_relay,
         challenges: Mutex::new(ExpiringMap::new(CHALLENGE_LIFETIME, MAX_ENTRY_COUNT)),
         sessions: Mutex::new(ExpiringMap::new(SESSION_LIFETIME, MAX_ENTRY_COUNT)),
@@ -117,7 +120,7 @@ async fn get_client_options(State(application): State<Arc<Application>>) -> impl
     }))
 }
 
-/// Learns the operators' new keys, and stops accepting those that they retire.
+/// Keeps the `cluster.json` that pages get current, also while nobody logs in.
 async fn follow_cluster_updates(application: Weak<Application>) {
     while let Some(client) = application.upgrade().map(|application| application.client.clone()) {
         client.update_cluster().await;

@@ -10,7 +10,7 @@ use axum_extra::extract::CookieJar;
 use serde::Deserialize;
 use serde_json::json;
 use splitpass_client::Username;
-use splitpass_verifier::{Digest, ExchangeKey, Nonce, Token, Verifier};
+use splitpass_verifier::{Digest, ExchangeKey, Nonce, Token};
 
 use crate::session::start_session;
 use crate::{AUDIENCE, ApiError, Application};
@@ -41,14 +41,8 @@ pub async fn log_in(
     let nonce = token.decode().map_err(ApiError::build_unauthorized)?.statement.nonce;
     let key = application.challenges.lock().get(&nonce).ok_or_else(build_replay_error)?;
 
-    let verify = |cluster| {
-        let now = SystemTime::now().into();
-        Verifier::new(cluster, AUDIENCE).verify(&token, &proof, &key, Some(&nonce), now)
-    };
-    let mut result = verify(application.client.get_cluster());
-    if result.as_ref().is_err_and(|error| error.may_need_cluster_update()) {
-        result = verify(application.client.update_cluster().await);
-    }
+    let now = SystemTime::now().into();
+    let result = application.verifier.verify(&token, &proof, &key, Some(&nonce), now).await;
     let login = result.map_err(ApiError::build_unauthorized)?;
 
     // The token holds only a hash of the username.

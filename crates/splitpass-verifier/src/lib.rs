@@ -1,6 +1,6 @@
 //! Verifies a Splitpass login in an application's back end, and derives its session key.
 //!
-//! The client sends a [`Token`] and a proof. [`Verifier::verify`] checks them without the network.
+//! The client sends a [`Token`] and a proof. [`Verifier::verify`] checks them locally.
 //!
 //! # Replay
 //!
@@ -12,8 +12,9 @@
 //! # Revocation and key rotation
 //!
 //! [`VerifiedSession::check_revocation`] asks three operators whether the password is still current.
-//! A verifier knows only the keys in its `cluster.json`: build a new one from
-//! [`Client::update_cluster`] periodically, and when [`VerifyError::may_need_cluster_update`].
+//! A [`Verifier`] learns of new and retired keys by itself. An [`OfflineVerifier`] does not.
+
+mod refreshing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,13 +30,18 @@ use splitpass_protocol::statement::Certified;
 pub use splitpass_protocol::statement::SessionClaims;
 pub use splitpass_protocol::{Nonce, Subject, Timestamp};
 
+pub use self::refreshing::{MAX_CLUSTER_AGE, Verifier};
+
 /// How far a token may be ahead of the verifier's clock, or past its expiry. A login's timestamp is
 /// its client's, which operators accept within 30 s of their own time.
 pub const DEFAULT_CLOCK_TOLERANCE: Duration = Duration::from_secs(35);
 
-/// Verifies the tokens of one cluster for one application.
+/// Verifies tokens against one fixed `cluster.json`, without the network. Prefer [`Verifier`].
+///
+/// It accepts keys that the operators have since retired. Build a new one from
+/// [`Client::update_cluster`] every minute, and when [`VerifyError::may_need_cluster_update`].
 #[derive(Clone, Debug)]
-pub struct Verifier {
+pub struct OfflineVerifier {
     cluster: Arc<Cluster>,
     audience: String,
     clock_tolerance: Duration,
@@ -82,7 +88,7 @@ pub enum VerifyError {
     InvalidProof,
 }
 
-impl Verifier {
+impl OfflineVerifier {
     /// Creates a verifier with [`DEFAULT_CLOCK_TOLERANCE`].
     pub fn new(cluster: Arc<Cluster>, audience: impl Into<String>) -> Self {
         Self { cluster, audience: audience.into(), clock_tolerance: DEFAULT_CLOCK_TOLERANCE }
@@ -94,10 +100,7 @@ impl Verifier {
         Self { clock_tolerance, ..self }
     }
 
-    /// Verifies `token` and `proof` at the time `now`, such as `SystemTime::now().into()`.
-    ///
-    /// `application_key` is the private half of the key that the client logged in for. Without an
-    /// `expected_nonce`, the caller must detect [replays](crate#replay) by the token's `attempt`.
+    /// As [`Verifier::verify`], with the keys that this verifier was created with.
     pub fn verify(
         &self,
         token: &Token,

@@ -9,7 +9,7 @@ use splitpass_protocol::cluster::{
     KeyPolicy, encode_application_key, parse_application_key, parse_registrar_key,
 };
 use splitpass_protocol::{Nonce, OperatorIndex};
-use splitpass_verifier::{Token, Verifier};
+use splitpass_verifier::{OfflineVerifier, Token};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::future_to_promise;
 
@@ -41,7 +41,7 @@ impl Core {
     ) -> Result<JsValue, Error> {
         let key = parse_private_key(private_key)?;
         let proof = proof.parse().map_err(|_| build_rejection("the proof is malformed"))?;
-        let mut verifier = Verifier::new(self.client.get_cluster(), audience);
+        let mut verifier = OfflineVerifier::new(self.client.get_cluster(), audience);
         if let Some(tolerance_ms) = clock_tolerance_ms {
             verifier = verifier.with_clock_tolerance(Duration::from_millis(tolerance_ms.into()));
         }

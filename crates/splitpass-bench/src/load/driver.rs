@@ -14,7 +14,7 @@ use splitpass_protocol::client::{
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{AccountId, Nonce};
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
-use splitpass_verifier::Verifier;
+use splitpass_verifier::OfflineVerifier;
 
 use super::platform::{ABANDONMENT, LoadPlatform, Stretching, create_platform};
 use super::workload::Workload;
@@ -171,7 +171,7 @@ impl Driver {
     ) -> Result<u64> {
         let (token, proof, now) =
             (session.encode_token(), session.compute_proof(), self.native.get_wall_time());
-        let verified = Verifier::new(client.get_cluster(), AUDIENCE).verify(
+        let verified = OfflineVerifier::new(client.get_cluster(), AUDIENCE).verify(
             &token,
             &proof,
             &self.application_key,

@@ -18,7 +18,7 @@ use splitpass_protocol::client::{
 };
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
-use splitpass_verifier::{ExchangeKey, Verifier};
+use splitpass_verifier::{ExchangeKey, OfflineVerifier};
 
 use self::account::Account;
 use self::platform::SlowPlatform;
@@ -290,7 +290,7 @@ impl Workload {
     fn verify_session(&self, client: &Client, session: &Session) -> bool {
         let (token, proof) = (session.encode_token(), session.compute_proof());
         let now = Timestamp(0) + (self.get_time)();
-        Verifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
+        OfflineVerifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
             .verify(&token, &proof, &self.application_key, None, now)
             .is_ok_and(|verified| verified.session_key == session.session_key)
     }

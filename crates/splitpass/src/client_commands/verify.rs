@@ -58,15 +58,10 @@ pub(super) async fn verify_login(
     let proof =
         Digest::deserialize(output.proof).context("malformed proof").context(InvalidToken)?;
 
-    let verify = |cluster| {
-        let (nonce, now) = (arguments.nonce.as_ref(), SystemTime::now().into());
-        Verifier::new(cluster, &arguments.audience).verify(&token, &proof, &key, nonce, now)
-    };
-    let mut result = verify(client.get_cluster());
-    if result.as_ref().is_err_and(|error| error.may_need_cluster_update()) {
-        result = verify(client.update_cluster().await);
-    }
-    let session = result.context(InvalidToken)?;
+    let verifier = Verifier::new(client.clone(), &arguments.audience);
+    let result =
+        verifier.verify(&token, &proof, &key, arguments.nonce.as_ref(), SystemTime::now().into());
+    let session = result.await.context(InvalidToken)?;
     if arguments.check_revocation {
         match session.check_revocation(client).await {
             Err(ClientError::InvalidCredentials) => {

@@ -14,7 +14,7 @@ use splitpass_protocol::{OPERATOR_COUNT, Timestamp};
 use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Placement};
 use splitpass_setup::files::{Access, parse_file};
 use splitpass_setup::{NodeProcess, PortRange, Signal};
-use splitpass_verifier::Verifier;
+use splitpass_verifier::OfflineVerifier;
 use tokio::signal::unix::{SignalKind, signal};
 
 const USERNAME: &str = "alice";
@@ -151,7 +151,7 @@ fn compare_session_keys(
     let key =
         parse_file(&directory.get_application_key_path(), Access::Private, parse_application_key)?;
     let now = Timestamp::from(SystemTime::now());
-    let verifier = Verifier::new(cluster, Settings::DEFAULT_AUDIENCE);
+    let verifier = OfflineVerifier::new(cluster, Settings::DEFAULT_AUDIENCE);
     let verified =
         verifier.verify(&session.encode_token(), &session.compute_proof(), &key, None, now)?;
     println!("   client's session key:      {}", hex::encode(session.session_key.expose_secret()));

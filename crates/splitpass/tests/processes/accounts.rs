@@ -228,6 +228,27 @@ fn verify_rejects_a_token_without_its_proof() {
 }
 
 #[test]
+fn verify_rejects_retired_keys_that_its_cluster_json_still_lists() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", OLD_PASSWORD).assert_result("ok");
+    let login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
+    cluster.kill_operator(5);
+    for (step, expected) in
+        [("prepare", "ok"), ("activate", "ok"), ("retire", "invalid_credentials")]
+    {
+        cluster.run_operator(1, &["rotate", step]).assert_success();
+        verify_login(&cluster, &login, &[]).assert_result(expected);
+    }
+    let new_login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
+
+    // The state directory keeps the retirement.
+    cluster.kill_all();
+    let message = verify_login(&cluster, &login, &[]).get_string("message");
+    assert!(message.contains("operator 1 has retired key epoch 0"), "{message}");
+    verify_login(&cluster, &new_login, &[]).assert_result("ok");
+}
+
+#[test]
 fn line_endings_a_byte_order_mark_and_a_corrupt_device_file_change_no_result() {
     let cluster = TestCluster::start();
     let state_directory = cluster.build_path("device");

@@ -12,7 +12,7 @@ use splitpass_crypto::ExchangeKey;
 use splitpass_protocol::cluster::{Settings, parse_application_key};
 use splitpass_setup::files::{Access, parse_file};
 use splitpass_testkit::{TestCluster, wait_until};
-use splitpass_verifier::Verifier;
+use splitpass_verifier::OfflineVerifier;
 
 const ACCOUNT_COUNT: usize = 8;
 /// Logins per account between two changes of its password.
@@ -100,7 +100,8 @@ async fn run_operations(
             let client = get_client();
             let session =
                 client.login(username, &password, &request, None).await.context("login")?;
-            let verified = Verifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE).verify(
+            let verified = OfflineVerifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
+                .verify(
                 &session.encode_token(),
                 &session.compute_proof(),
                 key,

@@ -7,7 +7,7 @@ use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
 use splitpass_sim::guesser::Guesser;
-use splitpass_verifier::Verifier;
+use splitpass_verifier::OfflineVerifier;
 
 use super::*;
 
@@ -123,7 +123,7 @@ fn verifier_accepts_new_keys_after_an_update() {
     let verify = |cluster| {
         let (token, proof) = (session.encode_token(), session.compute_proof());
         let now = fixture.get_clock(get_name(1)).get_wall_time();
-        Verifier::new(cluster, "default").verify(
+        OfflineVerifier::new(cluster, "default").verify(
             &token,
             &proof,
             &fixture.application_key,

@@ -4,13 +4,16 @@ use splitpass_crypto::{Digest, ExchangeKey};
 use splitpass_protocol::cluster::SignatureError;
 use splitpass_protocol::session::Token;
 use splitpass_protocol::{Nonce, Subject, Timestamp};
-use splitpass_verifier::{DEFAULT_CLOCK_TOLERANCE, VerifiedSession, Verifier, VerifyError};
+use splitpass_verifier::{
+    DEFAULT_CLOCK_TOLERANCE, MAX_CLUSTER_AGE, OfflineVerifier, VerifiedSession, Verifier,
+    VerifyError,
+};
 
 use super::*;
 
-/// The arguments of [`Verifier::verify`].
+/// The arguments of [`OfflineVerifier::verify`].
 struct Presentation {
-    verifier: Verifier,
+    verifier: OfflineVerifier,
     token: Token,
     proof: Digest,
     key: ExchangeKey,
@@ -31,7 +34,7 @@ fn verify_login(
         fixture.block_on(fixture.client.login(USERNAME, PASSWORD, &request, None)).unwrap();
     let session_key = session.session_key.clone();
     let mut presentation = Presentation {
-        verifier: Verifier::new(fixture.get_cluster(), "shop"),
+        verifier: OfflineVerifier::new(fixture.get_cluster(), "shop"),
         token: session.encode_token(),
         proof: session.compute_proof(),
         now: Timestamp(1000 * session.certified.statement.issued_at),
@@ -78,9 +81,10 @@ fn token_needs_three_distinct_signatures_over_its_claims() {
 #[test]
 fn token_is_bound_to_its_cluster_audience_and_nonce() {
     let (fixture, other_cluster) = (Fixture::new(2), Simulation::new(3).get_cluster());
-    let result = verify_login(&fixture, |it, _| it.verifier = Verifier::new(other_cluster, "shop"));
+    let result =
+        verify_login(&fixture, |it, _| it.verifier = OfflineVerifier::new(other_cluster, "shop"));
     assert_eq!(result.unwrap_err(), VerifyError::WrongCluster);
-    let verifier = Verifier::new(fixture.get_cluster(), "bank");
+    let verifier = OfflineVerifier::new(fixture.get_cluster(), "bank");
     let result = verify_login(&fixture, |it, _| it.verifier = verifier);
     assert_eq!(result.unwrap_err(), VerifyError::WrongAudience("shop".to_owned()));
     let result = verify_login(&fixture, |it, _| it.nonce = Nonce([8; 32]));
@@ -113,4 +117,52 @@ fn revocation_check_fails_closed() {
     fixture.delay_requests(|operator, _| delay_if(operator >= 4, NEVER));
     fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
     assert_eq!(check(), Err(ClientError::InvalidCredentials));
+}
+
+/// Verifies `session` at the true time.
+fn verify_session(
+    fixture: &Fixture,
+    verifier: &Verifier,
+    session: &Session,
+) -> Result<VerifiedSession, VerifyError> {
+    let (token, proof) = (session.encode_token(), session.compute_proof());
+    let now = fixture.get_clock(get_name(1)).get_wall_time();
+    fixture.block_on(verifier.verify(&token, &proof, &fixture.application_key, None, now))
+}
+
+#[test]
+fn new_and_running_verifiers_reject_retired_keys_with_two_operators_down() {
+    let fixture = Fixture::new(20);
+    let session = fixture.log_in(PASSWORD).0.unwrap();
+    let [running, unused] = [(); 2].map(|()| Verifier::new(fixture.create_client(), "default"));
+    verify_session(&fixture, &running, &session).unwrap();
+    fixture.rotate_keys();
+    fixture.pause(get_name(1));
+    fixture.crash(get_name(2));
+
+    let is_retired = |verifier| {
+        let error = verify_session(&fixture, verifier, &session).err();
+        matches!(error, Some(VerifyError::Signature(SignatureError::RetiredKeyEpoch(..))))
+    };
+    assert!(is_retired(&unused));
+    fixture.block_on(fixture.sleep(MAX_CLUSTER_AGE / 2));
+    assert!(is_retired(&running));
+}
+
+#[test]
+fn running_verifier_accepts_new_keys_and_works_without_operators() {
+    let fixture = Fixture::new(21);
+    let verifier = Verifier::new(fixture.create_client(), "default");
+    verify_session(&fixture, &verifier, &fixture.log_in(PASSWORD).0.unwrap()).unwrap();
+    fixture.rotate_keys();
+    let session = fixture.log_in_with(&fixture.create_client(), PASSWORD, None).0.unwrap();
+    fixture.block_on(fixture.sleep(Duration::from_secs(1)));
+    verify_session(&fixture, &verifier, &session).unwrap();
+
+    (1..=5).for_each(|operator| fixture.pause(get_name(operator)));
+    fixture.block_on(fixture.sleep(MAX_CLUSTER_AGE));
+    verify_session(&fixture, &verifier, &session).unwrap();
+    let start_time = fixture.scheduler.get_elapsed_time();
+    verify_session(&fixture, &verifier, &session).unwrap();
+    assert_eq!(fixture.scheduler.get_elapsed_time(), start_time, "the update was repeated");
 }

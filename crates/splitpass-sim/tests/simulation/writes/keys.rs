@@ -13,8 +13,14 @@ fn build_branch(fixture: &Fixture) -> (Cluster, OperatorKeys) {
     let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
     let addition = OperatorChange::AddKeys(epoch_keys.build_public_keys(vec![5]));
     let keys = fixture.get_keys(get_operator(5)).with_epoch(1, epoch_keys);
-    let branch = fixture.get_cluster().change_own_entry(&keys, addition).unwrap();
-    (branch.change_own_entry(&keys, OperatorChange::ActivateKeys(1)).unwrap(), keys)
+    let branch =
+        fixture.get_cluster().change_own_entry(&keys, addition).expect("the update is valid");
+    (
+        branch
+            .change_own_entry(&keys, OperatorChange::ActivateKeys(1))
+            .expect("the update is valid"),
+        keys,
+    )
 }
 
 /// Operators 1 and 2 commit a change with the vote of operator 5 on their branch. Operators 3 and 4
@@ -24,11 +30,15 @@ fn commit_under_forked_key(fixture: &Fixture) -> Record {
     let branches = [build_branch(fixture), build_branch(fixture)];
     for operator in 1..=4 {
         let (branch, _) = &branches[usize::from(operator > 2)];
-        fixture.get_node(get_name(operator)).update_cluster(branch.get_document()).unwrap();
+        fixture
+            .get_node(get_name(operator))
+            .update_cluster(branch.get_document())
+            .expect("the update is valid");
     }
     let (held, value) =
         (fixture.read_record(1), WriteValue::Change(fixture.deal_credential(NEW_PASSWORD)));
-    let (vote, state) = held.build_vote(fixture.build_ballot(1), Some(&value)).unwrap();
+    let (vote, state) =
+        held.build_vote(fixture.build_ballot(1), Some(&value)).expect("the value applies");
     let ([first, second], (branch, keys)) = (fixture.sign([1, 2], &vote), &branches[0]);
     let record = held.apply_decision(&vote, state, [first, second, keys.sign(branch, &vote)]);
     for operator in [1, 2] {
