@@ -7,6 +7,7 @@
 //! - Logging in, client: [`ClientLogin`], [`stretch`].
 //! - Logging in, operator: [`evaluate_batch`], [`ServerHandshake`], [`sign_batch`].
 
+mod aead;
 mod backend;
 mod client;
 mod dealer;

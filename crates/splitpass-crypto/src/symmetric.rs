@@ -2,8 +2,6 @@
 
 use std::sync::OnceLock;
 
-use chacha20poly1305::XChaCha20Poly1305;
-use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use hmac::{Hmac, Mac};
 use rand_core::CryptoRng;
 use sha2::Sha512;
@@ -13,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::hash::create_hmac;
 use crate::secret::{draw_bytes, redact_debug};
 use crate::wire::get_array;
-use crate::{CryptoError, Digest};
+use crate::{CryptoError, Digest, aead};
 
 /// A 32-byte secret key. Equality is evaluated in constant time.
 #[derive(Clone)]
@@ -94,9 +92,7 @@ impl SymmetricKey {
         associated_data: &[u8],
         plaintext: &[u8],
     ) -> Vec<u8> {
-        XChaCha20Poly1305::new(self.expose_secret().into())
-            .encrypt(nonce.into(), Payload { msg: plaintext, aad: associated_data })
-            .expect("the plaintext is shorter than 256 GiB")
+        aead::encrypt(&self.bytes, nonce, associated_data, plaintext)
     }
 
     /// Reverses [`Self::encrypt_with_nonce`].
@@ -106,10 +102,8 @@ impl SymmetricKey {
         associated_data: &[u8],
         ciphertext: &[u8],
     ) -> Result<Zeroizing<Vec<u8>>, CryptoError> {
-        XChaCha20Poly1305::new(self.expose_secret().into())
-            .decrypt(nonce.into(), Payload { msg: ciphertext, aad: associated_data })
-            .map(Zeroizing::new)
-            .map_err(|_| CryptoError::DecryptionFailed)
+        aead::decrypt(&self.bytes, nonce, associated_data, ciphertext)
+            .ok_or(CryptoError::DecryptionFailed)
     }
 
     fn compute_hmac(&self, label: &str, parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
