@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Operation, Outcome, availability, guesses, linearizability};
+use crate::outages::Outages;
+use crate::writes::Writes;
+use crate::{History, Operation, OperatorSet, Outcome, availability, guesses, linearizability};
 
 /// The most violations that a [`Report`] describes.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -56,19 +58,16 @@ pub struct Report {
 
 /// Checks `history` against every [`Promise`]. It sorts the operations, and may move their starts.
 pub fn check(history: &mut History) -> Report {
-    // Malicious and stale operators together can complete a handshake that was held across a write.
-    if history.parameters.malicious_count > 0 {
-        for operation in &mut history.operations {
-            operation.start_us = operation.get_call_time();
-            operation.held_us = 0;
-        }
-    }
     history.operations.sort_unstable_by_key(|operation| (operation.account, operation.start_us));
-    let outages = availability::Outages::new(&history.outages);
+    let outages = Outages::new(&history.outages);
     let parameters = &history.parameters;
     let mut report =
         Report { operation_count: history.operations.len() as u64, ..Report::default() };
-    for operations in history.operations.chunk_by(|left, right| left.account == right.account) {
+    for operations in history.operations.chunk_by_mut(|left, right| left.account == right.account) {
+        if parameters.malicious_count > 0 {
+            move_held_logins(&outages, operations);
+        }
+        let operations = &*operations;
         let guess_count = guesses::count_busiest_window(parameters, operations);
         report.account_count += 1;
         report.max_window_guess_count = report.max_window_guess_count.max(guess_count);
@@ -103,13 +102,14 @@ pub fn check(history: &mut History) -> Report {
         for (write, operation) in list_revoked_successes(operations) {
             add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
         }
-        // Without three honest answers, a wrong evaluation looks like a wrong password.
-        let is_conclusive = |operation: &Operation| {
+        // Without three honest answers, a malicious operator's evaluation looks like a wrong password.
+        let is_conclusive = |operation: &&Operation| {
             parameters.malicious_count == 0
                 || !(operation.action.is_attempt() && operation.outcome == Outcome::Rejected)
+                || operation.operators & outages.list_permanent() == OperatorSet::EMPTY
                 || obligations.must_serve(operation)
         };
-        let operations: Vec<_> = operations.iter().copied().filter(is_conclusive).collect();
+        let operations: Vec<_> = operations.iter().filter(is_conclusive).copied().collect();
         if let Err(detail) = linearizability::check_account(parameters, &operations) {
             add_violation(Promise::Linearizability, detail);
         }
@@ -144,6 +144,19 @@ impl Report {
             self.examples.push(violation);
         }
     }
+}
+
+/// Orders a held login from before a write, if malicious and stale operators could sign it together.
+fn move_held_logins(outages: &Outages, operations: &mut [Operation]) {
+    let (writes, malicious) = (Writes::new(outages, operations), outages.list_permanent());
+    for login in operations.iter_mut().filter(|it| it.operators & malicious != OperatorSet::EMPTY) {
+        if let Some(write_start_us) = writes.find_unreplicated(login) {
+            let call_us = login.get_call_time();
+            login.start_us = write_start_us.clamp(call_us, login.start_us);
+            login.held_us = login.start_us - call_us;
+        }
+    }
+    operations.sort_by_key(|operation| operation.start_us);
 }
 
 /// Returns each success with a password generation older than a write acknowledged before it began.

@@ -5,13 +5,16 @@
 
 mod availability;
 mod check;
+mod entries;
 mod file;
 mod guesses;
 mod linearizability;
 mod operation;
+mod outages;
+mod writes;
 
 pub use check::{Promise, Report, Violation, check};
 pub use file::FileError;
 pub use operation::{
-    Action, History, Operation, OperatorSet, Outage, Outcome, Parameters, PasswordId,
+    Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters, PasswordId,
 };

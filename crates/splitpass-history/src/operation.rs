@@ -1,6 +1,7 @@
 //! The contents of a history. Times are microseconds on any clock that all its records share.
 
 use std::collections::BTreeMap;
+use std::ops::{BitAnd, BitOr, Not};
 
 use serde::{Deserialize, Serialize};
 use splitpass_protocol::OperatorIndex;
@@ -30,7 +31,7 @@ pub struct Parameters {
     pub guess_limit: u32,
     /// The length of the sliding window.
     pub guess_window_s: u32,
-    /// The number of malicious operators, at most 2.
+    /// The number of malicious operators, at most 2. Each has a permanent outage.
     pub malicious_count: u8,
     /// Every account's password before its first operation, or `None` if none is registered.
     pub initial_password: Option<PasswordId>,
@@ -127,9 +128,30 @@ pub struct Outage {
     pub start_us: u64,
     /// The end.
     pub end_us: u64,
-    /// Whether a node restarted or was taken over, and so forgot the logins that it had seen succeed.
-    #[serde(default)]
-    pub loses_memory: bool,
+    /// What the fault does to the operator's state.
+    pub kind: OutageKind,
+}
+
+/// The effect of an [`Outage`] on an operator's attempt log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutageKind {
+    /// A pause, a network fault or a full disk: the operator only misses requests.
+    Unreachable,
+    /// A pause that also stops the monotonic clock, on which entries age.
+    Suspension,
+    /// A node restarts, and forgets the logins that it has seen succeed.
+    Restart,
+    /// The wall clock is wrong, so the peers confirm no downtime of a restart during it.
+    ClockStep,
+    /// A restart, after which a node imports its peers' entries: rebuild, replacement or resharding.
+    Takeover,
+}
+
+impl OutageKind {
+    pub(crate) fn loses_memory(self) -> bool {
+        !matches!(self, Self::Unreachable | Self::Suspension)
+    }
 }
 
 impl Operation {
@@ -142,7 +164,7 @@ impl Operation {
 impl Outage {
     /// Returns an outage that lasts for the whole history.
     pub fn build_permanent(operator: OperatorIndex) -> Self {
-        Self { operator, start_us: 0, end_us: u64::MAX, loses_memory: false }
+        Self { operator, start_us: 0, end_us: u64::MAX, kind: OutageKind::Unreachable }
     }
 }
 
@@ -224,15 +246,54 @@ impl From<&ClientError> for Outcome {
 impl OperatorSet {
     /// All five operators.
     pub const ALL: Self = Self(0b11111);
+    pub(crate) const EMPTY: Self = Self(0);
 
     /// Returns whether `operator` is in the set.
     pub fn contains(self, operator: OperatorIndex) -> bool {
         self.0 >> operator.to_offset() & 1 == 1
     }
+
+    pub(crate) fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub(crate) fn iter(self) -> impl Iterator<Item = OperatorIndex> {
+        OperatorIndex::ALL.into_iter().filter(move |operator| self.contains(*operator))
+    }
 }
 
 impl From<&[OperatorIndex]> for OperatorSet {
     fn from(operators: &[OperatorIndex]) -> Self {
-        Self(operators.iter().fold(0, |mask, operator| mask | 1 << operator.to_offset()))
+        operators.iter().copied().collect()
+    }
+}
+
+impl FromIterator<OperatorIndex> for OperatorSet {
+    fn from_iter<T: IntoIterator<Item = OperatorIndex>>(operators: T) -> Self {
+        Self(operators.into_iter().fold(0, |mask, operator| mask | 1 << operator.to_offset()))
+    }
+}
+
+impl BitAnd for OperatorSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for OperatorSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Not for OperatorSet {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(!self.0) & Self::ALL
     }
 }

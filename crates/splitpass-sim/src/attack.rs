@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use splitpass_crypto::Backend;
-use splitpass_history::{Action, History, Outage, check};
+use splitpass_history::{Action, History, Outage, OutageKind, check};
 use splitpass_protocol::node::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -93,7 +93,7 @@ impl Attacker {
                 Attack::GuessesAcrossPowerLoss => {
                     for operators in &SUBSETS[..OPERATOR_COUNT] {
                         self.send_guess(operators).await;
-                        self.restart(operators, Simulation::crash).await;
+                        self.restart(operators, OutageKind::Restart).await;
                     }
                 }
                 Attack::BurstsAcrossLogins => {
@@ -103,7 +103,7 @@ impl Attacker {
                 Attack::BurstsAcrossDiskLoss => {
                     self.send_burst().await;
                     for operator in subset {
-                        self.restart(&[operator], Simulation::wipe).await;
+                        self.restart(&[operator], OutageKind::Takeover).await;
                     }
                 }
                 Attack::EarlyAnswers => return self.combine_early_answers(false).await,
@@ -182,7 +182,7 @@ impl Attacker {
         self.run_action(account, LOGIN, &operators[..THRESHOLD]).await;
         simulation.network.heal();
         simulation.sleep(Duration::from_secs(10)).await;
-        self.record_outages(&operators[THRESHOLD..], start_us);
+        self.record_outages(&operators[THRESHOLD..], start_us, OutageKind::Unreachable);
     }
 
     async fn hold_handshake(&self, account: usize) {
@@ -192,22 +192,19 @@ impl Attacker {
         join(login, self.run_action(account, CHANGE, &OperatorIndex::ALL)).await;
     }
 
-    async fn restart(&self, operators: &[OperatorIndex], stop_node: fn(&Simulation, NodeName)) {
+    async fn restart(&self, operators: &[OperatorIndex], kind: OutageKind) {
+        let stop_node =
+            if kind == OutageKind::Takeover { Simulation::wipe } else { Simulation::crash };
         let start_us = self.workload.get_time_us();
         operators.iter().for_each(|it| stop_node(&self.simulation, NodeName::from(*it)));
         operators.iter().for_each(|it| self.simulation.start(NodeName::from(*it)));
         self.simulation.wait_until_ready().await;
-        self.record_outages(operators, start_us);
+        self.record_outages(operators, start_us, kind);
     }
 
-    fn record_outages(&self, operators: &[OperatorIndex], start_us: u64) {
+    fn record_outages(&self, operators: &[OperatorIndex], start_us: u64, kind: OutageKind) {
         let end_us = self.workload.get_time_us();
-        let outages = operators.iter().map(|&operator| Outage {
-            operator,
-            start_us,
-            end_us,
-            loses_memory: false,
-        });
+        let outages = operators.iter().map(|&operator| Outage { operator, start_us, end_us, kind });
         self.outages.borrow_mut().extend(outages);
     }
 

@@ -48,6 +48,7 @@ fn run_seed(run: fn(u64) -> ScenarioResult, seed: u64, verbose: bool) -> Counts 
         return Counts::from([("failed seeds".to_owned(), 1)]);
     };
     let mut counts = result.history.count_outcomes();
+    counts.insert("obligations".to_owned(), result.report.obligation_count);
     if verbose {
         println!("{}", result.events.join("\n"));
         result.history.operations.iter().for_each(|operation| println!("{operation:?}"));

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use splitpass_history::Outage;
+use splitpass_history::{Outage, OutageKind};
 use splitpass_protocol::OperatorIndex;
 use splitpass_sim::workload::draw_duration;
 use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
@@ -150,9 +150,12 @@ impl FaultInjector {
             state.active_faults.remove(&operator);
             if fault != Fault::KeyRotation {
                 let operator = OperatorIndex::try_from(operator)?;
-                let loses_memory = fault.needs_takeover()
-                    || matches!(fault, Fault::Kill | Fault::KillAll | Fault::TornLogTail);
-                state.outages.push(Outage { operator, start_us, end_us, loses_memory });
+                let kind = match fault {
+                    _ if fault.needs_takeover() => OutageKind::Takeover,
+                    Fault::Kill | Fault::KillAll | Fault::TornLogTail => OutageKind::Restart,
+                    _ => OutageKind::Unreachable,
+                };
+                state.outages.push(Outage { operator, start_us, end_us, kind });
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, select};
 use splitpass_protocol::OperatorIndex;
 
-use super::Scenario;
+use super::{GUESSING_DURATION, Scenario};
 use crate::Driver;
 use crate::guesser::SUBSETS;
 use crate::workload::Caller;
@@ -25,8 +25,11 @@ impl Scenario {
             !self.malicious_operators.iter().any(|operator| subset.contains(operator))
         };
         let subsets: Vec<_> = SUBSETS.iter().filter(is_honest).copied().collect();
-        let build_caller =
-            |operators: &_| self.build_caller(self.simulation.create_client_driver(), operators);
+        // With a device key, a login would succeed even if no guess had expired.
+        let build_caller = |operators: &_| Caller {
+            has_device_state: false,
+            ..self.build_caller(self.simulation.create_client_driver(), operators)
+        };
         for account in 0..self.workload.count_accounts() {
             self.workload.log_in_on_subsets(account, &subsets, build_caller).await;
         }
@@ -66,7 +69,7 @@ impl Scenario {
     /// Guesses at the first account only, so that the others' refusals have no excuse.
     async fn run_guesser(&self) {
         let driver = self.simulation.create_client_driver();
-        while self.is_active() {
+        while self.simulation.scheduler.get_elapsed_time() < GUESSING_DURATION {
             self.workload
                 .run_guess(self.simulation.get_cluster(), Arc::clone(&driver) as _, 0)
                 .await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use splitpass_history::Outage;
+use splitpass_history::{Outage, OutageKind};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::node::StoreOrigin;
 
@@ -61,13 +61,19 @@ const FAULTS: [Fault; 19] = {
 };
 
 impl Fault {
-    /// Returns whether the fault may restart a node or move its partitions.
-    fn may_lose_memory(self) -> bool {
+    /// Returns `None` for a fault that excuses no refusal.
+    fn get_outage_kind(self) -> Option<OutageKind> {
         use Fault::*;
-        matches!(
-            self,
-            PowerLoss | PowerLossOfAll | EmptyDisk | OldDisk | ClockStep | Resharding | Replacement
-        )
+        match self {
+            KeyRotation | SlowDisk => None,
+            Pause | Partition | OneWayPartition | LossyNetwork | FullDisk => {
+                Some(OutageKind::Unreachable)
+            }
+            Suspension => Some(OutageKind::Suspension),
+            PowerLoss | PowerLossOfAll => Some(OutageKind::Restart),
+            ClockStep => Some(OutageKind::ClockStep),
+            EmptyDisk | OldDisk | Resharding | Replacement => Some(OutageKind::Takeover),
+        }
     }
 }
 
@@ -115,14 +121,9 @@ impl Scenario {
             }
             let end_us = self.workload.get_time_us();
             self.log_event(format!("{fault:?} ends at {operators:?}"));
-            if !matches!(fault, Fault::KeyRotation | Fault::SlowDisk) {
-                let loses_memory = fault.may_lose_memory();
-                let outages = operators.iter().map(|&operator| Outage {
-                    operator,
-                    start_us,
-                    end_us,
-                    loses_memory,
-                });
+            if let Some(kind) = fault.get_outage_kind() {
+                let outages =
+                    operators.iter().map(|&operator| Outage { operator, start_us, end_us, kind });
                 self.outages.borrow_mut().extend(outages);
             }
             set_active(false);

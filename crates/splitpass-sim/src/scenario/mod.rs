@@ -20,8 +20,12 @@ use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, draw_duration};
 use crate::{Simulation, SimulationConfig};
 
-/// How long clients and faults run. Guess windows are shorter, so they slide within it.
-const ACTIVE_DURATION: Duration = Duration::from_secs(45);
+/// How long guessers run, and in most scenarios also owners and faults.
+const GUESSING_DURATION: Duration = Duration::from_secs(45);
+/// The share of scenarios whose owners and faults continue until after the last guess has expired.
+const LONG_SCENARIO_PROBABILITY: f64 = 0.25;
+/// How long they continue after that.
+const POST_EXPIRY_DURATION: Duration = Duration::from_secs(15);
 /// How long after the last fault every write must be decided and stored at every operator.
 const SETTLING_DURATION: Duration = Duration::from_secs(10);
 const ACCOUNT_COUNT: usize = 3;
@@ -40,6 +44,8 @@ struct Scenario {
     simulation: Simulation,
     workload: Workload,
     malicious_operators: Vec<OperatorIndex>,
+    /// How long owners and faults run.
+    active_duration: Duration,
     /// Operators under a fault, which get no second one.
     is_faulty: [Cell<bool>; OPERATOR_COUNT],
     lost_disk_count: Cell<usize>,
@@ -83,8 +89,14 @@ impl Scenario {
             behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
             (operators, behaviors.choose(rng).expect("not empty").clone())
         });
+        let mut active_duration = GUESSING_DURATION;
+        if scheduler.draw_bool(LONG_SCENARIO_PROBABILITY) {
+            active_duration += config.settings.get_guess_window()
+                + 3 * config.settings.get_context_lifetime()
+                + POST_EXPIRY_DURATION;
+        }
         let mut events = vec![format!(
-            "L = {}, window = {} s, node_counts = {:?}",
+            "L = {}, window = {} s, node_counts = {:?}, active_duration = {active_duration:?}",
             config.settings.guess_limit, config.settings.guess_window_s, config.node_counts
         )];
         let simulation = Simulation::with_config(seed, config);
@@ -102,6 +114,7 @@ impl Scenario {
             clock_fault_count: Cell::new(0),
             outages: RefCell::new(outages.collect()),
             malicious_operators: operators,
+            active_duration,
             events: RefCell::new(events),
         }
     }
@@ -128,7 +141,7 @@ impl Scenario {
     }
 
     fn is_active(&self) -> bool {
-        self.simulation.scheduler.get_elapsed_time() < ACTIVE_DURATION
+        self.simulation.scheduler.get_elapsed_time() < self.active_duration
     }
 
     fn draw_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {

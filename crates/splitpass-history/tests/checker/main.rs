@@ -1,11 +1,14 @@
 //! Each check accepts a correct history and rejects the nearest wrong one.
 
+mod availability;
+mod malicious;
+
 use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
-use splitpass_history::Outcome::{
-    Abandoned, Conflict, Invalid, Rejected, Taken, Throttled, Unavailable, Unknown,
+use splitpass_history::Outcome::{Abandoned, Conflict, Invalid, Rejected, Taken};
+use splitpass_history::Promise::{GuessLimit, Linearizability, Revocation, Validity};
+use splitpass_history::{
+    Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Promise, check,
 };
-use splitpass_history::Promise::{Availability, GuessLimit, Linearizability, Revocation, Validity};
-use splitpass_history::{Action, History, Operation, OperatorSet, Outage, Outcome, Promise, check};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::Settings;
 
@@ -33,6 +36,21 @@ fn build_history(rows: &[Row]) -> History {
         has_device_key: false,
     }));
     history
+}
+
+fn build_set(numbers: &[u8]) -> OperatorSet {
+    numbers.iter().copied().map(get_operator).collect()
+}
+
+fn get_operator(number: u8) -> OperatorIndex {
+    OperatorIndex::try_from(number).expect("the number is from 1 to 5")
+}
+
+fn add_outages(history: &mut History, numbers: &[u8], kind: OutageKind, start_s: u64, end_s: u64) {
+    let (start_us, end_us) = (start_s * 1_000_000, end_s * 1_000_000);
+    let build_outage =
+        |number: &u8| Outage { operator: get_operator(*number), start_us, end_us, kind };
+    history.outages.extend(numbers.iter().map(build_outage));
 }
 
 fn list_broken_promises(mut history: History) -> Vec<Promise> {
@@ -133,75 +151,6 @@ fn guess_bound_holds_in_sliding_windows() {
     let mut history = build_history(&rows);
     history.parameters.malicious_count = 1;
     assert_eq!(list_broken_promises(history), []);
-}
-
-#[test]
-fn refusal_needs_three_outages() {
-    for row in [(OLD_LOGIN, Unavailable, 10, 20), (CHANGE, Unknown, 10, 20)] {
-        for (outage_count, expected) in [(2, vec![Availability]), (3, vec![])] {
-            let mut history = build_history(&[row]);
-            let build_outage =
-                |&operator| Outage { end_us: 11_000_000, ..Outage::build_permanent(operator) };
-            history.outages.extend(OperatorIndex::ALL[..outage_count].iter().map(build_outage));
-            assert_eq!(list_broken_promises(history), expected);
-        }
-    }
-}
-
-#[test]
-fn throttling_needs_failed_attempts_and_spares_a_device_key() {
-    assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
-    let mut rows = vec![(Guess, Rejected, 1, 2); 8];
-    rows.push((OLD_LOGIN, Throttled, 3, 4));
-    assert_broken(&rows, &[]);
-    let mut history = build_history(&rows);
-    history.operations[8].has_device_key = true;
-    assert_eq!(list_broken_promises(history), [Availability]);
-}
-
-#[test]
-fn successes_excuse_throttling_only_if_fewer_than_three_operators_remember_them() {
-    let mut rows = vec![(OLD_LOGIN, succeed(1), 10, 11); 8];
-    rows.push((OLD_LOGIN, Throttled, 50, 51));
-    for (outage_count, start_s, loses_memory, expected) in [
-        (3, 11, true, vec![]),
-        (2, 11, true, vec![Availability]),
-        (3, 12, true, vec![Availability]),
-        (3, 11, false, vec![Availability]),
-    ] {
-        let mut history = build_history(&rows);
-        let (start_us, end_us) = (start_s * 1_000_000, 20_000_000);
-        let build_outage = |&operator| Outage { operator, start_us, end_us, loses_memory };
-        history.outages.extend(OperatorIndex::ALL[..outage_count].iter().map(build_outage));
-        assert_eq!(list_broken_promises(history), expected);
-    }
-}
-
-#[test]
-fn throttled_attempts_excuse_later_ones_only_if_they_overlap_a_write() {
-    for (change_end_s, expected) in [(10, vec![]), (9, vec![Availability])] {
-        let mut rows = vec![(Guess, Rejected, 1, 2); 8];
-        rows.push((CHANGE, succeed(2), 8, change_end_s));
-        rows.extend([(NEW_LOGIN, Throttled, 10, 11); 4]);
-        rows.push((NEW_LOGIN, Throttled, 20, 21));
-        let mut history = build_history(&rows);
-        history.operations[13].has_device_key = true;
-        assert_eq!(list_broken_promises(history), expected);
-    }
-}
-
-#[test]
-fn old_password_succeeds_only_in_a_held_handshake_with_a_malicious_operator() {
-    let revoked = vec![Linearizability, Revocation];
-    for (malicious_count, held_s, expected) in
-        [(1, 3, vec![]), (1, 1, revoked.clone()), (0, 3, revoked)]
-    {
-        let mut history =
-            build_history(&[(CHANGE, succeed(2), 1, 3), (OLD_LOGIN, succeed(1), 5, 6)]);
-        history.parameters.malicious_count = malicious_count;
-        history.operations[1].held_us = held_s * 1_000_000;
-        assert_eq!(list_broken_promises(history), expected);
-    }
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! Queries on the injected faults.
+
+use splitpass_protocol::{OperatorIndex, THRESHOLD};
+
+use crate::{Operation, OperatorSet, Outage};
+
+/// The outages of all operators, in ascending order of their end.
+pub(crate) struct Outages(Vec<Outage>);
+
+impl Outages {
+    pub(crate) fn new(outages: &[Outage]) -> Self {
+        let mut outages = outages.to_vec();
+        outages.sort_by_key(|outage| outage.end_us);
+        Self(outages)
+    }
+
+    /// Iterates over the outages that overlap the interval, in ascending order of their end.
+    pub(crate) fn iter_overlapping(
+        &self,
+        start_us: u64,
+        end_us: u64,
+    ) -> impl Iterator<Item = &Outage> {
+        let first_index = self.0.partition_point(|outage| outage.end_us < start_us);
+        self.0[first_index..].iter().filter(move |outage| outage.start_us <= end_us)
+    }
+
+    /// Returns the operators that have no outage in the interval.
+    pub(crate) fn list_working(&self, start_us: u64, end_us: u64) -> OperatorSet {
+        !self.iter_overlapping(start_us, end_us).map(|it| it.operator).collect::<OperatorSet>()
+    }
+
+    /// Returns the operation's operators that worked from its call to its end.
+    pub(crate) fn list_participants(&self, operation: &Operation) -> OperatorSet {
+        operation.operators & self.list_working(operation.get_call_time(), operation.end_us)
+    }
+
+    /// Returns the operators whose outage never ends, which include the malicious ones.
+    pub(crate) fn list_permanent(&self) -> OperatorSet {
+        !self.list_working(u64::MAX, u64::MAX)
+    }
+
+    /// Returns the start of the first interval of `duration_us` from `earliest_us` on in which
+    /// `operator` works and the set of working operators satisfies `predicate`.
+    pub(crate) fn find_working_interval(
+        &self,
+        operator: OperatorIndex,
+        earliest_us: u64,
+        duration_us: u64,
+        predicate: impl Fn(OperatorSet) -> bool,
+    ) -> Option<u64> {
+        let recovery_times =
+            self.iter_overlapping(earliest_us, u64::MAX).filter_map(|it| it.end_us.checked_add(1));
+        std::iter::once(earliest_us).chain(recovery_times).find(|start_us| {
+            let working = self.list_working(*start_us, start_us.saturating_add(duration_us));
+            working.contains(operator) && predicate(working)
+        })
+    }
+
+    /// Returns when `operator` and two peers have worked together for `duration_us` after
+    /// `earliest_us`, or `u64::MAX`.
+    pub(crate) fn find_quorum_contact(
+        &self,
+        operator: OperatorIndex,
+        earliest_us: u64,
+        duration_us: u64,
+    ) -> u64 {
+        self.find_working_interval(operator, earliest_us, duration_us, |it| it.count() >= THRESHOLD)
+            .map_or(u64::MAX, |start_us| start_us.saturating_add(duration_us))
+    }
+}

@@ -1,0 +1,77 @@
+//! When each operator may lack the writes of one account.
+
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use crate::outages::Outages;
+use crate::{Operation, OperatorSet, Outcome};
+
+/// How long after a client's result a working operator may need to apply and sync it.
+pub(crate) const SYNC_DELAY_US: u64 = 250_000;
+/// How long an operator that missed a write may need, with two peers, to fetch it.
+const REPAIR_DELAY_US: u64 = 3_000_000;
+/// How long three operators may need to decide a write that has no result.
+const SETTLEMENT_DELAY_US: u64 = 10_000_000;
+
+/// The writes of one account that may have taken effect.
+pub(crate) struct Writes(Vec<Write>);
+
+struct Write {
+    operation: Operation,
+    /// The time after which each operator certainly has the write, if it took effect.
+    repair_times: [u64; OPERATOR_COUNT],
+}
+
+impl Writes {
+    pub(crate) fn new(outages: &Outages, operations: &[Operation]) -> Self {
+        let build_write = |operation: &Operation| {
+            let sync_us = operation.end_us.saturating_add(SYNC_DELAY_US);
+            let working = outages.list_working(operation.start_us, sync_us);
+            let repair_times = OperatorIndex::ALL.map(|operator| match operation.outcome {
+                Outcome::Ok { .. } if working.contains(operator) => sync_us,
+                Outcome::Ok { .. } => {
+                    outages.find_quorum_contact(operator, operation.end_us, REPAIR_DELAY_US)
+                }
+                _ => outages.find_quorum_contact(operator, operation.end_us, SETTLEMENT_DELAY_US),
+            });
+            Write { operation: *operation, repair_times }
+        };
+        let may_take_effect = |it: &&Operation| {
+            it.action.is_write()
+                && matches!(it.outcome, Outcome::Ok { .. } | Outcome::Unknown | Outcome::Abandoned)
+        };
+        Self(operations.iter().filter(may_take_effect).map(build_write).collect())
+    }
+
+    /// Returns the number of other writes that were in progress during `attempt`.
+    pub(crate) fn count_overlapping(&self, attempt: &Operation) -> usize {
+        let is_overlapping = |write: &&Write| attempt.get_call_time() <= write.operation.end_us;
+        self.iter_begun(attempt).filter(is_overlapping).count()
+    }
+
+    /// Returns the operators that may have evaluated `attempt` at another version than its result's.
+    pub(crate) fn list_divergent(&self, attempt: &Operation) -> OperatorSet {
+        let stale_sets = self.iter_begun(attempt).map(|it| it.list_stale(attempt.get_call_time()));
+        stale_sets.fold(OperatorSet::EMPTY, |all, stale| all | stale) & attempt.operators
+    }
+
+    /// Returns the start of the first write that three of the operators of `login` may have lacked
+    /// or, if malicious, ignored at its `start_us`.
+    pub(crate) fn find_unreplicated(&self, login: &Operation) -> Option<u64> {
+        let has_stale_quorum = |write: &&Write| {
+            (write.list_stale(login.start_us) & login.operators).count() >= THRESHOLD
+        };
+        self.iter_begun(login).filter(has_stale_quorum).map(|it| it.operation.start_us).min()
+    }
+
+    /// Iterates over the writes other than `operation` that began before its end.
+    fn iter_begun(&self, operation: &Operation) -> impl Iterator<Item = &Write> {
+        (self.0.iter())
+            .filter(|it| it.operation.start_us <= operation.end_us && it.operation != *operation)
+    }
+}
+
+impl Write {
+    fn list_stale(&self, time_us: u64) -> OperatorSet {
+        OperatorSet::ALL.iter().filter(|it| time_us <= self.repair_times[it.to_offset()]).collect()
+    }
+}

@@ -1,0 +1,170 @@
+//! Which refusals outages and the guess limit excuse. L is 12, of which 8 are open, and W + 3C is 3690 s.
+
+use splitpass_history::Action::{Guess, Reset};
+use splitpass_history::OutageKind::{ClockStep, Restart, Suspension, Takeover, Unreachable};
+use splitpass_history::Outcome::{Abandoned, Rejected, Throttled, Unavailable, Unknown};
+use splitpass_history::Promise::Availability;
+use splitpass_history::{History, Operation};
+
+use crate::{
+    CHANGE, NEW_LOGIN, OLD_LOGIN, add_outages, assert_broken, build_history, build_set,
+    list_broken_promises, succeed,
+};
+
+const ALL: &[u8] = &[1, 2, 3, 4, 5];
+
+/// Returns whether `history` excuses a login that the operators in `numbers` throttle at `time_s`.
+#[track_caller]
+fn is_excused(history: &History, numbers: &[u8], time_s: u64, has_device_key: bool) -> bool {
+    let login = build_history(&[(OLD_LOGIN, Throttled, time_s, time_s)]).operations[0];
+    let mut history = history.clone();
+    assert_eq!(list_broken_promises(history.clone()), []);
+    history.operations.push(Operation { operators: build_set(numbers), has_device_key, ..login });
+    list_broken_promises(history) != [Availability]
+}
+
+/// Returns a history whose guesses fill the open part of the limit at the operators in `numbers`.
+fn build_guesses(numbers: &[u8]) -> History {
+    let mut history = build_history(&[(Guess, Rejected, 10, 10); 8]);
+    history.operations.iter_mut().for_each(|guess| guess.operators = build_set(numbers));
+    history
+}
+
+fn build_successes() -> History {
+    build_history(&[(OLD_LOGIN, succeed(1), 10, 11); 8])
+}
+
+#[test]
+fn refusal_needs_three_outages_in_its_last_six_seconds() {
+    for row in [(OLD_LOGIN, Unavailable, 10, 20), (CHANGE, Unknown, 10, 20)] {
+        for (outage_count, end_s, expected) in
+            [(3, 14, vec![]), (2, 14, vec![Availability]), (3, 13, vec![Availability])]
+        {
+            let mut history = build_history(&[row]);
+            add_outages(&mut history, &ALL[..outage_count], Unreachable, 0, end_s);
+            assert_eq!(list_broken_promises(history), expected);
+        }
+    }
+}
+
+#[test]
+fn throttling_needs_a_full_open_part() {
+    assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
+    let mut history = build_guesses(ALL);
+    assert!(is_excused(&history, ALL, 20, false));
+    assert!(!is_excused(&history, ALL, 9, false));
+    history.operations.pop();
+    assert!(!is_excused(&history, ALL, 20, false));
+}
+
+#[test]
+fn device_key_is_throttled_only_by_the_owners_attempts() {
+    let mut rows = vec![(Guess, Unavailable, 1, 2); 100];
+    rows.extend([(NEW_LOGIN, Rejected, 3, 4); 3]);
+    assert!(!is_excused(&build_history(&rows), ALL, 20, true));
+    rows.push((OLD_LOGIN, Abandoned, 3, 4));
+    assert!(is_excused(&build_history(&rows), ALL, 20, true));
+}
+
+#[test]
+fn guesses_count_only_at_operators_that_received_or_imported_them() {
+    let mut history = build_guesses(&[1, 2]);
+    assert!(!is_excused(&history, ALL, 50, false));
+    assert!(is_excused(&history, &[2, 3, 4], 50, false));
+    add_outages(&mut history, &[3], Restart, 20, 21);
+    assert!(!is_excused(&history, ALL, 50, false));
+    add_outages(&mut history, &[3], Takeover, 30, 31);
+    assert!(is_excused(&history, ALL, 50, false));
+    assert!(!is_excused(&history, ALL, 3702, false));
+}
+
+#[test]
+fn permanent_lockout_is_a_violation() {
+    let mut history = build_guesses(ALL);
+    // Throttled retries must not prolong the lockout.
+    let retries: Vec<_> =
+        (1..37).map(|index| (OLD_LOGIN, Throttled, 100 * index, 100 * index)).collect();
+    history.operations.extend(build_history(&retries).operations);
+    assert!(is_excused(&history, ALL, 3701, false));
+    assert!(!is_excused(&history, ALL, 3702, false));
+    assert!(!is_excused(&history, ALL, 1_000_000, false));
+}
+
+#[test]
+fn only_unconfirmed_downtime_postpones_expiry() {
+    for (kind, numbers, has_peers, delay_s) in [
+        (Unreachable, ALL, true, 0),
+        (Restart, ALL, true, 0),
+        (Takeover, &[1], true, 0),
+        (Restart, &[1], false, 110),
+        (Suspension, &[1], true, 100),
+        (ClockStep, &[1], true, 110),
+    ] {
+        let mut history = build_guesses(ALL);
+        add_outages(&mut history, numbers, kind, 100, 200);
+        if !has_peers {
+            add_outages(&mut history, &[2, 3, 4], Unreachable, 150, 250);
+        }
+        assert!(is_excused(&history, &[1, 2, 3], 3701 + delay_s, false), "{kind:?}");
+        assert!(!is_excused(&history, &[1, 2, 3], 3702 + delay_s, false), "{kind:?}");
+        assert!(!is_excused(&history, ALL, 3702, false), "{kind:?}");
+    }
+}
+
+#[test]
+fn successes_count_only_if_fewer_than_three_peers_remember_them() {
+    for (numbers, kind, start_s, expected) in [
+        (&[1, 2, 3][..], Restart, 11, true),
+        (&[1, 2], Restart, 11, false),
+        (&[1, 2, 3], Restart, 12, false),
+        (&[1, 2, 3], Unreachable, 11, false),
+    ] {
+        let mut history = build_successes();
+        add_outages(&mut history, numbers, kind, start_s, 20);
+        assert_eq!(is_excused(&history, &[1, 2, 3], 50, false), expected, "{numbers:?} {kind:?}");
+    }
+}
+
+#[test]
+fn lost_proof_counts_only_at_the_operator_that_missed_it_and_expires() {
+    let mut history = build_successes();
+    add_outages(&mut history, &[1], Unreachable, 10, 20);
+    add_outages(&mut history, &[2, 3], Restart, 15, 16);
+    assert!(is_excused(&history, &[1, 2, 3], 50, false));
+    assert!(!is_excused(&history, &[2, 3, 4], 50, false));
+    assert!(!is_excused(&history, ALL, 50, false));
+    assert!(!is_excused(&history, &[1, 2, 3], 3762, false));
+}
+
+#[test]
+fn missed_proof_counts_only_until_three_peers_are_reachable() {
+    let mut history = build_successes();
+    add_outages(&mut history, &[1], Unreachable, 10, 20);
+    assert!(!is_excused(&history, &[1, 2, 3], 21, false));
+    add_outages(&mut history, &[4, 5], Unreachable, 15, 100);
+    assert!(is_excused(&history, ALL, 50, false));
+    assert!(!is_excused(&history, &[1, 2, 3], 106, false));
+}
+
+#[test]
+fn throttled_attempts_fill_the_owners_part_only_if_they_overlap_a_write() {
+    for (change_end_s, expected) in [(15, true), (14, false)] {
+        let mut history = build_guesses(ALL);
+        let mut rows = vec![(NEW_LOGIN, Throttled, 15, 16); 4];
+        rows.push((CHANGE, succeed(2), 12, change_end_s));
+        history.operations.extend(build_history(&rows).operations);
+        assert_eq!(is_excused(&history, ALL, 20, true), expected);
+    }
+}
+
+#[test]
+fn operator_that_missed_a_reset_keeps_at_most_three_successes() {
+    for (guess_count, outage_end_s, expected) in [(5, 40, true), (4, 40, false), (5, 25, false)] {
+        let mut rows = vec![(Guess, Rejected, 45, 45); guess_count];
+        rows.push((Reset { recovery_code: 0, new_password: 1 }, succeed(2), 21, 22));
+        rows.extend([(NEW_LOGIN, succeed(2), 30, 31); 8]);
+        let mut history = build_history(&rows);
+        add_outages(&mut history, &[1], Unreachable, 20, outage_end_s);
+        assert_eq!(is_excused(&history, &[1, 2, 3], 50, false), expected);
+    }
+}

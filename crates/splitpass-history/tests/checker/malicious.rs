@@ -1,0 +1,70 @@
+//! Malicious operators excuse a wrong result only within the threat model's limits.
+
+use splitpass_history::OutageKind::Unreachable;
+use splitpass_history::Outcome::Rejected;
+use splitpass_history::Promise::{Linearizability, Revocation};
+use splitpass_history::{Action, History, Outage};
+
+use crate::{
+    CHANGE, OLD_LOGIN, Row, add_outages, build_history, build_set, get_operator,
+    list_broken_promises, succeed,
+};
+
+/// Returns a history in which the first `malicious_count` operators are malicious.
+fn build_malicious_history(rows: &[Row], malicious_count: u8) -> History {
+    let mut history = build_history(rows);
+    history.parameters.malicious_count = malicious_count;
+    history.outages.extend((1..=malicious_count).map(get_operator).map(Outage::build_permanent));
+    history
+}
+
+#[test]
+fn held_handshake_survives_a_change_only_at_three_malicious_or_stale_operators() {
+    let all = &[1, 2, 3, 4, 5][..];
+    for (malicious_count, stale, outage_end_s, operators, held_s, is_excused) in [
+        (1, &[4, 5][..], 30, all, 10, true),
+        (2, &[5], 30, all, 10, true),
+        (0, &[3, 4, 5], 30, all, 10, false),
+        (1, &[5], 30, all, 10, false),
+        (2, &[], 30, all, 10, false),
+        // The stale operators had time for their repair.
+        (1, &[4, 5], 14, all, 10, false),
+        // The client did not contact a malicious operator, or a stale one.
+        (1, &[3, 4, 5], 30, &[3, 4, 5], 10, false),
+        (2, &[5], 30, &[1, 2, 3], 10, false),
+        // The login was called after the acknowledgement.
+        (1, &[4, 5], 30, all, 5, false),
+    ] {
+        let rows = [(CHANGE, succeed(2), 11, 13), (OLD_LOGIN, succeed(1), 20, 21)];
+        let mut history = build_malicious_history(&rows, malicious_count);
+        add_outages(&mut history, stale, Unreachable, 11, outage_end_s);
+        history.operations[1].held_us = held_s * 1_000_000;
+        history.operations[1].operators = build_set(operators);
+        let expected = if is_excused { vec![] } else { vec![Linearizability, Revocation] };
+        assert_eq!(list_broken_promises(history), expected, "{malicious_count}, {stale:?}");
+    }
+}
+
+#[test]
+fn correct_password_is_rejected_only_by_a_malicious_operator_and_fewer_than_three_honest_ones() {
+    for (unreachable, operators, expected) in [
+        (&[4, 5][..], &[1, 2, 3, 4, 5][..], vec![]),
+        (&[], &[1, 2, 3], vec![]),
+        (&[5], &[1, 2, 3, 4, 5], vec![Linearizability]),
+        (&[4, 5], &[2, 3, 4], vec![Linearizability]),
+    ] {
+        let mut history = build_malicious_history(&[(OLD_LOGIN, Rejected, 10, 11)], 1);
+        add_outages(&mut history, unreachable, Unreachable, 5, 20);
+        history.operations[0].operators = build_set(operators);
+        assert_eq!(list_broken_promises(history), expected, "{unreachable:?}, {operators:?}");
+    }
+}
+
+#[test]
+fn guesses_excuse_a_rejection_only_while_they_may_throttle_an_honest_operator() {
+    for (time_s, expected) in [(100, vec![]), (4000, vec![Linearizability])] {
+        let mut rows = vec![(Action::Guess, Rejected, 1, 2); 8];
+        rows.push((OLD_LOGIN, Rejected, time_s, time_s));
+        assert_eq!(list_broken_promises(build_malicious_history(&rows, 1)), expected);
+    }
+}
