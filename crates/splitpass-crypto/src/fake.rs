@@ -35,8 +35,6 @@ pub struct FakeCredential {
     pub share: Share,
     /// A record whose client private key nobody knows.
     pub record: OpaqueRecord,
-    /// A valid public key whose private key nobody knows.
-    pub device_key: PublicSigningKey,
     /// A pseudorandom substitute for the credential's digest, equal on all operators.
     pub digest: Digest,
 }
@@ -44,6 +42,11 @@ pub struct FakeCredential {
 redact_debug!(FakeCredential);
 
 impl FakeCredential {
+    /// Returns a valid public key whose private key nobody knows.
+    pub fn get_device_key() -> PublicSigningKey {
+        *DEVICE_PUBLIC_KEY
+    }
+
     /// Derives the credential of `account_id` with one HMAC, one key stream and no group operation.
     ///
     /// To keep the timing of real and unknown accounts equal, call this for both.
@@ -62,7 +65,6 @@ impl FakeCredential {
         Self {
             share: polynomials.compute_share(operator),
             record: OpaqueRecord(concatenate(&[&*CLIENT_PUBLIC_KEY, &stream[160..224], &[0; 96]])),
-            device_key: *DEVICE_PUBLIC_KEY,
             digest: Digest(*get_array(&*stream, 224)),
         }
     }

@@ -306,6 +306,8 @@ pub enum Refusal {
     Throttled {
         /// Seconds until an attempt expires.
         retry_after_s: u32,
+        /// As [`StartResponse::version_tag`]. A stale operator refuses the current device key.
+        version_tag: Digest,
     },
     /// The handshake is unknown or expired, or the account changed since it started.
     #[error("the handshake is unknown, expired or superseded")]

@@ -133,12 +133,11 @@ fn fake_credential_interpolates_but_opens_no_envelope() {
     assert!(
         fakes.iter().all(|fake| (fake.record, fake.digest) == (fakes[0].record, fakes[0].digest))
     );
-    assert!(VerifyingKey::parse(&fakes[0].device_key).is_ok());
+    assert!(VerifyingKey::parse(&FakeCredential::get_device_key()).is_ok());
 
     // The public keys do not depend on the enumeration key, so its holders have no private key.
     let other_key = SymmetricKey::from_bytes(&[2; 32]);
     let other = FakeCredential::derive(&other_key, b"bob", OperatorIndex::ALL[0]);
     assert_eq!(other.record.0[..32], fakes[0].record.0[..32]);
-    assert_eq!(other.device_key, fakes[0].device_key);
     assert_ne!(other.share.to_bytes(), fakes[0].share.to_bytes());
 }

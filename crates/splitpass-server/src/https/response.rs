@@ -67,7 +67,7 @@ impl ResponseHead<'_> {
         }
         let Some(reply) = reply else { return write!(bytes, "{PREFLIGHT_HEADERS}\r\n") };
         match (&reply.result, self.status) {
-            (Err(Refusal::Throttled { retry_after_s }), _) => {
+            (Err(Refusal::Throttled { retry_after_s, .. }), _) => {
                 write!(bytes, "retry-after: {retry_after_s}\r\n")?
             }
             (_, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {

@@ -175,11 +175,14 @@ impl Coalition {
         match self.behavior {
             Behavior::ForgedConfirmations => return honest_result,
             Behavior::NoGuessLimit if is_evaluated => return honest_result,
-            Behavior::FalseThrottling => return Err(Refusal::Throttled { retry_after_s: 3600 }),
             _ => {}
         }
         let epochs = honest_response.map(|response| response.epochs).or(request.epochs);
         let mut response = self.start_handshake(name, request, epochs.unwrap_or_default())?;
+        if self.behavior == Behavior::FalseThrottling {
+            let version_tag = response.version_tag;
+            return Err(Refusal::Throttled { retry_after_s: 3600, version_tag });
+        }
         if let Some(evaluation) = &mut response.evaluation {
             let element = evaluation.ke2.0.first_chunk_mut().expect("KE2 begins with an element");
             match self.behavior {

@@ -9,7 +9,8 @@ mod retry;
 use std::time::Duration;
 
 use splitpass_crypto::{
-    ClientSession, Digest, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
+    ClientSession, Digest, OpenedEnvelope, PublicSigningKey, Signature, SigningKey, SymmetricKey,
+    WrappedDeviceKey,
 };
 
 pub(super) use self::handshake::Handshake;
@@ -22,7 +23,7 @@ use super::{ChannelError, ClientError, DeviceState};
 use crate::context::{build_opaque_context, build_reserve_proof_input};
 use crate::encoding::encode;
 use crate::message::{
-    FinishPayload, FinishRequest, Purpose, Request, ReserveProof, Response, StartRequest,
+    FinishPayload, FinishRequest, Purpose, Refusal, Request, ReserveProof, Response, StartRequest,
     StartResponse,
 };
 use crate::statement::{Certified, Statement};
@@ -53,8 +54,8 @@ pub(super) enum Step {
 pub(super) struct Context {
     timestamp: Timestamp,
     epochs: Option<Epochs>,
-    /// Identifies the key that signs the reserve proof.
-    reserve_key_count: usize,
+    /// The key that signs the reserve proof.
+    reserve_key: Option<PublicSigningKey>,
 }
 
 struct Login {
@@ -63,14 +64,19 @@ struct Login {
     attempt: AttemptId,
     purpose: Purpose,
     context: Context,
+    /// The monotonic times at which the login began, and at which `context` did.
+    start_time: Duration,
+    context_time: Duration,
     /// The last is in use. The others are tried if the login is throttled.
     reserve_keys: Vec<ReserveKey>,
     /// Whether a rejection is final only once every operator has answered.
     requires_all_answers: bool,
     /// Each operator's latest answer under `context`.
     offers: [Option<Offer>; OPERATOR_COUNT],
-    /// The group of each of those answers, which outlasts the release of a reservation.
-    latest_groups: [Option<(Digest, Epochs)>; OPERATOR_COUNT],
+    /// Each operator's latest version tag under `context`. It outlasts the release of a reservation.
+    version_tags: [Option<Digest>; OPERATOR_COUNT],
+    /// Whether each operator has replied to any request of the login.
+    has_replied: [bool; OPERATOR_COUNT],
     /// Whether each operator may hold an attempt or a reservation that no `KE3` has removed.
     may_hold_room: [bool; OPERATOR_COUNT],
     has_new_evaluation: bool,
@@ -105,7 +111,7 @@ enum Stage {
 #[derive(Clone, Copy)]
 struct Rejection {
     context: Context,
-    group: (Digest, Epochs),
+    version_tag: Digest,
     members: OperatorSet,
     is_consistent: bool,
     /// The monotonic time of the login's first such search.
@@ -167,6 +173,7 @@ impl Login {
                 reserve_keys.push((key.clone(), ReserveProof::Device));
             }
         }
+        let now = operation.get_platform().get_monotonic_time();
         Self {
             handshake,
             attempt: AttemptId::derive(
@@ -178,12 +185,15 @@ impl Login {
             context: Context {
                 timestamp: operation.estimate_time(),
                 epochs: operation.epochs,
-                reserve_key_count: reserve_keys.len(),
+                reserve_key: reserve_keys.last().map(|(key, _)| key.get_public_key()),
             },
+            start_time: now,
+            context_time: now,
             reserve_keys,
             requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
             offers: Default::default(),
-            latest_groups: Default::default(),
+            version_tags: Default::default(),
+            has_replied: Default::default(),
             may_hold_room: Default::default(),
             has_new_evaluation: false,
             has_disagreement: false,
@@ -212,7 +222,7 @@ impl Login {
                     self.process_evaluations().await?;
                 }
                 Event::Stall => self.handle_stall()?,
-                Event::Retry => self.retry(),
+                Event::Retry => self.retry()?,
                 Event::Hedge => self.send_start(self.exchange.list_uncontacted(), false),
                 Event::Deadline => return Err(self.build_deadline_error()),
             }
@@ -246,6 +256,7 @@ impl Login {
     fn handle_replies(&mut self, first: OperatorReply<Step>) {
         let mut next = Some(first);
         while let Some(OperatorReply { operator, tag, result }) = next {
+            self.has_replied[operator.to_offset()] |= !matches!(result, Err(Failure::Channel(_)));
             let outcome = match (tag, result) {
                 (Step::Start(context), Ok(Response::Start(response))) => {
                     self.handle_start_response(operator, context, *response)
@@ -254,7 +265,14 @@ impl Login {
                     self.handle_finish_response(operator, &session_key, &ciphertext)
                 }
                 (_, Ok(_)) => Err("does not answer the request"),
-                (_, Err(failure)) => {
+                (step, Err(failure)) => {
+                    // Without a reserve proof, the refusal does not depend on the version.
+                    if let Failure::Refused(Refusal::Throttled { version_tag, .. }) = failure
+                        && matches!(step, Step::Start(context) if context == self.context)
+                        && self.context.reserve_key.is_some()
+                    {
+                        self.record_version_tag(operator, version_tag);
+                    }
                     self.may_hold_room[operator.to_offset()] |=
                         matches!(failure, Failure::Channel(ChannelError::Interrupted(_)));
                     self.offers[operator.to_offset()]
@@ -276,16 +294,15 @@ impl Login {
         StartResponse { version_tag, epochs, evaluation }: StartResponse,
     ) -> Result<(), &'static str> {
         self.may_hold_room[operator.to_offset()] = true;
-        let operation = &mut self.exchange.operation;
         if context.epochs.is_none() {
-            operation.record_epochs(operator, epochs);
+            self.exchange.operation.record_epochs(operator, epochs);
         }
         if context != self.context {
             return Ok(());
         }
         let group = (version_tag, epochs);
-        self.has_disagreement |= self.latest_groups.iter().flatten().any(|other| *other != group);
-        self.latest_groups[operator.to_offset()] = Some(group);
+        self.record_version_tag(operator, version_tag);
+        let operation = &self.exchange.operation;
         let offer = &mut self.offers[operator.to_offset()];
         let stage = match evaluation {
             Some(evaluation) => {
@@ -302,6 +319,11 @@ impl Login {
         };
         *offer = Some(Offer { group, stage });
         Ok(())
+    }
+
+    fn record_version_tag(&mut self, operator: OperatorIndex, version_tag: Digest) {
+        self.has_disagreement |= self.version_tags.iter().flatten().any(|it| *it != version_tag);
+        self.version_tags[operator.to_offset()] = Some(version_tag);
     }
 
     fn handle_finish_response(
@@ -363,7 +385,7 @@ impl Login {
             .collect();
         let select_equal = |key| evaluations.iter().filter(move |(other, _)| *other == key);
         let mut keys = evaluations.iter().map(|(key, _)| *key);
-        let Some(key @ (group, profile_index)) =
+        let Some(key @ ((version_tag, _), profile_index)) =
             keys.find(|key| select_equal(*key).count() >= THRESHOLD)
         else {
             return Ok(());
@@ -382,7 +404,7 @@ impl Login {
                 let (context, now) = (self.context, self.exchange.get_time());
                 let first_time = self.rejection.map_or(now, |previous| previous.first_time);
                 self.rejection =
-                    Some(Rejection { context, group, members, is_consistent, first_time });
+                    Some(Rejection { context, version_tag, members, is_consistent, first_time });
             }
         }
         Ok(())

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use splitpass_crypto::Digest;
+
 use super::{Context, Login, Rejection, Stage};
 use crate::client::operation::Failure;
 use crate::client::subsets::OperatorSet;
 use crate::client::{ChannelError, ClientError};
 use crate::message::{Refusal, Request};
-use crate::{OPERATOR_COUNT, THRESHOLD};
+use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-/// How long a rejection waits for a fourth answer. Any three are consistent, even if one is a lie.
-const FOURTH_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a rejection by exactly three operators waits for one that has not replied at all. Any
+/// three answers are consistent, even if one is a lie. It covers a start that waits for room, for a
+/// slow disk, or for its repetition after a loss.
+const FOURTH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Login {
     /// Returns all operators, or a random selection if the client hedges.
@@ -41,27 +45,20 @@ impl Login {
 
     /// Fails if the result is certain. Otherwise releases the reservations until the retry.
     pub(super) fn handle_stall(&mut self) -> Result<(), ClientError> {
-        if self.rejection.is_some_and(|rejection| self.is_final(rejection)) {
-            return Err(ClientError::InvalidCredentials);
-        }
+        self.check_rejection()?;
         self.exchange.check_permanent_failures()?;
         let unable = self.exchange.list_failed(|failure| {
             matches!(failure, Failure::Refused(Refusal::Throttled { .. })) || failure.is_not_sent()
         });
-        if !self.exchange.operation.has_quorum_without(unable)
-            && let Some(error) = self.build_throttled_error()
-        {
-            // If another operator accepts the key, those that throttle may hold an older version.
-            let may_be_stale = !self.exchange.operation.sync
-                && !self.reserve_keys.is_empty()
-                && self.offers.iter().any(Option::is_some);
-            if may_be_stale {
-                self.exchange.operation.sync = true;
-            } else {
+        if !self.exchange.operation.has_quorum_without(unable) {
+            if let Some(error) = self.build_throttled_error() {
                 self.reserve_keys.pop();
                 if self.reserve_keys.is_empty() {
                     return Err(error);
                 }
+            } else if self.has_disagreement && !self.reserve_keys.is_empty() {
+                // Either the key or an operator is out of date. The retry syncs, with the next key.
+                self.reserve_keys.rotate_right(1);
             }
         }
 
@@ -74,8 +71,10 @@ impl Login {
         Ok(())
     }
 
-    pub(super) fn retry(&mut self) {
-        let is_shed = !self.exchange.list_failed(Failure::is_overload).is_empty();
+    /// Fails if replies during the backoff have made the rejection final.
+    pub(super) fn retry(&mut self) -> Result<(), ClientError> {
+        self.check_rejection()?;
+        let needs_timestamp = self.is_blocked_by_shedding();
         let is_epoch_refused = !self.exchange.list_stale_epochs().is_empty();
         let is_unusable = |failure: &Failure| matches!(failure, Failure::Unusable(_));
         let needs_sync = self.has_disagreement
@@ -90,14 +89,15 @@ impl Login {
         // Operators shed by timestamp, so a shed login needs another.
         let now = operation.estimate_time();
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
-        let reserve_key_count = self.reserve_keys.len();
+        let reserve_key = self.reserve_keys.last().map(|(key, _)| key.get_public_key());
         let is_usable = now.abs_diff(self.context.timestamp) <= max_age
             && operation.epochs == self.context.epochs
-            && reserve_key_count == self.context.reserve_key_count
-            && (!is_shed || self.rejection.is_some() || self.opened.is_some());
+            && reserve_key == self.context.reserve_key
+            && !needs_timestamp;
         let operators = if !is_usable {
-            self.context = Context { timestamp: now, epochs: operation.epochs, reserve_key_count };
-            (self.offers, self.latest_groups) = Default::default();
+            self.context = Context { timestamp: now, epochs: operation.epochs, reserve_key };
+            self.context_time = operation.get_platform().get_monotonic_time();
+            (self.offers, self.version_tags) = Default::default();
             operation.get_operators()
         } else if needs_sync {
             self.exchange.list_due()
@@ -110,6 +110,7 @@ impl Login {
                 .take_if(|offer| !matches!(offer.stage, Stage::Evaluated(_)));
         }
         self.send_start(operators, false);
+        Ok(())
     }
 
     pub(super) fn build_deadline_error(&self) -> ClientError {
@@ -117,6 +118,23 @@ impl Login {
             return ClientError::InvalidCredentials;
         }
         self.build_throttled_error().unwrap_or_else(|| self.exchange.build_unavailable_error())
+    }
+
+    /// Returns whether operators shed the current timestamp and the others are not awaited longer.
+    fn is_blocked_by_shedding(&self) -> bool {
+        let is_shed = !self.exchange.list_failed(Failure::is_overload).is_empty();
+        // A new timestamp discards a slow operator's answer. While the others could still make a
+        // quorum, each context therefore lasts twice as long as all earlier ones together.
+        let is_awaited =
+            self.exchange.operation.has_quorum_without(self.exchange.list_failed(|_| true))
+                && self.exchange.get_time() - self.context_time
+                    < 2 * (self.context_time - self.start_time);
+        is_shed && !is_awaited && self.rejection.is_none() && self.opened.is_none()
+    }
+
+    fn check_rejection(&self) -> Result<(), ClientError> {
+        let is_final = self.rejection.is_some_and(|rejection| self.is_final(rejection));
+        if is_final { Err(ClientError::InvalidCredentials) } else { Ok(()) }
     }
 
     /// Returns whether more answers could not turn `rejection` into a success, or are not awaited.
@@ -131,12 +149,12 @@ impl Login {
             matches!(failure, Failure::Unusable(_) | Failure::Refused(Refusal::StaleEpochs(_)))
         });
         let dissenters = OperatorSet::from_fn(|operator| {
-            let group = self.latest_groups[operator.to_offset()];
-            group.is_some_and(|group| group != rejection.group) || excluded.contains(operator)
+            let version_tag = self.version_tags[operator.to_offset()];
+            version_tag.is_some_and(|it| it != rejection.version_tag) || excluded.contains(operator)
         }) - rejection.members;
+        // Four consistent answers exclude one liar, but not two that collude.
         let is_corroborated = rejection.is_consistent && rejection.members.count() > THRESHOLD;
-        let has_waited = self.exchange.get_time() >= rejection.first_time + FOURTH_ANSWER_TIMEOUT;
-        if dissenters.is_empty() && (is_corroborated || has_waited) && !self.requires_all_answers {
+        if dissenters.is_empty() && is_corroborated && !self.requires_all_answers {
             return true;
         }
         // A dissenter may be the stale third of three honest operators, and a member a liar. Only
@@ -151,15 +169,27 @@ impl Login {
                         | Failure::Channel(ChannelError::Interrupted(_))
                 )
         });
-        !may_be_stale && may_answer_later.is_empty() && self.exchange.list_outstanding().is_empty()
+        let is_silence_final = !self.requires_all_answers
+            && self.exchange.get_time() >= rejection.first_time + FOURTH_ANSWER_TIMEOUT;
+        let is_awaited = |it: OperatorIndex| self.has_replied[it.to_offset()] || !is_silence_final;
+        !may_be_stale
+            && may_answer_later.is_empty()
+            && !self.exchange.list_outstanding().iter().any(is_awaited)
     }
 
     /// Returns an error if three operators have replied and fewer than three of them have room.
+    ///
+    /// A stale operator refuses the current device key, so the refusal of a reserve proof counts only
+    /// if three operators have reported its version tag. One of them has every acknowledged write.
     fn build_throttled_error(&self) -> Option<ClientError> {
+        let is_current = |version_tag: &Digest| {
+            let reporters = self.version_tags.iter().flatten().filter(|it| *it == version_tag);
+            self.context.reserve_key.is_none() || reporters.count() >= THRESHOLD
+        };
         let mut delays: Vec<_> = (self.exchange.operation.get_operators().iter())
             .filter_map(|operator| match self.exchange.get_failure(operator) {
-                Some(Failure::Refused(Refusal::Throttled { retry_after_s })) => {
-                    Some((*retry_after_s).max(1))
+                Some(Failure::Refused(Refusal::Throttled { retry_after_s, version_tag })) => {
+                    Some(if is_current(version_tag) { (*retry_after_s).max(1) } else { 0 })
                 }
                 Some(Failure::Refused(Refusal::Busy)) => Some(0),
                 Some(_) => None,

@@ -101,23 +101,22 @@ pub(super) fn release_locked(
     }
 }
 
-/// Returns the refusal for an `applicant` without room.
-pub(super) fn build_refusal(
+/// Returns the seconds until an entry's expiry leaves room for `applicant`, or `None` if a login in
+/// progress may free some earlier.
+pub(super) fn compute_retry_delay(
     node: &Node,
     applicant: &Applicant,
     log: &AttemptLog,
     limits: &Limits,
-) -> Refusal {
+) -> Option<u32> {
     let stamp = node.get_aging_stamp();
     let mut expiries: Vec<_> = (log.list_counted(Some(applicant.key), limits).into_iter())
         .filter(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE)
         .map(|entry| entry.get_expiry())
         .collect();
-    let Some(excess) = expiries.len().checked_sub(limits.get_capacity(applicant.class)) else {
-        return Refusal::Busy;
-    };
+    let excess = expiries.len().checked_sub(limits.get_capacity(applicant.class))?;
     let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
-    Refusal::Throttled { retry_after_s: u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX) }
+    Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
 }
 
 impl Queues {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::proof::{Proof, ProofVerifier};
+use super::proof::Proof;
 use crate::cluster::Settings;
 use crate::encoding::{decode, hash_with_domain};
 use crate::node::{LogPosition, Node, StoreError, Table, WriteBatch};
@@ -160,8 +160,7 @@ impl AttemptLog {
             && (class == Class::Owner || open_entries.count() < limits.open)
     }
 
-    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`. `proof`
-    /// replaces the entry's, so it comes from [`Self::merge_proof`].
+    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`.
     pub(super) fn record(
         &mut self,
         key: EntryKey,
@@ -175,6 +174,7 @@ impl AttemptLog {
             Some(existing) => {
                 let expiry_ms = expiry_ms.max(existing.expiry_ms);
                 let class = class.max(existing.class);
+                let proof = existing.proof.merge(proof, &key.attempt);
                 *existing = Entry { key, class, proof, expiry_ms, is_renewed: true };
                 *existing
             }
@@ -192,19 +192,9 @@ impl AttemptLog {
         }
     }
 
-    /// Returns the proof that the entry of `key` has after a request with `proof`.
-    pub(super) fn merge_proof(
-        &self,
-        key: &EntryKey,
-        proof: Proof,
-        verifier: &ProofVerifier<'_>,
-    ) -> Proof {
-        self.find_entry(key).map_or(proof, |entry| verifier.merge_proofs(key, entry.proof, proof))
-    }
-
     /// Verifies the proofs of a log that a rebuild has overfilled, so that false ones stop counting.
     /// Returns whether the log changed.
-    pub(super) fn resolve_proofs(&mut self, limits: &Limits, verifier: &ProofVerifier<'_>) -> bool {
+    pub(super) fn resolve_proofs(&mut self, limits: &Limits) -> bool {
         let is_open = |entry: &&mut Entry| entry.class == Class::Open;
         let open_entries: Vec<_> = self.0.iter_mut().filter(is_open).collect();
         if open_entries.len() <= limits.open {
@@ -212,8 +202,8 @@ impl AttemptLog {
         }
         let mut is_changed = false;
         for entry in open_entries {
-            is_changed |= matches!(entry.proof, Proof::Unverified(..));
-            entry.proof = verifier.resolve_proof(&entry.key, entry.proof);
+            is_changed |= matches!(entry.proof, Proof::Unverified { .. });
+            entry.proof = entry.proof.resolve(&entry.key.attempt);
         }
         is_changed
     }

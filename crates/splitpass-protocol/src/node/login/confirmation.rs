@@ -23,7 +23,8 @@ pub(in crate::node) fn confirm(
     let confirmation = certified.statement.get_confirmation().ok_or_else(|| {
         Refusal::InvalidRequest("the statement names no attempt to confirm".to_owned())
     })?;
-    if !is_confirmed(node, &confirmation) {
+    // The statement is not verified yet, so this condition must not read the account that it names.
+    if get_version(node, &confirmation.attempt) != Some(confirmation.version) {
         (node.get_cluster().verify_quorum(certified, KeyPolicy::Active))
             .map_err(|_| Refusal::InvalidProof)?;
         apply(node, &confirmation)?;

@@ -21,6 +21,12 @@ pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecor
     Ok(node.store.read(Table::Logins, &account.0)?.unwrap_or_default())
 }
 
+/// Returns the credential's digest. Clients see it only through keyed functions, so fake credentials
+/// share one.
+pub(super) fn get_digest(record: &LoginRecord) -> Digest {
+    record.account.as_ref().map_or(Digest([0; 32]), |real| real.credential_digest)
+}
+
 /// Returns the OPRF context for evaluating `record`.
 pub fn build_evaluation_context(
     cluster: &Cluster,
@@ -28,9 +34,7 @@ pub fn build_evaluation_context(
     record: &LoginRecord,
     epochs: &Epochs,
 ) -> Vec<u8> {
-    // Clients see the context only through keyed functions, so fake credentials share one digest.
-    let digest = record.account.as_ref().map_or(Digest([0; 32]), |real| real.credential_digest);
-    build_oprf_context(cluster.get_id(), request, record.version, &digest, epochs)
+    build_oprf_context(cluster.get_id(), request, record.version, &get_digest(record), epochs)
 }
 
 /// Returns the tag that tells a client which evaluations of `ke1` combine, and nothing else.

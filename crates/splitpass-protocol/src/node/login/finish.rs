@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use splitpass_crypto::{ServerHandshake, SymmetricKey};
+use splitpass_crypto::{Digest, ServerHandshake, SymmetricKey};
 
 use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
@@ -22,6 +22,7 @@ pub(super) struct Handshake {
     pub state: ServerHandshake,
     pub account: AccountId,
     pub key: EntryKey,
+    pub credential_digest: Digest,
     pub timestamp: Timestamp,
     pub epochs: Epochs,
     pub purpose: Purpose,
@@ -52,7 +53,10 @@ pub(in crate::node) async fn finish(
         Refusal::ClockSkew => Refusal::UnknownHandshake,
         other => other,
     })?;
-    if record.version != handshake.key.version {
+    // A malicious operator can certify two states for one version, of which one replaces the other.
+    if record.version != handshake.key.version
+        || credential::get_digest(&record) != handshake.credential_digest
+    {
         return Err(Refusal::UnknownHandshake);
     }
     let credential = record.account.ok_or(Refusal::InvalidProof)?;

@@ -2,77 +2,60 @@
 //!
 //! An entry keeps its request's proof even if it needed none, because another operator may have
 //! admitted the same guess to the owner's part and lose its disk. The proof is verified only if
-//! the outcome matters, which is almost never.
+//! the outcome matters, which is almost never. By then a write may have replaced the public key, so
+//! the entry keeps that too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{FakeCredential, VerifyingKey};
+use splitpass_crypto::{FakeCredential, PublicSigningKey, Signature, VerifyingKey};
 
-use super::attempts::EntryKey;
-use crate::cluster::OperatorKeys;
 use crate::context::build_reserve_proof_input;
 use crate::message::{ReserveProof, StartRequest};
 use crate::node::write::LoginRecord;
-use crate::{AccountId, Timestamp};
+use crate::{AttemptId, Timestamp};
 
 /// Whether any request for an attempt had a valid reserve proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Proof {
     Absent,
-    Unverified(ReserveProof, Timestamp),
-    /// Valid, or for a version whose keys are no longer known.
-    Accepted,
+    Unverified { public_key: PublicSigningKey, signature: Signature, timestamp: Timestamp },
+    Valid,
 }
 
-/// Verifies the proofs of one account.
-pub(super) struct ProofVerifier<'a> {
-    pub keys: &'a OperatorKeys,
-    pub account: &'a AccountId,
-    pub record: &'a LoginRecord,
-}
-
-impl From<&StartRequest> for Proof {
-    fn from(request: &StartRequest) -> Self {
-        request.reserve_proof.map_or(Self::Absent, |it| Self::Unverified(it, request.timestamp))
-    }
-}
-
-impl ProofVerifier<'_> {
-    /// Returns [`Proof::Absent`] or [`Proof::Accepted`] for the `proof` of the entry `key`.
+impl Proof {
+    /// Returns the proof in `request`, with the key of `record` that it must verify under.
     ///
     /// An unknown account has a public key whose private key nobody knows, so the verification takes
     /// equally long.
-    pub(super) fn resolve_proof(&self, key: &EntryKey, proof: Proof) -> Proof {
-        let Proof::Unverified(proof, timestamp) = proof else { return proof };
-        if key.version != self.record.version {
-            return Proof::Accepted;
-        }
-        let (enumeration_key, operator) =
-            (self.keys.get_enumeration_key(), self.keys.get_operator());
-        let fake = FakeCredential::derive(enumeration_key, &self.account.0, operator);
-        let (public_key, signature) = match (&self.record.account, proof) {
-            (Some(real), ReserveProof::Device(signature)) => (&real.header.device_key, signature),
-            (Some(real), ReserveProof::Recovery(signature)) => (&real.recovery_key, signature),
+    pub(super) fn new(request: &StartRequest, record: &LoginRecord) -> Self {
+        let Some(proof) = request.reserve_proof else { return Self::Absent };
+        let (public_key, signature) = match (&record.account, proof) {
+            (Some(real), ReserveProof::Device(signature)) => (real.header.device_key, signature),
+            (Some(real), ReserveProof::Recovery(signature)) => (real.recovery_key, signature),
             (None, ReserveProof::Device(signature) | ReserveProof::Recovery(signature)) => {
-                (&fake.device_key, signature)
+                (FakeCredential::get_device_key(), signature)
             }
         };
-        let message = build_reserve_proof_input(&key.attempt, timestamp);
-        match VerifyingKey::parse(public_key).and_then(|key| key.verify(&message, &signature)) {
-            Ok(()) => Proof::Accepted,
-            Err(_) => Proof::Absent,
+        Self::Unverified { public_key, signature, timestamp: request.timestamp }
+    }
+
+    /// Returns [`Self::Absent`] or [`Self::Valid`] for this proof of `attempt`.
+    pub(super) fn resolve(self, attempt: &AttemptId) -> Self {
+        let Self::Unverified { public_key, signature, timestamp } = self else { return self };
+        let message = build_reserve_proof_input(attempt, timestamp);
+        match VerifyingKey::parse(&public_key).and_then(|key| key.verify(&message, &signature)) {
+            Ok(()) => Self::Valid,
+            Err(_) => Self::Absent,
         }
     }
 
-    /// Returns a proof for the entry `key` that is valid exactly if `known` or `other` is.
-    pub(super) fn merge_proofs(&self, key: &EntryKey, known: Proof, other: Proof) -> Proof {
-        match known {
-            Proof::Absent => other,
-            Proof::Unverified(..)
-                if other != known && self.resolve_proof(key, other) == Proof::Accepted =>
-            {
-                Proof::Accepted
+    /// Returns a proof of `attempt` that is valid exactly if `self` or `other` is.
+    pub(super) fn merge(self, other: Self, attempt: &AttemptId) -> Self {
+        match self {
+            Self::Absent => other,
+            Self::Unverified { .. } if other != self && other.resolve(attempt) == Self::Valid => {
+                Self::Valid
             }
-            _ => known,
+            _ => self,
         }
     }
 }

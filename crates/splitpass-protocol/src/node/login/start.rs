@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use splitpass_crypto::{StartJob, Zeroizing};
+use splitpass_crypto::{Digest, StartJob, Zeroizing};
 
 use super::admission::{self, Admission, Applicant};
 use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
-use super::proof::{Proof, ProofVerifier};
+use super::proof::Proof;
 use super::{confirmation, credential};
 use crate::account::{WriteIntent, WriteKind};
 use crate::cluster::{Cluster, OperatorKeys};
@@ -74,6 +74,7 @@ enum Decision {
     Admitted(Admission),
     NeedsProof,
     Wait(oneshot::Receiver<()>),
+    Throttle { retry_after_s: u32 },
 }
 
 async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartResponse, Refusal> {
@@ -95,13 +96,7 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
     }
 
     let (snapshot, admission) = start.admit(&request).await?;
-    let oprf_context = credential::build_evaluation_context(
-        &start.cluster,
-        &request,
-        &snapshot.record,
-        &snapshot.epochs,
-    );
-    let version_tag = credential::compute_version_tag(&start.keys, &oprf_context, &request.ke1);
+    let (oprf_context, version_tag) = start.build_context(&request, &snapshot);
     let evaluation = match admission {
         Admission::Evaluate(class) => {
             Some(start.evaluate(request, &snapshot, class, oprf_context).await?)
@@ -141,8 +136,12 @@ impl Start<'_> {
         u32::from_le_bytes([a, b, c, d]) <= threshold
     }
 
-    fn build_verifier<'a>(&'a self, record: &'a LoginRecord) -> ProofVerifier<'a> {
-        ProofVerifier { keys: &self.keys, account: &self.account, record }
+    /// Returns the OPRF context and its version tag.
+    fn build_context(&self, request: &StartRequest, snapshot: &Snapshot) -> (Vec<u8>, Digest) {
+        let Snapshot { record, epochs } = snapshot;
+        let context = credential::build_evaluation_context(&self.cluster, request, record, epochs);
+        let version_tag = credential::compute_version_tag(&self.keys, &context, &request.ke1);
+        (context, version_tag)
     }
 
     /// Refuses a write's start that would leave an entry which no client confirms.
@@ -184,15 +183,17 @@ impl Start<'_> {
             match decision {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
-                    let key = EntryKey { attempt: self.attempt, version: snapshot.record.version };
-                    let proof =
-                        self.build_verifier(&snapshot.record).resolve_proof(&key, request.into());
-                    proved_version = (proof == Proof::Accepted).then_some(key.version);
+                    let proof = Proof::new(request, &snapshot.record).resolve(&self.attempt);
+                    proved_version = (proof == Proof::Valid).then_some(snapshot.record.version);
                     has_unverified_proof = false;
                 }
                 Decision::Wait(receiver) => {
                     may_wait = false;
                     self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
+                }
+                Decision::Throttle { retry_after_s } => {
+                    let (_, version_tag) = self.build_context(request, &snapshot);
+                    return Err(Refusal::Throttled { retry_after_s, version_tag });
                 }
             }
         }
@@ -228,9 +229,7 @@ impl Start<'_> {
         }
 
         let mut log = self.load_log(applicant.key)?;
-        if applicant.class == Class::Owner
-            && log.resolve_proofs(limits, &self.build_verifier(&snapshot.record))
-        {
+        if applicant.class == Class::Owner && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
         let now = node.environment.get_monotonic_time();
@@ -242,14 +241,15 @@ impl Start<'_> {
             if has_unverified_proof {
                 return Ok(Decision::NeedsProof);
             }
-            match admission::build_refusal(node, &applicant, &log, limits) {
-                Refusal::Busy if may_wait => {
+            match admission::compute_retry_delay(node, &applicant, &log, limits) {
+                Some(retry_after_s) => Ok(Decision::Throttle { retry_after_s }),
+                None if may_wait => {
                     queue.add_waiter(&applicant).map(Decision::Wait).ok_or(Refusal::Busy)
                 }
-                refusal => Err(refusal),
+                None => Err(Refusal::Busy),
             }
         })?;
-        if !matches!(decision, Decision::NeedsProof) {
+        if matches!(decision, Decision::Admitted(_) | Decision::Wait(_)) {
             self.progress = Progress::HoldsRoom;
         }
         Ok((snapshot, decision))
@@ -264,7 +264,7 @@ impl Start<'_> {
         class: Class,
         oprf_context: Vec<u8>,
     ) -> Result<Evaluation, Refusal> {
-        let proof = Proof::from(&request);
+        let proof = Proof::new(&request, &snapshot.record);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
         let (Snapshot { record, epochs }, environment) = (snapshot, &self.node.environment);
         let input = credential::open_credential(&self.cluster, &self.keys, &account, record)?;
@@ -284,14 +284,23 @@ impl Start<'_> {
             .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
-        let position = self.record_attempt(key, class, timestamp, proof, snapshot)?;
+        let position = self.record_attempt(key, class, timestamp, proof, *epochs)?;
         self.node.store.wait_until_durable(position).await?;
         // The entry's lifetime covers only an answer that leaves while its context is fresh.
         check_freshness(self.node, timestamp, &self.limits)?;
 
         let id = HandshakeId(environment.generate_bytes());
         let state = output.state;
-        let handshake = Handshake { state, account, key, timestamp, epochs: *epochs, purpose };
+        let credential_digest = credential::get_digest(record);
+        let handshake = Handshake {
+            state,
+            account,
+            key,
+            credential_digest,
+            timestamp,
+            epochs: *epochs,
+            purpose,
+        };
         let mut shard = self.node.login.handshakes.lock_shard(&id);
         shard.insert(id, Box::new(handshake), environment.get_monotonic_time());
         let argon2_profile = input.argon2_profile;
@@ -305,12 +314,12 @@ impl Start<'_> {
         class: Class,
         timestamp: Timestamp,
         proof: Proof,
-        Snapshot { record, epochs }: &Snapshot,
+        epochs: Epochs,
     ) -> Result<LogPosition, Refusal> {
         let (node, account, limits) = (self.node, &self.account, &self.limits);
         let guard = node.lock_account(account);
         // A fence or a pause may have come between the admission and here.
-        guard.check_epochs(Some(*epochs))?;
+        guard.check_epochs(Some(epochs))?;
         let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
         check_freshness(node, timestamp, limits)?;
 
@@ -319,7 +328,6 @@ impl Start<'_> {
             if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
                 (node.store.get_written_position(), Progress::NothingToUndo)
             } else if log.permits(key, class, limits) {
-                let proof = log.merge_proof(&key, proof, &self.build_verifier(record));
                 let entry = log.record(key, class, proof, expiry);
                 (log.store(node, account)?, Progress::Recorded(entry))
             } else {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::attempts::{AttemptLog, Class, EntryKey, Limits};
-use super::proof::{Proof, ProofVerifier};
-use super::{credential, peer_check};
+use super::peer_check;
+use super::proof::Proof;
 use crate::AccountId;
 use crate::encoding::DecodeError;
 use crate::message::Refusal;
@@ -60,7 +60,6 @@ pub(in crate::node) fn import_attempts(
     attempts: Vec<ExportedAttempts>,
 ) -> Result<(), Refusal> {
     let limits = Limits::new(node.get_cluster().get_settings());
-    let keys = node.get_keys();
     let max_length = MAX_LENGTH_FACTOR * limits.total;
     for ExportedAttempts { account, entries } in attempts {
         if entries.is_empty() {
@@ -69,14 +68,11 @@ pub(in crate::node) fn import_attempts(
         let _guard = node.lock_account(&account);
         let stamp = node.get_aging_stamp();
         let mut log = AttemptLog::load(node, &account)?;
-        let record = credential::load_record(node, &account)?;
-        let verifier = ProofVerifier { keys: &keys, account: &account, record: &record };
         for imported in entries.into_iter().take(max_length) {
             let remaining = Duration::from_millis(imported.remaining_ms);
             let expiry = stamp + remaining.min(limits.attempt_lifetime);
             let is_new = log.find_entry(&imported.key).is_none();
-            let proof = log.merge_proof(&imported.key, imported.proof, &verifier);
-            let entry = log.record(imported.key, imported.class, proof, expiry);
+            let entry = log.record(imported.key, imported.class, imported.proof, expiry);
             // The peer has already asked about older entries itself.
             if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
                 peer_check::schedule(node, entry.key.to_confirmation(account));

@@ -119,7 +119,7 @@ fn wrong_password_is_reported_after_five_answers_or_100_ms_after_the_third() {
 #[test]
 fn fast_liar_blocks_one_login_but_not_the_next() {
     let (fixture, mut device) = (Fixture::new(6), DeviceState::default());
-    fixture.intercept(|operator, _| delay_if(operator >= 4, 2 * SECOND), corrupt_evaluations(1));
+    fixture.intercept(|operator, _| delay_if(operator >= 4, 4 * SECOND), corrupt_evaluations(1));
     let mut log_in = || fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
     assert_eq!(log_in().unwrap_err(), ClientError::InvalidCredentials);
     log_in().unwrap();
@@ -129,9 +129,37 @@ fn fast_liar_blocks_one_login_but_not_the_next() {
 fn rejection_by_exactly_three_operators_waits_for_a_slow_fourth() {
     let fixture = Fixture::new(23);
     fixture.crash(get_name(4));
-    let delay = Duration::from_millis(400);
+    let delay = Duration::from_millis(1500);
     fixture.intercept(move |operator, _| delay_if(operator == 5, delay), corrupt_evaluations(1));
     assert_eq!(fixture.log_in(PASSWORD).0.unwrap().get_operators().map(u8::from), [2, 3, 5]);
+}
+
+#[test]
+fn rejection_by_exactly_three_operators_waits_for_one_that_is_busy() {
+    let fixture = Fixture::new(24);
+    fixture.crash(get_name(4));
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let end_time = scheduler.get_elapsed_time() + 5 * SECOND;
+    let corrupt_evaluation = corrupt_evaluations(1);
+    fixture.intercept(
+        |operator, _| delay_if(operator == 5, SECOND / 2),
+        move |operator, reply| {
+            corrupt_evaluation(operator, reply);
+            if operator == 5 && scheduler.get_elapsed_time() < end_time {
+                reply.result = Err(Refusal::Busy);
+            }
+        },
+    );
+    assert_eq!(fixture.log_in(PASSWORD).0.unwrap().get_operators().map(u8::from), [2, 3, 5]);
+}
+
+#[test]
+fn wrong_password_with_two_silent_operators_is_reported_before_the_timeout() {
+    let fixture = Fixture::new(25);
+    [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!((2 * SECOND..3 * SECOND).contains(&duration), "{duration:?}");
 }
 
 #[test]
@@ -215,8 +243,9 @@ fn reservations_without_a_quorum_are_released_and_never_claimed() {
 fn retry_after_is_when_three_operators_have_room() {
     let fixture = Fixture::new(12);
     fixture.edit_replies(|operator, reply| {
-        if operator >= 2 && matches!(reply.result, Ok(Response::Start(_))) {
-            reply.result = Err(Refusal::Throttled { retry_after_s: 100 * u32::from(operator) });
+        if let (2.., Ok(Response::Start(response))) = (operator, &reply.result) {
+            let (retry_after_s, version_tag) = (100 * u32::from(operator), response.version_tag);
+            reply.result = Err(Refusal::Throttled { retry_after_s, version_tag });
         }
     });
     assert_eq!(

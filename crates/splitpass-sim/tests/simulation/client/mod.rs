@@ -5,6 +5,7 @@ mod cluster_updates;
 mod inputs;
 mod lifecycle;
 mod login;
+mod shedding;
 mod verifier;
 mod writes;
 

@@ -1,11 +1,13 @@
 //! Logins and the guess limit on the node, driven through the protocol.
 
+mod binding;
 mod budget;
 mod enumeration;
 mod guess_bound;
 mod handshake;
 mod lockout;
 mod malicious;
+mod reserve;
 mod reset;
 
 use std::time::Duration;
