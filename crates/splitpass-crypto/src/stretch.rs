@@ -1,6 +1,5 @@
 //! Argon2id: OPAQUE's key stretching function, and passphrase encryption for key backups.
 
-use argon2::{Algorithm, Argon2, Block, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -93,19 +92,39 @@ impl Argon2Profile {
         salt: &[u8; 16],
     ) -> Result<Zeroizing<[u8; N]>, CryptoError> {
         self.validate()?;
-        let error = CryptoError::InvalidArgon2Profile(*self);
-        let parameters = Params::new(self.memory_kib, self.iterations, self.parallelism, None)
-            .map_err(|_| error)?;
+        let mut output = Zeroizing::new([0; N]);
+        self.run_argon2id(password, salt, &mut *output)
+            .ok_or(CryptoError::InvalidArgon2Profile(*self))?;
+        Ok(output)
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    fn run_argon2id(&self, password: &[u8], salt: &[u8], output: &mut [u8]) -> Option<()> {
+        use argon2::{Algorithm, Argon2, Block, Params, Version};
+        let parameters =
+            Params::new(self.memory_kib, self.iterations, self.parallelism, None).ok()?;
         let mut memory = Vec::new();
-        memory.try_reserve_exact(parameters.block_count()).map_err(|_| error)?;
+        memory.try_reserve_exact(parameters.block_count()).ok()?;
         memory.resize(parameters.block_count(), Block::new());
         // A `Vec` would be erased twice: its elements, then its capacity.
         let mut memory = Zeroizing::new(memory.into_boxed_slice());
-        let mut output = Zeroizing::new([0; N]);
         Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
-            .hash_password_into_with_memory(password, salt, &mut *output, &mut *memory)
-            .map_err(|_| error)?;
-        Ok(output)
+            .hash_password_into_with_memory(password, salt, output, &mut *memory)
+            .ok()
+    }
+
+    #[cfg(target_family = "wasm")]
+    fn run_argon2id(&self, password: &[u8], salt: &[u8], output: &mut [u8]) -> Option<()> {
+        use argon2_rust::params::{Memory, TagLen};
+        use argon2_rust::{Algorithm, Argon2, Params, Version};
+        let parameters = Params::builder()
+            .memory(Memory::kib(self.memory_kib.into()))
+            .passes(self.iterations)
+            .lanes(self.parallelism)
+            .tag_len(TagLen::bytes(output.len() as u64));
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters.build().ok()?)
+            .hash_into(password, salt, output)
+            .ok()
     }
 }
 

@@ -11,6 +11,7 @@ pub mod context;
 pub mod encoding;
 mod epochs;
 mod identifiers;
+pub mod json;
 pub mod message;
 pub mod node;
 pub mod session;

@@ -64,7 +64,9 @@ pub enum InputError {
     #[error("the password has more than {MAX_PASSWORD_BYTES} bytes")]
     PasswordTooLong,
     /// The password has a character that cannot be typed or normalized reliably.
-    #[error("the password contains a control, private-use or unassigned character")]
+    #[error(
+        "the password contains a control, private-use, unassigned or recent combining character"
+    )]
     PasswordCharacters,
     /// A new password is below the policy's minimum.
     #[error("the new password has fewer than {minimum_length} characters")]

@@ -1,12 +1,12 @@
 //! Normalization of usernames and passwords (RFC 8265), and the policy for new passwords.
 
 use precis_profiles::UsernameCaseMapped;
-use precis_profiles::precis_core::profile::PrecisFastInvocation;
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_public_assigned;
+use precis_profiles::precis_core::StringClass;
+use precis_profiles::precis_core::profile::Rules;
 use zeroize::Zeroizing;
 
 use super::InputError;
+use super::unicode::{IdentifierTable, PASSWORD_CHARACTERS, normalize_nfc, satisfies_bidi_rule};
 use crate::encoding::encode_with_domain;
 use crate::{AccountId, ClusterId};
 
@@ -44,9 +44,7 @@ impl Username {
         if !(1..=MAX_USERNAME_BYTES).contains(&text.len()) {
             return Err(InputError::UsernameLength(text.len()));
         }
-        let normalized =
-            UsernameCaseMapped::enforce(text).map_err(|_| InputError::UsernameCharacters)?;
-        Ok(Self(normalized.into_owned()))
+        enforce_username_profile(text).map(Self).ok_or(InputError::UsernameCharacters)
     }
 
     /// Returns the normalized text.
@@ -69,16 +67,14 @@ impl Password {
         if text.len() > MAX_PASSWORD_BYTES {
             return Err(InputError::PasswordTooLong);
         }
-        // The normal form of an unassigned character may change with the next Unicode version.
-        if text.chars().any(|character| character.is_control() || !is_public_assigned(character)) {
+        if !text.chars().all(|character| PASSWORD_CHARACTERS.contains(character)) {
             return Err(InputError::PasswordCharacters);
         }
         let is_space_separator =
             |c: char| c.is_whitespace() && !matches!(c, '\u{2028}' | '\u{2029}');
-        // NFC at most triples the length, so no reallocation leaves a copy behind.
-        let mut normalized = Zeroizing::new(String::with_capacity(3 * text.len()));
-        normalized.extend(text.chars().map(|c| if is_space_separator(c) { ' ' } else { c }).nfc());
-        Ok(Self(normalized))
+        let mut mapped = Zeroizing::new(String::with_capacity(text.len()));
+        mapped.extend(text.chars().map(|c| if is_space_separator(c) { ' ' } else { c }));
+        normalize_nfc(&mapped).map(Self).ok_or(InputError::PasswordCharacters)
     }
 
     /// Returns the OPRF input, which binds the cluster and the username.
@@ -122,8 +118,20 @@ impl std::fmt::Debug for Password {
     }
 }
 
+/// Applies UsernameCaseMapped. The library's `enforce` would add 70 KB to the npm package.
+fn enforce_username_profile(text: &str) -> Option<String> {
+    let narrowed = UsernameCaseMapped::new().width_mapping_rule(text).ok()?;
+    IdentifierTable.allows(&narrowed).ok()?;
+    // Unlike the library's rule, this maps a final capital sigma as RFC 8265 requires.
+    let lowercase = narrowed.to_lowercase();
+    let normalized = normalize_nfc(&lowercase)?;
+    satisfies_bidi_rule(&normalized).then(|| normalized.to_string())
+}
+
 #[cfg(test)]
 mod tests {
+    use precis_profiles::precis_core::profile::PrecisFastInvocation;
+
     use super::*;
 
     fn normalize_password(text: &str) -> String {
@@ -147,8 +155,8 @@ mod tests {
     }
 
     #[test]
-    fn control_and_unassigned_characters_are_rejected() {
-        for text in ["a\0", "a\n", "a\u{85}", "a\u{378}", "a\u{e000}"] {
+    fn control_unassigned_and_recent_combining_characters_are_rejected() {
+        for text in ["a\0", "a\n", "a\u{85}", "a\u{378}", "a\u{e000}", "a\u{897}"] {
             assert_eq!(Password::parse(text).err(), Some(InputError::PasswordCharacters));
         }
     }
@@ -160,6 +168,61 @@ mod tests {
                 assert_eq!(normalize_password(&text), expected);
             }
         }
+    }
+
+    #[test]
+    fn every_character_in_a_username_gives_the_result_of_the_precis_library() {
+        for character in ('\0'..=char::MAX).filter(|&it| it != 'Σ') {
+            let has_contexts = PASSWORD_CHARACTERS.contains(character);
+            let contexts = [
+                ("", ""),
+                ("L", "\u{301}"),
+                ("l", "l"),
+                ("", "\u{5d0}"),
+                ("\u{5d0}", ""),
+                ("\u{5d0}1", ""),
+                ("\u{5d0}\u{660}", ""),
+            ];
+            for (prefix, suffix) in &contexts[..if has_contexts { contexts.len() } else { 1 }] {
+                let text = format!("{prefix}{character}{suffix}");
+                let expected = UsernameCaseMapped::enforce(&text).ok().map(String::from);
+                assert_eq!(Username::parse(&text).ok().map(|name| name.0), expected, "{text:?}");
+            }
+        }
+    }
+
+    /// The library departs from RFC 5893 here: it allows nonspacing marks only at the end.
+    #[test]
+    fn right_to_left_usernames_may_have_inner_marks_and_neutral_characters() {
+        let is_valid = |text: &str| UsernameCaseMapped::enforce(text).is_ok();
+        for character in ('\0'..=char::MAX).filter(|&it| PASSWORD_CHARACTERS.contains(it)) {
+            let text = format!("\u{5d0}{character}\u{5d0}");
+            let expected = is_valid(&text) || is_valid(&format!("\u{5d0}{character}"));
+            assert_eq!(Username::parse(&text).is_ok(), expected, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn final_capital_sigma_maps_to_final_sigma() {
+        for text in ["ΝΙΚΟΣ", "Νικος"] {
+            assert_eq!(Username::parse(text).unwrap().as_str(), "νικος");
+        }
+    }
+
+    /// Case mapping comes from the standard library. A compiler that changes it changes accounts.
+    #[test]
+    fn case_mapping_is_that_of_unicode_17() {
+        let mut text = String::new();
+        for character in
+            ('\0'..=char::MAX).filter(|it| IdentifierTable.allows(it.to_string()).is_ok())
+        {
+            text.push_str(&format!("{character}Σ Α{character}Σ\n").to_lowercase());
+        }
+        let digest = splitpass_crypto::compute_digest("lowercase", &[text.as_bytes()]);
+        assert_eq!(
+            digest.to_string(),
+            "48614c4b60576b70643546324cd4de7930c1201bc95c8e2c3002db7493b99531"
+        );
     }
 
     #[test]

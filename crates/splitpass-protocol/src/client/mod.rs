@@ -13,6 +13,7 @@ mod quorum;
 mod recovery_code;
 mod shared;
 mod subsets;
+mod unicode;
 mod write;
 
 use std::sync::Arc;

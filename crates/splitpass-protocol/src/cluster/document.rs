@@ -8,7 +8,7 @@ use splitpass_crypto::Digest;
 use super::{ClusterError, NodeAddress, OperatorEntry, PublicKeys, Settings, ShardMap};
 use crate::encoding::hash_with_domain;
 use crate::statement::OperatorSignature;
-use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable};
+use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable, json};
 
 /// The `format_version` of `cluster.json` and of the files that accompany it.
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -204,9 +204,9 @@ pub fn parse_versioned_json<T: DeserializeOwned>(text: &str) -> Result<T, Cluste
         format_version: Option<u32>,
     }
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-    let convert_error = |error: serde_json::Error| ClusterError::Syntax(error.to_string());
-    match serde_json::from_str::<Header>(text).map_err(convert_error)?.format_version {
-        None | Some(FORMAT_VERSION) => serde_json::from_str(text).map_err(convert_error),
+    let convert_error = |error: json::Error| ClusterError::Syntax(error.to_string());
+    match json::from_str::<Header>(text).map_err(convert_error)?.format_version {
+        None | Some(FORMAT_VERSION) => json::from_str(text).map_err(convert_error),
         Some(version) => Err(ClusterError::UnknownFormatVersion(version)),
     }
 }
