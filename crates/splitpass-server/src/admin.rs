@@ -43,6 +43,8 @@ pub enum AdminRequest {
         /// The absolute path of an empty or missing directory on the node's machine.
         destination: String,
     },
+    /// Consents to a takeover that may lose writes. Answered by [`AdminResponse::Done`].
+    AcceptDataLoss,
 }
 
 /// The response to an [`AdminRequest`].
@@ -131,6 +133,10 @@ async fn serve_request(
         AdminRequest::ApproveReset { account, reset_key, lifetime_s } => {
             server.node.approve_reset(account, reset_key, Duration::from_secs(lifetime_s)).await?
         }
+        AdminRequest::AcceptDataLoss => {
+            let partition_count = server.node.accept_data_loss();
+            tracing::warn!(target: "audit", partition_count, "data loss accepted");
+        }
         AdminRequest::Backup { destination } => {
             if !Path::new(&destination).is_absolute() {
                 return Err(format!("destination {destination:?} is not an absolute path").into());
@@ -169,6 +175,7 @@ impl AdminRequest {
             Self::Reload => Some("reload"),
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),
+            Self::AcceptDataLoss => Some("accept_data_loss"),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `splitpass operator`: commands that an administrator runs in the operator's directory.
 
+mod data_loss;
 mod reshard;
 mod rotate;
 mod session;
@@ -43,6 +44,12 @@ enum OperatorCommand {
     },
     /// Spread the partitions evenly over the nodes, or remove or replace nodes
     Reshard(reshard::ReshardArguments),
+    /// Rebuild partitions that three or more operators have lost, from whatever remains
+    AcceptDataLoss {
+        /// Consent. Without this option the consequences are only shown
+        #[arg(long)]
+        yes: bool,
+    },
     /// Rotate the signing, 3DH, HPKE and TLS keys
     #[command(subcommand)]
     Rotate(rotate::RotateCommand),
@@ -98,6 +105,9 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             reshard::add_nodes(open_session().await?, addresses).await
         }
         OperatorCommand::Reshard(options) => reshard::reshard(open_session().await?, options).await,
+        OperatorCommand::AcceptDataLoss { yes } => {
+            data_loss::accept_data_loss(open_session().await?, yes).await
+        }
         OperatorCommand::Rotate(command) => rotate::run(open_session().await?, command).await,
         OperatorCommand::RenewCertificates => {
             // It works without any node, because expired certificates leave none reachable.

@@ -171,3 +171,22 @@ fn full_disk_stops_answers_loses_nothing_and_resumes() {
     cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("ok");
     assert_eq!(read_metric(&cluster, "takeovers_total"), Some(0));
 }
+
+#[test]
+fn three_operators_that_lost_their_disks_rebuild_after_each_accepts_the_loss() {
+    let cluster = start_with_account();
+    (1..=3).for_each(|operator| cluster.wipe_node(operator, 1));
+    cluster.run_operator(1, &["accept-data-loss", "--yes"]).assert_error("must be running");
+    (1..=3).for_each(|operator| cluster.spawn_node(operator, 1));
+    wait_until("a takeover fails", || read_metric(&cluster, "failed_takeovers_total") > Some(0));
+    cluster.run_operator(1, &["accept-data-loss"]).assert_error("--yes");
+    for operator in 1..=4 {
+        let accept_loss = || cluster.run_operator(operator, &["accept-data-loss", "--yes"]);
+        wait_until("the node accepts the loss", || accept_loss().code == Some(0));
+    }
+    cluster.start_operators(&[1, 2, 3]);
+    cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
+    cluster.register("bob", NEW_PASSWORD).assert_result("ok");
+    let audit_log = fs::read_to_string(cluster.read_config(1, 1).files.audit_log).unwrap();
+    assert!(audit_log.contains("data loss accepted"), "{audit_log}");
+}

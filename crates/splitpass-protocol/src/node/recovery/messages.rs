@@ -7,7 +7,7 @@ use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition};
 use crate::cluster::ClusterDocument;
 use crate::node::login::ExportedAttempts;
 use crate::node::write::ExportedInstance;
-use crate::{AccountId, NodeId, OPERATOR_COUNT, Partition};
+use crate::{AccountId, NodeId, OPERATOR_COUNT, Partition, THRESHOLD};
 
 /// Each operator's claim with the highest epoch for one partition, or `None` for epoch 0.
 pub type PartitionClaims = [Option<SignedClaim>; OPERATOR_COUNT];
@@ -25,12 +25,14 @@ pub enum PeerRequest {
     Heartbeat(Box<HeartbeatRequest>),
     /// Sent by a node to its own address. Answered by [`PeerResponse::Identity`].
     Identify,
-    /// Answered by [`PeerResponse::Probe`] if the receiver durably serves the partition.
-    Probe(Partition),
+    /// Answered by [`PeerResponse::Probe`] if the receiver durably qualifies as a source.
+    Probe(Partition, SourceRule),
     /// Asks the receiver to fence the sender's previous owner. Answered by [`PeerResponse::Grant`].
     RecordClaim {
-        /// One of the claim's partitions, which the receiver must serve.
+        /// One of the claim's partitions.
         partition: Partition,
+        /// What the receiver must hold of `partition`.
+        rule: SourceRule,
         /// The sender's claim.
         claim: SignedClaim,
     },
@@ -84,8 +86,19 @@ pub enum PeerResponse {
 pub struct ExportRequest {
     /// The lowest account of the page. The page ends within that account's partition.
     pub first_account: AccountId,
-    /// The receiver's own epoch when it granted the sender's claim. It must still serve under it.
+    /// The receiver's own epoch when it granted the sender's claim. It must still have it.
     pub source_epoch: u32,
+    /// What the receiver must hold of the partition.
+    pub rule: SourceRule,
+}
+
+/// Which peers a takeover accepts as sources, and how many it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SourceRule {
+    /// Three peers that serve the partition. Nothing that was acknowledged is lost.
+    ThreeServing,
+    /// All four peers. Each serves the partition or has accepted its loss, as the claimant has.
+    AllWithLoss,
 }
 
 /// What a node sends every second to each node with which it shares a partition.
@@ -117,6 +130,15 @@ pub struct HeartbeatResponse {
     pub claims: Vec<SignedClaim>,
     /// The position of the sender that the receiver holds.
     pub position: Option<SignedPosition>,
+}
+
+impl SourceRule {
+    pub(super) fn get_source_count(self) -> usize {
+        match self {
+            Self::ThreeServing => THRESHOLD,
+            Self::AllWithLoss => OPERATOR_COUNT - 1,
+        }
+    }
 }
 
 impl PeerRequest {

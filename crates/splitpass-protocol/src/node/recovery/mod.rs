@@ -26,8 +26,9 @@ pub use self::clock::ClockReport;
 pub(super) use self::membership::load_cluster;
 pub use self::messages::{
     ExportRequest, HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse,
+    SourceRule,
 };
-pub use self::ownership::initialize_store;
+pub use self::ownership::{LOSS_CONSENT_LIFETIME, initialize_store};
 pub use self::position::{Position, RunId, SignedPosition};
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
 use super::{Node, NodeParameters, PeerError, StoreError};
@@ -83,9 +84,11 @@ pub(super) async fn handle_peer_request(
         PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, &document),
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
         PeerRequest::Identify => Ok(PeerResponse::Identity(node.recovery.process_nonce)),
-        PeerRequest::Probe(partition) => source::answer_probe(node, sender, partition).await,
-        PeerRequest::RecordClaim { partition, claim } => {
-            source::grant_claim(node, sender, partition, &claim).await
+        PeerRequest::Probe(partition, rule) => {
+            source::answer_probe(node, sender, partition, rule).await
+        }
+        PeerRequest::RecordClaim { partition, rule, claim } => {
+            source::grant_claim(node, sender, partition, rule, &claim).await
         }
         PeerRequest::SetLeaving { partitions, is_leaving } => {
             source::set_leaving(node, sender, partitions, is_leaving)

@@ -7,13 +7,16 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{PartitionClaims, SignedClaim};
+use super::{PartitionClaims, SignedClaim, SourceRule};
 use crate::cluster::{Cluster, NodeAddress};
 use crate::message::Refusal;
 use crate::node::{
     LogPosition, Node, NodeParameters, Store, StoreError, StoreOrigin, Table, WriteBatch,
 };
 use crate::{AccountId, Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
+
+/// How long [`Node::accept_data_loss`] is valid, so that it never applies to a later incident.
+pub const LOSS_CONSENT_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// Marks the empty store of a node of a new cluster as complete for all its partitions.
 pub fn initialize_store(
@@ -80,6 +83,8 @@ struct SlotState {
     is_first_claim: [bool; OPERATOR_COUNT],
     /// The monotonic time until which probes report that a successor is about to claim.
     leaving_until: Duration,
+    /// The monotonic time until which the administrator accepts a loss. Serving ends it.
+    loss_accepted_until: Duration,
     row: PartitionRow,
 }
 
@@ -151,6 +156,8 @@ impl Slot {
         }
         if row.data != DataState::Complete {
             state.is_first_claim = [false; OPERATOR_COUNT];
+        } else {
+            state.loss_accepted_until = Duration::ZERO;
         }
         self.data.store(row.data as u8, SeqCst);
         state.row = row;
@@ -173,6 +180,18 @@ impl PartitionGuard<'_> {
             ));
         }
         Ok(self.state.epochs)
+    }
+
+    /// Fails unless this node may be a takeover's source under `rule`; returns the recorded epochs.
+    pub(in crate::node) fn check_source(&self, rule: SourceRule) -> Result<Epochs, Refusal> {
+        if rule == SourceRule::AllWithLoss && self.is_loss_accepted() {
+            return Ok(self.state.epochs);
+        }
+        self.check_serving()
+    }
+
+    pub(super) fn is_loss_accepted(&self) -> bool {
+        self.node.environment.get_monotonic_time() < self.state.loss_accepted_until
     }
 
     /// As `check_serving`, and returns the epochs to bind: `requested` if permitted, else
@@ -244,9 +263,11 @@ impl PartitionGuard<'_> {
     }
 
     /// Returns whether `signed` is the only claim for its epoch that this operator ever granted.
+    /// After a loss that is unknown, and the other three sources decide.
     pub(super) fn is_granted(&self, signed: &SignedClaim) -> bool {
         let offset = signed.claim.operator.to_offset();
-        self.state.is_first_claim[offset] && self.state.row.claims[offset].as_ref() == Some(signed)
+        (self.state.is_first_claim[offset] || self.is_loss_accepted())
+            && self.state.row.claims[offset].as_ref() == Some(signed)
     }
 
     /// Sets the data state. It takes effect in memory even if the store refuses it, except that a
@@ -284,6 +305,27 @@ impl Node {
         iter_partitions(&self.get_cluster())
             .filter(|partition| self.is_serving(*partition))
             .collect()
+    }
+
+    /// Consents to [`SourceRule::AllWithLoss`] for the partitions that this node owns or last claimed
+    /// but lacks, and returns their number.
+    ///
+    /// The consent ends after [`LOSS_CONSENT_LIFETIME`], at a restart, or when the partition is served.
+    pub fn accept_data_loss(&self) -> usize {
+        let cluster = self.get_cluster();
+        let expiry = self.environment.get_monotonic_time() + LOSS_CONSENT_LIFETIME;
+        let mut partition_count = 0;
+        for partition in iter_partitions(&cluster) {
+            let is_holder = self.get_holder(&cluster, self.operator, partition).id == self.id;
+            let mut guard = self.lock_partition(partition);
+            if guard.state.row.data != DataState::Complete
+                && (is_holder || self.is_assigned(&cluster, partition))
+            {
+                guard.state.loss_accepted_until = expiry;
+                partition_count += 1;
+            }
+        }
+        partition_count
     }
 
     /// Locks the partition of `account`, whether or not this node serves it.

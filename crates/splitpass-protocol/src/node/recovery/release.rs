@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::ownership::{DataState, iter_partitions};
-use super::{PeerRequest, PeerResponse, call};
+use super::{PeerRequest, PeerResponse, SourceRule, call};
 use crate::Partition;
 use crate::node::{Node, StoreError, repair};
 
@@ -35,7 +35,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
         if !node.is_reachable(node.operator, owner.id) {
             continue;
         }
-        let request = PeerRequest::Probe(partition);
+        let request = PeerRequest::Probe(partition, SourceRule::ThreeServing);
         let response = call(&node, node.operator, owner, request, PROBE_TIMEOUT).await;
         if matches!(response, Ok(PeerResponse::Probe { .. }))
             && let Err(error) = delete_partition(&node, partition).await

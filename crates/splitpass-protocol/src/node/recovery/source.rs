@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::{ExportRequest, PartitionRange, PeerResponse, SignedClaim};
+use super::{ExportRequest, PartitionRange, PeerResponse, SignedClaim, SourceRule};
 use crate::cluster::KeyPolicy;
 use crate::message::Refusal;
 use crate::node::{Node, login, write};
@@ -20,12 +20,13 @@ pub(super) async fn answer_probe(
     node: &Node,
     sender: OperatorIndex,
     partition: Partition,
+    rule: SourceRule,
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
     PartitionRange::from_partition(partition).validate(&cluster)?;
     let response = {
         let guard = node.lock_partition(partition);
-        guard.check_serving()?;
+        guard.check_source(rule)?;
         PeerResponse::Probe {
             owner: cluster.get_owner(sender, partition).id,
             is_leaving: guard.is_leaving(),
@@ -62,6 +63,7 @@ pub(super) async fn grant_claim(
     node: &Node,
     sender: OperatorIndex,
     partition: Partition,
+    rule: SourceRule,
     signed: &SignedClaim,
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
@@ -81,7 +83,7 @@ pub(super) async fn grant_claim(
     }
     let response = {
         let mut guard = node.lock_partition(partition);
-        guard.check_serving()?;
+        guard.check_source(rule)?;
         guard.record_claim(signed)?;
         let claims = Box::new(guard.get_row().claims.clone());
         PeerResponse::Grant { is_granted: guard.is_granted(signed), claims }
@@ -115,7 +117,7 @@ fn export_page<T>(
     let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
     let page = read_page(request.first_account..=*accounts.end())?;
     // A node never serves an epoch again after it stopped, so it served it since the grant.
-    let epochs = node.lock_partition(partition).check_serving()?;
+    let epochs = node.lock_partition(partition).check_source(request.rule)?;
     if epochs.get(node.operator) != request.source_epoch {
         return Err(Refusal::StaleEpochs(epochs));
     }

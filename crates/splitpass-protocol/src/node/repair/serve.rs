@@ -7,6 +7,7 @@ use super::storage::{RecordRow, read_record};
 use super::summary::BucketRange;
 use super::{MAX_RECORDS_PER_MESSAGE, MAX_VERSIONS_PER_MESSAGE, PeerRequest, PeerResponse, feed};
 use crate::message::Refusal;
+use crate::node::recovery::SourceRule;
 use crate::node::write::Record;
 use crate::node::{Node, StoreError, Table};
 use crate::{AccountId, OperatorIndex, Partition};
@@ -52,7 +53,7 @@ pub(in crate::node) async fn handle_peer_request(
             Ok(PeerResponse::Records { records, is_complete: true })
         }
         PeerRequest::GetSummaries(ranges) => {
-            check_serving(node, &ranges)?;
+            check_source(node, &ranges)?;
             let summarize = |range: &BucketRange| node.repair.index.summarize_ranges(&[*range]);
             Ok(PeerResponse::Summaries(ranges.iter().map(summarize).collect()))
         }
@@ -105,7 +106,7 @@ async fn read_page<T>(
     limit: usize,
     convert: impl Fn(AccountId, RecordRow) -> Result<T, StoreError>,
 ) -> Result<Vec<T>, Refusal> {
-    check_serving(node, ranges)?;
+    check_source(node, ranges)?;
     let mut page = Vec::new();
     for accounts in ranges.iter().map(|range| range.get_accounts()) {
         let mut has_more_rows = true;
@@ -123,12 +124,13 @@ async fn read_page<T>(
         }
     }
     // A partition that moved away meanwhile may have been deleted in part.
-    check_serving(node, ranges)?;
+    check_source(node, ranges)?;
     Ok(page)
 }
 
-/// Fails unless this node serves all of `ranges`, which is what makes its answer complete.
-fn check_serving(node: &Node, ranges: &[BucketRange]) -> Result<(), Refusal> {
+/// Fails unless this node serves all of `ranges`, which is what makes its answer complete, or has
+/// accepted their loss. A takeover's last export tells the two cases apart.
+fn check_source(node: &Node, ranges: &[BucketRange]) -> Result<(), Refusal> {
     check_ranges(ranges)?;
     let partition_count = node.get_cluster().get_settings().partition_count;
     for accounts in ranges.iter().map(|range| range.get_accounts()) {
@@ -136,7 +138,7 @@ fn check_serving(node: &Node, ranges: &[BucketRange]) -> Result<(), Refusal> {
             [accounts.start(), accounts.end()].map(|it| it.get_partition(partition_count).0);
         for partition in (first..=last).map(Partition) {
             node.lock_account(partition.get_account_range(partition_count).start())
-                .check_serving()?;
+                .check_source(SourceRule::AllWithLoss)?;
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 mod clock;
 mod fencing;
+mod loss;
 mod outdated_clients;
 mod peers;
 mod rebuild;

@@ -90,7 +90,11 @@ fn forged_claims_fence_nobody() {
         simulation.block_on(async {
             let announcement = recovery::PeerRequest::AnnounceClaim(claim.clone());
             send_request(simulation, (4, 1), announcement).await.expect_err("it is forged");
-            let request = recovery::PeerRequest::RecordClaim { partition: Partition(0), claim };
+            let request = recovery::PeerRequest::RecordClaim {
+                partition: Partition(0),
+                rule: recovery::SourceRule::ThreeServing,
+                claim,
+            };
             send_request(simulation, (4, 2), request).await.expect_err("it is forged");
             assert_undisturbed(simulation).await;
         });
@@ -105,8 +109,11 @@ fn one_epoch_is_granted_to_one_claim_even_across_a_restart() {
     let signature = simulation.get_keys(claim.operator).sign(&simulation.get_cluster(), &claim);
     let second = SignedClaim { claim, signature };
     let is_granted = async |claim: &SignedClaim| {
-        let request =
-            recovery::PeerRequest::RecordClaim { partition: Partition(0), claim: claim.clone() };
+        let request = recovery::PeerRequest::RecordClaim {
+            partition: Partition(0),
+            rule: recovery::SourceRule::ThreeServing,
+            claim: claim.clone(),
+        };
         match send_request(simulation, (1, 2), request).await {
             Ok(PeerResponse::Grant { is_granted, .. }) => is_granted,
             other => panic!("{other:?}"),
@@ -258,7 +265,7 @@ fn two_peers_cannot_move_the_time() {
 fn rebuild_completes_although_one_source_stalls_at_any_request() {
     use recovery::PeerRequest::{ExportAttempts, ExportInstances, Probe, RecordClaim};
     let stalls: [fn(&PeerRequest) -> bool; 5] = [
-        |request| matches!(request, PeerRequest::Recovery(Probe(_))),
+        |request| matches!(request, PeerRequest::Recovery(Probe(..))),
         |request| matches!(request, PeerRequest::Repair(_)),
         |request| matches!(request, PeerRequest::Recovery(RecordClaim { .. })),
         |request| matches!(request, PeerRequest::Recovery(ExportInstances(_))),

@@ -12,11 +12,11 @@ use crate::message::Refusal;
 use crate::node::recovery::ownership::DataState;
 use crate::node::recovery::source::{ATTEMPT_PAGE_SIZE, INSTANCE_PAGE_SIZE};
 use crate::node::recovery::{
-    ExportRequest, PeerRequest, PeerResponse, SignedClaim, build_response_error,
+    ExportRequest, PeerRequest, PeerResponse, SignedClaim, SourceRule, build_response_error,
     build_variant_error, call,
 };
 use crate::node::{Node, PeerError, StoreError, Table, WriteBatch, login, repair, write};
-use crate::{AccountId, Epochs, OperatorIndex, Partition, THRESHOLD};
+use crate::{AccountId, Epochs, OperatorIndex, Partition};
 
 /// Ends a try that two failed peers prolong, so that the next pass can use a recovered one.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,15 +27,17 @@ const APPROVAL_PAGE_SIZE: usize = 1024;
 struct Source<'a> {
     node: &'a Arc<Node>,
     partition: Partition,
+    rule: SourceRule,
     operator: OperatorIndex,
     address: &'a NodeAddress,
     epoch: u32,
 }
 
-/// Has three peers grant `signed` for `partition`, takes their state, and starts serving.
+/// Has the peers that `rule` requires grant `signed` for `partition`, takes their state, and starts serving.
 pub(super) async fn complete_partition(
     node: &Arc<Node>,
     partition: Partition,
+    rule: SourceRule,
     signed: &SignedClaim,
 ) -> Result<(), TakeoverError> {
     let peers = list_reachable_peers(node, partition);
@@ -43,8 +45,8 @@ pub(super) async fn complete_partition(
         node,
         "claim",
         &peers,
-        |peer| transfer_state(node, partition, signed, peer),
-        |sources| has_current_quorum(sources, node.lock_partition(partition).get_epochs()),
+        |peer| transfer_state(node, partition, rule, signed, peer),
+        |sources| has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs()),
     );
     let result = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
@@ -53,10 +55,10 @@ pub(super) async fn complete_partition(
     let takeovers = &node.recovery.takeovers;
     takeovers.unsynced_count.fetch_add(1, SeqCst);
     let result = async {
-        begin_serving(node, partition, signed, &sources)?;
+        begin_serving(node, partition, rule, signed, &sources)?;
         takeovers.takeover_count.fetch_add(1, SeqCst);
         let epoch = signed.claim.epoch;
-        tracing::info!(target: "audit", partition = partition.0, epoch, "partition taken over");
+        tracing::info!(target: "audit", partition = partition.0, epoch, ?rule, "partition taken over");
         Ok(node.store.flush().await?)
     }
     .await;
@@ -67,6 +69,7 @@ pub(super) async fn complete_partition(
 fn begin_serving(
     node: &Node,
     partition: Partition,
+    rule: SourceRule,
     signed: &SignedClaim,
     sources: &[(OperatorIndex, u32)],
 ) -> Result<(), TakeoverError> {
@@ -74,7 +77,7 @@ fn begin_serving(
     let mut guard = node.lock_partition(partition);
     if !is_assigned
         || guard.get_row().claims[node.operator.to_offset()].as_ref() != Some(signed)
-        || !has_current_quorum(sources, guard.get_epochs())
+        || !has_current_quorum(rule, sources, guard.get_epochs())
     {
         return Err(TakeoverError::Superseded);
     }
@@ -82,22 +85,28 @@ fn begin_serving(
     Ok(guard.set_data_state(DataState::Complete)?)
 }
 
-/// Returns whether three of `sources` served under their operator's highest known epoch. A source
+/// Returns whether enough of `sources` served under their operator's highest known epoch. A source
 /// that is itself fenced does not count: its successor may not know of this node's claim.
-fn has_current_quorum(sources: &[(OperatorIndex, u32)], recorded: Epochs) -> bool {
-    sources.iter().filter(|(peer, epoch)| recorded.get(*peer) == *epoch).count() >= THRESHOLD
+fn has_current_quorum(
+    rule: SourceRule,
+    sources: &[(OperatorIndex, u32)],
+    recorded: Epochs,
+) -> bool {
+    sources.iter().filter(|(peer, epoch)| recorded.get(*peer) == *epoch).count()
+        >= rule.get_source_count()
 }
 
 /// Has `peer` grant the claim and imports its state. Returns the epoch under which it served.
 async fn transfer_state(
     node: &Arc<Node>,
     partition: Partition,
+    rule: SourceRule,
     signed: &SignedClaim,
     peer: OperatorIndex,
 ) -> Result<u32, PeerError> {
     let cluster = node.get_cluster();
     let address = node.get_holder(&cluster, peer, partition);
-    let request = PeerRequest::RecordClaim { partition, claim: signed.clone() };
+    let request = PeerRequest::RecordClaim { partition, rule, claim: signed.clone() };
     let PeerResponse::Grant { is_granted, claims } =
         call(node, peer, address, request, REQUEST_TIMEOUT).await?
     else {
@@ -108,7 +117,7 @@ async fn transfer_state(
         return Err(build_response_error("it has recorded a competing claim"));
     }
     let epoch = claims[peer.to_offset()].as_ref().map_or(0, |signed| signed.claim.epoch);
-    let source = Source { node, partition, operator: peer, address, epoch };
+    let source = Source { node, partition, rule, operator: peer, address, epoch };
 
     // Instances precede records, so that one which is decided in between is in the records. The
     // attempts come last, because their pages also prove that the source served throughout.
@@ -151,7 +160,11 @@ impl Source<'_> {
         let (mut first_account, last_account) =
             self.partition.get_account_range(partition_count).into_inner();
         loop {
-            let request = build_request(ExportRequest { first_account, source_epoch: self.epoch });
+            let request = build_request(ExportRequest {
+                first_account,
+                source_epoch: self.epoch,
+                rule: self.rule,
+            });
             let response =
                 call(self.node, self.operator, self.address, request, PAGE_TIMEOUT).await?;
             let page = extract_page(response).ok_or_else(build_variant_error)?;
@@ -220,7 +233,7 @@ mod tests {
     fn a_fenced_source_does_not_count() {
         let [_, second, third, fourth, _] = OperatorIndex::ALL;
         let sources = [(second, 0), (third, 0), (fourth, 2)];
-        assert!(has_current_quorum(&sources, Epochs([1, 0, 0, 2, 0])));
-        assert!(!has_current_quorum(&sources, Epochs([1, 1, 0, 2, 0])));
+        assert!(has_current_quorum(SourceRule::ThreeServing, &sources, Epochs([1, 0, 0, 2, 0])));
+        assert!(!has_current_quorum(SourceRule::ThreeServing, &sources, Epochs([1, 1, 0, 2, 0])));
     }
 }

@@ -18,7 +18,10 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 
 use super::ownership::{DataState, iter_partitions};
-use super::{Claim, PartitionClaims, PartitionRange, PeerRequest, PeerResponse, SignedClaim, call};
+use super::{
+    Claim, PartitionClaims, PartitionRange, PeerRequest, PeerResponse, SignedClaim, SourceRule,
+    call,
+};
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Refusal;
 use crate::node::{Node, PeerError, StoreError};
@@ -48,7 +51,7 @@ pub(super) struct Takeovers {
 /// Why one try to take over a partition ended. The next pass tries again.
 #[derive(Debug, thiserror::Error)]
 enum TakeoverError {
-    #[error("fewer than 3 peers completed the {step}{}", describe_failures(.failures))]
+    #[error("too few peers completed the {step}{}", describe_failures(.failures))]
     NoQuorum { step: &'static str, failures: Vec<(OperatorIndex, PeerError)> },
     #[error("the {0} timed out")]
     Timeout(&'static str),
@@ -161,8 +164,8 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     // If three operators fenced their owners at once, none would find three sources, ever. Each
     // marks its owner before it probes the others, so the last of three sees two marks and waits.
     notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
-    let signed = match prepare_claim(node, partitions).await {
-        Ok(signed) => signed,
+    let (signed, rules) = match prepare_claim(node, partitions).await {
+        Ok(prepared) => prepared,
         Err(error) => {
             let request = PeerRequest::SetLeaving { partitions, is_leaving: false };
             notify_holders(request, FOURTH_PEER_TIMEOUT).await;
@@ -171,7 +174,8 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     };
     let completions = partitions
         .iter_partitions()
-        .map(|partition| fence::complete_partition(node, partition, &signed));
+        .zip(rules)
+        .map(|(partition, rule)| fence::complete_partition(node, partition, rule, &signed));
     // A previous owner that misses the announcement learns of the claim from its next heartbeat.
     let announcements =
         notify_holders(PeerRequest::AnnounceClaim(signed.clone()), FOURTH_PEER_TIMEOUT);
@@ -179,13 +183,14 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     results.into_iter().filter_map(Result::err).collect()
 }
 
-/// Checks that three peers can grant a claim to `partitions`, then signs and stores it.
+/// Checks that enough peers can grant a claim to `partitions`, then signs and stores it. Also returns
+/// each partition's rule.
 async fn prepare_claim(
     node: &Node,
     partitions: PartitionRange,
-) -> Result<SignedClaim, TakeoverError> {
+) -> Result<(SignedClaim, Vec<SourceRule>), TakeoverError> {
     let probe = |partition| precopy::probe_peers(node, partition);
-    try_join_all(partitions.iter_partitions().map(probe)).await?;
+    let sources = try_join_all(partitions.iter_partitions().map(probe)).await?;
     let get_epoch = |partition| node.lock_partition(partition).get_epochs().get(node.operator);
     let claim = Claim {
         operator: node.operator,
@@ -201,7 +206,7 @@ async fn prepare_claim(
     }
     // A claim that a restart forgot could later fence this node.
     node.store.flush().await?;
-    Ok(signed)
+    Ok((signed, sources.into_iter().map(|(rule, _)| rule).collect()))
 }
 
 /// Runs `future` as a task of its own, so that copies use several threads.

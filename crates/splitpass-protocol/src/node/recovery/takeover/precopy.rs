@@ -10,9 +10,11 @@ use super::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use crate::node::recovery::ownership::DataState;
-use crate::node::recovery::{PeerRequest, PeerResponse, build_response_error, build_variant_error};
+use crate::node::recovery::{
+    PeerRequest, PeerResponse, SourceRule, build_response_error, build_variant_error,
+};
 use crate::node::{self, Node, PeerError, repair};
-use crate::{OperatorIndex, Partition, THRESHOLD};
+use crate::{OperatorIndex, Partition};
 
 /// How long one peer is the only source of a partition.
 const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,7 +32,7 @@ pub(super) async fn copy_partition(
         return Err(TakeoverError::Superseded);
     }
     node.lock_partition(partition).set_data_state(DataState::Incomplete)?;
-    let mut peers = probe_peers(node, partition).await?;
+    let (rule, mut peers) = probe_peers(node, partition).await?;
 
     // One source first, so that each record is transferred and verified once. The others then only
     // compare digests.
@@ -48,20 +50,35 @@ pub(super) async fn copy_partition(
         Some(Ok(())) if peer == peers[0] => futures::future::ready(Ok(())).left_future(),
         _ => repair::copy_partition(node, partition, peer).right_future(),
     };
-    let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= THRESHOLD);
+    let source_count = rule.get_source_count();
+    let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= source_count);
     let result = node.environment.run_with_timeout(COPY_TIMEOUT, copies).await;
     result.ok_or(TakeoverError::Timeout("copy"))?.map(drop)
 }
 
-/// Returns three or four peers that would grant a claim, and records the claims that they hold.
+/// Returns the peers that would grant a claim and their rule, and records the claims that they hold.
 pub(super) async fn probe_peers(
     node: &Node,
     partition: Partition,
+) -> Result<(SourceRule, Vec<OperatorIndex>), TakeoverError> {
+    let probe = async |rule| Ok((rule, find_sources(node, partition, rule).await?));
+    let result = probe(SourceRule::ThreeServing).await;
+    if result.is_err() && node.lock_partition(partition).is_loss_accepted() {
+        return probe(SourceRule::AllWithLoss).await;
+    }
+    result
+}
+
+async fn find_sources(
+    node: &Node,
+    partition: Partition,
+    rule: SourceRule,
 ) -> Result<Vec<OperatorIndex>, TakeoverError> {
     let peers = list_reachable_peers(node, partition);
-    let probe = |peer| probe_peer(node, partition, peer);
+    let probe = |peer| probe_peer(node, partition, rule, peer);
+    let source_count = rule.get_source_count();
     let probes =
-        collect_quorum(node, "probe", &peers, probe, |done| done.len() >= THRESHOLD).await?;
+        collect_quorum(node, "probe", &peers, probe, |done| done.len() >= source_count).await?;
     let mut peers: Vec<_> = probes.into_iter().map(|(peer, ())| peer).collect();
     peers.sort_unstable();
     Ok(peers)
@@ -70,9 +87,10 @@ pub(super) async fn probe_peers(
 async fn probe_peer(
     node: &Node,
     partition: Partition,
+    rule: SourceRule,
     peer: OperatorIndex,
 ) -> Result<(), PeerError> {
-    let request = node::PeerRequest::Recovery(PeerRequest::Probe(partition));
+    let request = node::PeerRequest::Recovery(PeerRequest::Probe(partition, rule));
     let PeerResponse::Probe { owner, is_leaving, claims } =
         node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
     else {
