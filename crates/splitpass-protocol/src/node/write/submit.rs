@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_crypto::VerifyingKey;
+use splitpass_crypto::{Element, VerifyingKey, validate_element};
 
 use super::Record;
 use super::driver::drive_instance;
@@ -77,6 +77,9 @@ fn validate_value(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
             return Err(Refusal::InvalidRequest(format!("{name}: {error}")));
         }
     }
+    let client_key = Element(std::array::from_fn(|offset| credential.header.record.0[offset]));
+    validate_element(&client_key, "client_public_key")
+        .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
     // The client may have a newer cluster.json than this node, so it should retry.
     let profile = credential.header.argon2_profile;
     if usize::from(profile) >= node.get_cluster().get_settings().argon2_profiles.len() {

@@ -122,6 +122,21 @@ fn last_registration_message_leaves_an_existing_account_unchanged() {
 }
 
 #[test]
+fn credential_with_an_invalid_client_public_key_is_refused() {
+    // The identity, and a non-canonical encoding.
+    for byte in [0, 0xff] {
+        let fixture = Fixture::new(0);
+        let mut credential = fixture.deal_credential(NEW_PASSWORD);
+        credential.header.record.0[..32].fill(byte);
+        for outcome in
+            fixture.submit(&ALL_OPERATORS, &fixture.authorize(WriteValue::Change(credential)))
+        {
+            assert!(matches!(outcome, Err(Refusal::InvalidRequest(_))), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn refresh_cannot_replace_the_device_key() {
     let fixture = Fixture::new(0);
     let request = fixture.authorize(WriteValue::Refresh(fixture.deal_credential(OLD_PASSWORD)));
