@@ -3,7 +3,6 @@
 //! The checker excuses refusals on an account after a few failed attempts. So new accounts keep
 //! coming into use, each gets few operations, and only a few are guessed at.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
@@ -16,7 +15,7 @@ use rand::{random_bool, random_range};
 use splitpass_history::History;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::client::{Client, ClientConfig, Platform};
-use splitpass_protocol::cluster::{Cluster, parse_application_key};
+use splitpass_protocol::cluster::parse_application_key;
 use splitpass_setup::files::{Access, parse_file, read_cluster};
 use splitpass_sim::guesser::SUBSETS;
 use splitpass_sim::workload::{Caller, Workload};
@@ -24,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Arguments;
+use super::cluster_versions::ClusterVersions;
 use crate::Shard;
 use crate::load::{Connections, create_platform};
 
@@ -47,14 +47,12 @@ pub(super) const MAX_FRESH_CONNECTION_COUNT: usize = MAX_OPERATION_COUNT / 2;
 /// The number of accounts whose final logins run at once.
 const FINAL_LOGIN_CONCURRENCY: usize = 64;
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
-/// Some clients lag this many updates. One whose `cluster.json` lists no running node cannot connect.
-const RECENT_CLUSTER_COUNT: usize = 8;
 const TICK_COUNT_PER_S: u32 = 100;
 
 pub(super) struct Clients {
     pub(super) workload: Workload,
-    /// The results of the last updates, the oldest first.
-    recent_clusters: Mutex<VecDeque<Arc<Cluster>>>,
+    /// What the clients with an outdated `cluster.json` hold.
+    pub(super) cluster_versions: Mutex<ClusterVersions>,
     /// Follows the updates of `cluster.json`.
     updater: Client,
     pooled_platform: Arc<dyn Platform>,
@@ -95,7 +93,7 @@ impl Clients {
                 Arc::clone(&pooled_platform),
                 ClientConfig::default(),
             ),
-            recent_clusters: Mutex::new(VecDeque::from(vec![cluster; RECENT_CLUSTER_COUNT])),
+            cluster_versions: Mutex::new(ClusterVersions::new(&cluster)),
             pooled_platform,
             fresh_platform: create_platform(Connections::Fresh, MAX_FRESH_CONNECTION_COUNT),
             subset_permits: Semaphore::new(MAX_SUBSET_OPERATION_COUNT),
@@ -162,11 +160,7 @@ impl Clients {
     async fn follow_cluster_updates(self: Arc<Self>) {
         loop {
             let cluster = self.updater.update_cluster().await;
-            {
-                let mut recent_clusters = self.recent_clusters.lock();
-                recent_clusters.pop_front();
-                recent_clusters.push_back(cluster);
-            }
+            self.cluster_versions.lock().insert(cluster);
             tokio::time::sleep(CLUSTER_UPDATE_INTERVAL).await;
         }
     }
@@ -196,8 +190,10 @@ impl Clients {
         if random_bool(0.1) {
             caller.platform = Arc::clone(&self.fresh_platform);
         }
-        if random_bool(0.02) {
-            caller.cluster = Arc::clone(&self.recent_clusters.lock()[0]);
+        if random_bool(0.02)
+            && let Some(version) = self.cluster_versions.lock().draw_version()
+        {
+            caller.cluster = version;
         }
         caller.stretch_delay = draw_duration(0.001, 0.3);
         caller.has_device_state = random_bool(0.7);

@@ -20,6 +20,7 @@ use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 use tokio::runtime::Handle;
 
 use super::clients::get_time;
+use super::cluster_versions::ClusterVersions;
 use super::log_tail::tear_log_tail;
 use super::network::{Host, Network};
 
@@ -105,7 +106,12 @@ impl FaultInjector {
     }
 
     /// Injects faults until `run_clients` returns, and returns the outages once all have ended.
-    pub(super) fn inject_faults_during(&self, seed: u64, run_clients: impl Fn()) -> Vec<Outage> {
+    pub(super) fn inject_faults_during(
+        &self,
+        seed: u64,
+        cluster_versions: &Mutex<ClusterVersions>,
+        run_clients: impl Fn(),
+    ) -> Vec<Outage> {
         let is_finished = &AtomicBool::new(false);
         std::thread::scope(|scope| {
             for stream in 0..CONCURRENT_FAULT_COUNT {
@@ -114,7 +120,8 @@ impl FaultInjector {
                 scope.spawn(move || {
                     while !is_finished.load(Ordering::Relaxed) {
                         sleep(draw_duration(&mut rng, 0.5, 8.0));
-                        self.run_next_fault(&mut rng).expect("the fault can be injected");
+                        self.run_next_fault(cluster_versions, &mut rng)
+                            .expect("the fault can be injected");
                     }
                 });
             }
@@ -136,13 +143,20 @@ impl FaultInjector {
         }
     }
 
-    fn run_next_fault(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+    fn run_next_fault(
+        &self,
+        cluster_versions: &Mutex<ClusterVersions>,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<()> {
         let Some((fault, operators)) = self.state.lock().begin_fault(rng) else { return Ok(()) };
         let start_us = get_time().as_micros() as u64;
         eprintln!("{start_us} us: {fault:?} begins at {operators:?}");
         self.inject_fault(fault, operators[0], rng)?;
         operators.iter().for_each(|&operator| self.spawn_stopped_nodes(operator));
         self.cluster.start_operators(&operators);
+        // Before the outage ends, so that no client is then given a version that has become useless.
+        let cluster = self.cluster.open_operator(operators[0]).get_cluster().clone();
+        cluster_versions.lock().insert(Arc::new(cluster));
         let end_us = get_time().as_micros() as u64;
         eprintln!("{end_us} us: {fault:?} ends at {operators:?}");
         let mut state = self.state.lock();

@@ -1,6 +1,7 @@
 //! The `chaos` command: random operations on real processes under random faults.
 
 mod clients;
+mod cluster_versions;
 mod faults;
 mod log_tail;
 mod network;
@@ -105,7 +106,9 @@ fn run_phases(
 ) -> History {
     let run_operations = || runtime.block_on(Arc::clone(clients).run_operations());
     let outages = match injector {
-        Some(injector) => injector.inject_faults_during(seed, run_operations),
+        Some(injector) => {
+            injector.inject_faults_during(seed, &clients.cluster_versions, run_operations)
+        }
         None => {
             run_operations();
             Vec::new()
