@@ -27,10 +27,34 @@ neither kind came back. A real TCP proxy in front of dead nodes can cause the sa
 
 | Run | Result | Cause |
 |---|---|---|
-| 200,000 operations, at a load average of 75 on 32 cores | 69 availability violations, none of another kind | 66 fell within 30 s in which the harness's own 100 ms timers fired up to 1.7 s late. Three, just after a partition healed, are unexplained; the run did not keep their error messages. |
-| 1,000,000 operations, stopped at 600,000 | Not checked | 2% of the clients held the first `cluster.json`, and by then every node in it had been replaced. Such a client cannot connect. They now lag eight updates of the harness's own copy, about 16 s. |
+| 200,000 operations, at a load average of 75 on 32 cores | 69 availability violations, none of another kind | 66 fell within 30 s in which the harness's own 100 ms timers fired up to 1.7 s late. Three, just after a partition healed, were a defect of the client: see below. |
+| 1,000,000 operations, stopped at 600,000 | Not checked | 2% of the clients held the first `cluster.json`, and by then every node in it had been replaced. Such a client cannot connect. They were made to lag only about 16 s, which hid that defect. |
 
 The next run of 1,000,000 operations, with the same seed and a higher scheduling priority, had no violation.
+
+## The three unexplained timeouts
+
+The three operations began within 0.4 s after a partition healed, during a key rotation. That suggested the peer
+transport's reconnection or the rotation. Both guesses were wrong: the partition and the rotation only decided which
+failures the checker could not excuse.
+
+Counting all 10 s timeouts in the saved history, excused or not, showed the cause. Among clients of all five operators, and apart from the starved period, there were two
+in the first 155 s. From the end of one node replacement to the end of the run, about 1% of all operations timed out,
+808 in 76 s, also while all five operators were healthy. 1% is half of the 2% of clients that held the
+first `cluster.json`. A client contacted only the account's five owners in its document. After that replacement none of them
+was left for half of the partitions, and the client never asked the listed nodes that still ran.
+
+| Change | Evidence |
+|---|---|
+| While fewer than three operators have replied, a retry asks one other node per operator for `cluster.json` | `a_client_that_knows_only_removed_owners_asks_the_other_nodes` times out without it |
+| The checker no longer excuses a timeout by an outage that overlaps any part of it | It had reported 3 of the 808: see [the checker](history-checker.md) |
+| Outdated clients again hold old documents: the oldest that still reaches three operators, or a random later one | The 16 s lag had removed the symptom from the test and left the defect in the product |
+
+Asking at the first timeout was rejected without a trial: in an overload it would add a TLS connection per operator to every
+retry. A refused connection triggers the question at once, silence after 3 s, and a shed connection never.
+
+Reading that code showed a second defect. The native client never dropped the connection pool of a removed node, whose idle
+connections could keep seven eighths of the operator's permits.
 
 ## An availability check that applies
 

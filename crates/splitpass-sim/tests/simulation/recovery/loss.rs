@@ -125,7 +125,7 @@ fn consent_expires_and_does_not_apply_to_a_later_loss() {
     });
 }
 
-/// The claims of the operators that rebuild supersede each other's sources, so some tries fail.
+/// A claim voids its operator as a source of the other operators' claims in progress.
 #[test]
 fn concurrent_rebuilds_of_many_partitions_on_several_nodes_finish() {
     for (seed, lost_count) in [(0, 3), (1, 4)] {
