@@ -15,6 +15,7 @@ use crate::node::write::{
     report_retired_signatures,
 };
 use crate::node::{Node, StoreError, Table};
+use crate::statement::Certified;
 use crate::{AccountId, Partition};
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
@@ -203,15 +204,16 @@ fn store_records(
             changes.feed_entries.push((*account, version));
         }
         if is_serving && held_version.is_none_or(|held| held.digest != version.digest) {
-            new_writes.extend(record.write_certificate.as_ref().map(|it| (account, it)));
+            let [write_vote, _] = record.list_votes(version.digest);
+            new_writes.extend(write_vote);
         }
         adopted.push(record);
     }
     changes.commit()?;
     drop(guard);
 
-    for (account, certificate) in new_writes {
-        report_retired_signatures(node, account, &certificate.signatures);
+    for Certified { statement, signatures } in new_writes {
+        report_retired_signatures(node, &statement.instance.account, &statement, &signatures);
     }
     let counters = &node.repair.counters;
     counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);

@@ -125,8 +125,8 @@ impl Accepted {
         checks.verify()?;
         self.verify_proposal(node, KeyPolicy::Historical)?;
         if self.proposal.value.is_some() {
-            let signatures = &self.proposal.authorization.signatures;
-            report_retired_signatures(node, &self.get_instance().account, signatures);
+            let Certified { statement, signatures } = &self.proposal.authorization;
+            report_retired_signatures(node, &statement.instance.account, statement, signatures);
         }
         Ok(())
     }

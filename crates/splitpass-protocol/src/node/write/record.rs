@@ -8,7 +8,7 @@ use super::signatures::SignatureChecks;
 use super::state::{AccountState, RecentWrite};
 use crate::account::{Credential, Instance, WriteIntent, WriteValue};
 use crate::message::{Refusal, WriteOutcome};
-use crate::statement::OperatorSignature;
+use crate::statement::{Certified, OperatorSignature};
 use crate::{AccountId, Epochs, OperatorIndex, THRESHOLD, Timestamp, implement_signable};
 
 /// An account's state with the proof that the operators decided it.
@@ -172,17 +172,22 @@ impl Record {
         if self.write_certificate.is_none() && self.state != AccountState::default() {
             return Err(Refusal::InvalidProof);
         }
+        let mut votes = self.list_votes(digest).into_iter().flatten();
+        votes.try_for_each(|vote| checks.add_quorum(&vote.statement, &vote.signatures))
+    }
+
+    /// Returns what the write certificate and the abort certificate sign, given the state's digest.
+    pub(in crate::node) fn list_votes(&self, digest: Digest) -> [Option<Certified<Vote>>; 2] {
         let version = self.state.version;
-        for (certificate, version, decision) in [
-            (&self.write_certificate, version, Decision::Write(digest)),
-            (&self.abort_certificate, version.saturating_add(1), Decision::Abort(digest)),
-        ] {
-            if let Some(Certificate { abort_count, ballot, signatures }) = *certificate {
-                let instance = Instance { account: self.account, version, abort_count };
-                checks.add_quorum(&Vote { instance, ballot, decision }, &signatures)?;
-            }
-        }
-        Ok(())
+        [
+            (self.write_certificate, version, Decision::Write(digest)),
+            (self.abort_certificate, version.saturating_add(1), Decision::Abort(digest)),
+        ]
+        .map(|(certificate, version, decision)| {
+            let Certificate { abort_count, ballot, signatures } = certificate?;
+            let instance = Instance { account: self.account, version, abort_count };
+            Some(Certified { statement: Vote { instance, ballot, decision }, signatures })
+        })
     }
 }
 

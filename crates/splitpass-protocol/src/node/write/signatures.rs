@@ -62,14 +62,9 @@ impl<'a> SignatureChecks<'a> {
         signature: &OperatorSignature,
     ) -> Result<(), Refusal> {
         let (message, cache_key) = build_message(self.cluster, statement, signature);
-        // It stays out of the cache, which checks under other policies share.
-        if self.cluster.is_forked_signature(&message, signature, self.policy) {
-            return Ok(());
-        }
-        let key = self
-            .cluster
-            .get_verifying_key(signature, self.policy)
-            .map_err(|_| Refusal::InvalidProof)?;
+        let Ok(key) = self.cluster.get_verifying_key(signature, self.policy) else {
+            return self.check_forked_signature(&message, signature);
+        };
         if !self.cache.contains(&cache_key) {
             self.unverified.push(Check { key, message, signature: *signature, cache_key });
         }
@@ -89,11 +84,23 @@ impl<'a> SignatureChecks<'a> {
     /// Verifies everything that was added.
     pub(in crate::node) fn verify(self) -> Result<(), Refusal> {
         let jobs: Vec<_> = self.unverified.iter().map(Check::to_job).collect();
-        if verify_batch(&jobs).contains(&false) {
-            return Err(Refusal::InvalidProof);
+        for (check, is_valid) in self.unverified.iter().zip(verify_batch(&jobs)) {
+            match is_valid {
+                true => self.cache.insert(check.cache_key),
+                false => self.check_forked_signature(&check.message, &check.signature)?,
+            }
         }
-        self.unverified.iter().for_each(|check| self.cache.insert(check.cache_key));
         Ok(())
+    }
+
+    /// Such a signature stays out of the cache, which checks under other policies share.
+    fn check_forked_signature(
+        &self,
+        message: &[u8],
+        signature: &OperatorSignature,
+    ) -> Result<(), Refusal> {
+        let is_valid = self.cluster.is_forked_signature(message, signature, self.policy);
+        is_valid.then_some(()).ok_or(Refusal::InvalidProof)
     }
 }
 
@@ -127,20 +134,26 @@ pub(super) fn verify_signature(
     checks.verify()
 }
 
-/// Raises an alarm if a write that is new to a serving node has a signature under a retired key.
+/// Raises an alarm if a write that is new to a serving node has a signature under a retired or forked key.
 ///
 /// Such a write is either older than the retirement or forged, and a node cannot tell which.
 pub(in crate::node) fn report_retired_signatures(
     node: &Node,
     account: &AccountId,
+    statement: &impl Signable,
     signatures: &[OperatorSignature; THRESHOLD],
 ) {
     let cluster = node.get_cluster();
-    let retired = signatures.iter().filter(|signature| cluster.has_retired_key(signature));
+    // A signature under a forked key can name any epoch.
+    let retired = signatures.iter().filter(|signature| {
+        cluster.has_retired_key(signature)
+            || cluster.get_operator(signature.operator).count_forked_keys() > 0
+                && verify_signature(node, statement, signature.operator, signature).is_err()
+    });
     let operators: Vec<_> = retired.map(|signature| signature.operator.get()).collect();
     if !operators.is_empty() {
         node.write.counters.retired_key_write_count.fetch_add(1, Ordering::Relaxed);
-        tracing::warn!(target: "audit", %account, ?operators, "a new write is signed with retired keys");
+        tracing::warn!(target: "audit", %account, ?operators, "a new write is signed with retired or forked keys");
     }
 }
 

@@ -124,3 +124,27 @@ fn a_reproposal_under_retired_keys_raises_the_alarm() {
     assert!(fixture.call_acceptor(get_operator(5), 1, request).is_ok());
     assert_eq!(count_retired_key_writes(&fixture, 1), 1);
 }
+
+/// Retired keys add forked keys, whose signatures may name any key epoch.
+#[test]
+fn a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm() {
+    let fixture = Fixture::new(5);
+    let genesis = fixture.get_cluster();
+    let retired_keys = [1, 2, 3].map(|operator| fixture.get_keys(get_operator(operator)));
+    fixture.rotate_keys();
+    fixture.advance_time(SETTLEMENT_TIMEOUT);
+    let (held, value) =
+        (fixture.read_record(4), WriteValue::Change(fixture.deal_credential(OTHER_PASSWORD)));
+    let (vote, state) = held.build_vote(fixture.build_ballot(1), Some(&value)).unwrap();
+    let signatures = retired_keys.map(|keys| {
+        let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
+        let addition = OperatorChange::AddKeys(epoch_keys.build_public_keys(vec![5]));
+        let keys = keys.with_epoch(1, epoch_keys);
+        let branch = genesis.change_own_entry(&keys, addition).unwrap();
+        let branch = branch.change_own_entry(&keys, OperatorChange::ActivateKeys(1)).unwrap();
+        fixture.get_node(get_name(4)).update_cluster(branch.get_document()).unwrap();
+        keys.sign(&branch, &vote)
+    });
+    assert_eq!(fixture.offer(4, &[held.apply_decision(&vote, state, signatures)]), Ok(1));
+    assert_eq!(count_retired_key_writes(&fixture, 4), 1);
+}
