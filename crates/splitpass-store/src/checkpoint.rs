@@ -126,8 +126,7 @@ pub(crate) fn write_checkpoint(
 
 /// Writes a data directory that holds exactly the batches up to the returned position.
 pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, DiskError> {
-    DataDirectory::check_empty(destination)?;
-    let directory = DataDirectory::lock(destination)?;
+    let directory = DataDirectory::begin_backup(destination)?;
     let mut state = engine.database_state.lock();
     let has_unfinished_checkpoint = engine.overlay.read().frozen.is_some();
     if has_unfinished_checkpoint {
@@ -140,6 +139,7 @@ pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, D
     snapshot
         .and_then(|snapshot| copy_rows(engine, &snapshot, &directory, position))
         .map_err(|error| engine.report_database_error(error))?;
+    directory.complete_backup()?;
     Ok(position)
 }
 

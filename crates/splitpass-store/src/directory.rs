@@ -9,6 +9,8 @@ use crate::FORMAT_VERSION;
 use crate::error::{DiskError, WithPath};
 
 const FORMAT_FILE: &str = "format";
+/// Exists in a backup until its last row is on disk.
+const INCOMPLETE_FILE: &str = "incomplete";
 const FORMAT_PREFIX: &str = "splitpass-store ";
 
 /// A data directory that this process has locked.
@@ -49,6 +51,28 @@ impl DataDirectory {
         Ok(Self { path: path.to_owned(), _locked_file: file })
     }
 
+    /// Locks `path` for a new backup. It must be missing, empty or an interrupted backup.
+    pub(crate) fn begin_backup(path: &Path) -> Result<Self, DiskError> {
+        let marker_path = path.join(INCOMPLETE_FILE);
+        if !marker_path.exists() {
+            Self::check_empty(path)?;
+            create_directory(path).with_path(path)?;
+            open_file(&marker_path).and_then(|_| sync_directory(path)).with_path(&marker_path)?;
+        }
+        let directory = Self::lock(path)?;
+        // A concurrent backup may have completed before the lock was free.
+        marker_path.metadata().map_err(|_| DiskError::NotEmpty(path.to_owned()))?;
+        remove_directory(&directory.get_database_path()).with_path(path)?;
+        Ok(directory)
+    }
+
+    pub(crate) fn complete_backup(self) -> Result<(), DiskError> {
+        let path = &self.path;
+        fs::remove_file(path.join(INCOMPLETE_FILE))
+            .and_then(|()| sync_directory(path))
+            .with_path(path)
+    }
+
     /// Fails if `path` has any entry.
     pub(crate) fn check_empty(path: &Path) -> Result<(), DiskError> {
         match fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
@@ -78,6 +102,11 @@ impl DataDirectory {
         }
         sync_directory(&self.path).with_path(&self.path)
     }
+}
+
+/// Returns whether `path` is a data directory, and not that of an unfinished backup.
+pub fn is_complete_backup(path: &Path) -> bool {
+    path.join(FORMAT_FILE).is_file() && !path.join(INCOMPLETE_FILE).exists()
 }
 
 /// Opens or creates a file that only its owner can read.

@@ -77,8 +77,9 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Writes a data directory to `destination`, which must be empty or missing, while the store
-    /// keeps serving. It holds exactly the batches up to the returned position. Blocks.
+    /// Writes a data directory to `destination`, which must be empty, missing or an interrupted backup,
+    /// while the store keeps serving.
+    /// It holds exactly the batches up to the returned position. Blocks.
     pub fn write_backup(&self, destination: &Path) -> Result<LogPosition, DiskError> {
         checkpoint::write_backup(&self.engine, destination).map(LogPosition)
     }

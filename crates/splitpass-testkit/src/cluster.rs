@@ -332,11 +332,16 @@ impl TestCluster {
         run_command(&mut self.build_operator_command(operator, arguments), "")
     }
 
-    /// Runs `splitpass node ARGUMENTS` with a node's `node.toml`.
-    pub fn run_node_command(&self, operator: u8, node: u16, arguments: &[&str]) -> CommandOutput {
+    /// Returns `splitpass node ARGUMENTS` with a node's `node.toml`.
+    pub fn build_node_command(&self, operator: u8, node: u16, arguments: &[&str]) -> Command {
         let mut command = build_command(&["node"]);
         command.args(arguments).arg("--config").arg(self.get_config_path(operator, node));
-        run_command(&mut command, "")
+        command
+    }
+
+    /// Runs [`Self::build_node_command`].
+    pub fn run_node_command(&self, operator: u8, node: u16, arguments: &[&str]) -> CommandOutput {
+        run_command(&mut self.build_node_command(operator, node, arguments), "")
     }
 }
 

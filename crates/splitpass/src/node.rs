@@ -123,10 +123,14 @@ fn administer_local_node(config: &NodeConfig, request: AdminRequest) -> Result<A
     })
 }
 
-/// Copies under another name first, so that a crash leaves no partial data directory.
+/// Prepares the copy under another name, so that a crash leaves a complete data directory or none.
 fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
     let destination = &config.files.data_directory;
-    ensure!(backup.join("format").is_file(), "{} is not a backup", backup.display());
+    ensure!(
+        splitpass_store::is_complete_backup(backup),
+        "{} is not a backup, or `node backup` did not complete it",
+        backup.display()
+    );
     ensure!(
         !destination.exists(),
         "{} exists; stop the node and move it away first",
@@ -138,10 +142,12 @@ fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
             fs::remove_dir_all(&staging_path)?;
         }
         copy_directory(backup, &staging_path)?;
-        fs::rename(&staging_path, destination)
+        let mut staging_config = config.clone();
+        staging_config.files.data_directory.clone_from(&staging_path);
+        splitpass_server::force_rebuild(&staging_config)?;
+        anyhow::Ok(fs::rename(&staging_path, destination)?)
     };
-    copy_files().with_context(|| format!("cannot restore {}", backup.display()))?;
-    Ok(splitpass_server::force_rebuild(config)?)
+    copy_files().with_context(|| format!("cannot restore {}", backup.display()))
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {

@@ -1,8 +1,11 @@
 //! What three operators do together: settings, reset approvals and the replacement of lost keys.
 
+use splitpass_protocol::cluster::{EpochKeys, OperatorChange};
+use splitpass_setup::files::write_cluster;
 use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, wait_until};
 
 use crate::operations::{NEW_PASSWORD, PASSWORD, administer, run_with_crashes, sign_and_apply};
+use crate::raw_http::read_metric;
 
 fn run_program(cluster: &TestCluster, arguments: &[&str]) -> CommandOutput {
     run_command(&mut cluster.build_command(arguments), "")
@@ -103,7 +106,7 @@ fn three_approvals_reset_a_password_once_and_two_do_not() {
 
 #[test]
 fn three_operators_replace_the_keys_that_one_has_lost() {
-    let cluster = replace_fifth_operator(false);
+    let cluster = replace_fifth_operator(false, |_| {});
     let arguments = ["login", "alice", "--operators", "3,4,5", "--timeout", "3"];
     cluster.run_client(&arguments, &[PASSWORD]).assert_result("unavailable");
     // This login deals a share to the new keys.
@@ -113,12 +116,40 @@ fn three_operators_replace_the_keys_that_one_has_lost() {
 
 #[test]
 fn an_operator_that_is_replaced_after_a_breach_keeps_serving_dormant_accounts() {
-    replace_fifth_operator(true).login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+    let cluster = replace_fifth_operator(true, |_| {});
+    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
 }
 
-fn replace_fifth_operator(has_old_keys: bool) -> TestCluster {
+#[test]
+fn three_operators_replace_one_whose_fork_splits_them_two_against_two() {
+    let cluster = replace_fifth_operator(true, |cluster| {
+        let directory = cluster.open_operator(5);
+        let tls_root = &directory.get_entry().get_current_keys().tls_root;
+        cluster.kill_all();
+        for operators in [[1, 2], [3, 4]] {
+            let keys = EpochKeys::generate(&mut rand::rng()).build_public_keys(tls_root.clone());
+            let change = OperatorChange::AddKeys(keys);
+            let branch = directory.get_cluster().change_own_entry(directory.get_keys(), change);
+            for operator in operators {
+                let own_path = cluster.get_operator_path(operator).join("cluster.json");
+                for path in [own_path, cluster.read_config(operator, 1).files.cluster] {
+                    write_cluster(&path, branch.as_ref().unwrap()).unwrap();
+                }
+            }
+        }
+        cluster.start_operators(&[1, 2, 3, 4]);
+    });
+    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+    wait_until("both keys are reported", || {
+        read_metric(&cluster, r#"splitpass_forked_keys{owner="5"}"#) == 2.0
+    });
+}
+
+/// `prepare` runs before the fifth operator stops.
+fn replace_fifth_operator(has_old_keys: bool, prepare: impl FnOnce(&TestCluster)) -> TestCluster {
     let cluster = TestCluster::start();
     cluster.register("alice", PASSWORD).assert_result("ok");
+    prepare(&cluster);
     cluster.kill_operator(5);
     let old_path = cluster.build_path("old-operator-5");
     std::fs::rename(cluster.get_operator_path(5), &old_path).unwrap();

@@ -9,14 +9,18 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use splitpass_client::*;
-use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, SigningKey, StretchedOutput};
 use splitpass_protocol::cluster::{NodeAddress, SignUp, parse_registrar_key};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex, Timestamp};
-use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster};
+use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster, wait_until};
+
+use crate::operations::administer;
 
 const PASSWORD: &str = "correct horse";
+const CRASH_CASES: [(&str, CrashPoint); 2] =
+    [("alice", CrashPoint::BeforeWrite), ("bob", CrashPoint::AfterFirstAcknowledgement)];
 
 /// When all nodes are killed and restarted.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +40,10 @@ struct CrashingPlatform(NativePlatform, Arc<Crasher>);
 struct CrashingChannel(Box<dyn Channel>, Arc<Crasher>);
 
 impl Crasher {
+    fn schedule_crash(&self, point: CrashPoint) {
+        assert!(self.next_crash.lock().unwrap().replace(point).is_none());
+    }
+
     /// Returns whether `point` was the next crash.
     fn crash_at(&self, point: CrashPoint) -> bool {
         let is_due = self.next_crash.lock().unwrap().take_if(|next| *next == point).is_some();
@@ -114,16 +122,71 @@ async fn request_status(channel: &dyn Channel) -> Result<Vec<u8>, ChannelError> 
     channel.send(encode(&Request::GetStatus)).await
 }
 
-#[tokio::test]
-async fn each_write_takes_effect_once_when_all_nodes_crash_midway_and_one_stays_down() {
-    let crasher = Arc::new(Crasher { cluster: TestCluster::start(), next_crash: Mutex::default() });
+fn start_crashing_cluster(options: ClusterOptions) -> (Arc<Crasher>, Client) {
+    let cluster = TestCluster::start_with(options);
+    let crasher = Arc::new(Crasher { cluster, next_crash: Mutex::default() });
     let platform = CrashingPlatform(NativePlatform::new(Default::default()), Arc::clone(&crasher));
     let client = Client::new(crasher.cluster.read_cluster(), Arc::new(platform), build_config());
-    for (username, point) in
-        [("alice", CrashPoint::BeforeWrite), ("bob", CrashPoint::AfterFirstAcknowledgement)]
-    {
-        let schedule_crash =
-            || assert!(crasher.next_crash.lock().unwrap().replace(point).is_none());
+    (crasher, client)
+}
+
+fn read_registrar_key(cluster: &TestCluster) -> SigningKey {
+    let key_text = std::fs::read_to_string(cluster.get_directory().get_registrar_key_path());
+    parse_registrar_key(&key_text.unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_midway() {
+    let mut options = ClusterOptions::default();
+    options.settings.sign_up = SignUp::Grant;
+    let (crasher, client) = start_crashing_cluster(options);
+    let cluster = &crasher.cluster;
+    let (cluster_id, key) = (*client.get_cluster().get_id(), read_registrar_key(cluster));
+    for (username, point) in CRASH_CASES {
+        let name = Username::parse(username).unwrap();
+        let expiry = Timestamp::from(std::time::SystemTime::now()) + 10 * TIMEOUT;
+        let grant = Grant::issue(&cluster_id, &name, &key, expiry, &mut rand::rng());
+        crasher.schedule_crash(point);
+        client.register(username, "first password", Some(&grant), None).await.unwrap();
+
+        let code = RecoveryCode::generate(&mut rand::rng());
+        let reset_key = code.derive_key(&name.derive_account(&cluster_id)).get_public_key();
+        for operator in 1..=3 {
+            let arguments = ["approve-reset", username, "--reset-key", &reset_key.to_string()];
+            wait_until("the operator has the account", || {
+                cluster.run_operator(operator, &arguments).code == Some(0)
+            });
+        }
+        crasher.schedule_crash(point);
+        assert_eq!(client.reset(username, &code, PASSWORD, None).await.unwrap().version, 2);
+        let repetition = client.reset(username, &code, "third password", None).await;
+        assert_eq!(repetition, Err(ClientError::InvalidCredentials));
+
+        for step in ["prepare", "activate"] {
+            administer(cluster, 1, &["rotate", step]);
+        }
+        client.update_cluster().await;
+        crasher.schedule_crash(point);
+        let log_in = async || {
+            let session =
+                client.login(username, PASSWORD, &Default::default(), None).await.unwrap();
+            client.wait_until_idle().await;
+            session.certified
+        };
+        let before = log_in().await;
+        assert!(crasher.next_crash.lock().unwrap().is_none(), "the login made no refresh");
+        // This login repeats a refresh that the crash aborted.
+        log_in().await;
+        assert_eq!((before.statement.version, log_in().await.statement.version), (2, 3));
+        assert_eq!(client.check_session(&before).await, Ok(true));
+    }
+}
+
+#[tokio::test]
+async fn each_write_takes_effect_once_when_all_nodes_crash_midway_and_one_stays_down() {
+    let (crasher, client) = start_crashing_cluster(ClusterOptions::default());
+    for (username, point) in CRASH_CASES {
+        let schedule_crash = || crasher.schedule_crash(point);
         let get_version = async |password| {
             let session = client.login(username, password, &Default::default(), None).await;
             session.map(|session| session.certified.statement.version)
@@ -200,8 +263,7 @@ async fn example_migrates_users_from_bcrypt_at_their_next_login() {
     let cluster = TestCluster::start_with(options);
     cluster.kill_operator(3);
     let client = create_client(cluster.read_cluster(), build_config());
-    let key_text = std::fs::read_to_string(cluster.get_directory().get_registrar_key_path());
-    let key = parse_registrar_key(&key_text.unwrap()).unwrap();
+    let key = read_registrar_key(&cluster);
     let path = std::path::PathBuf::from(cluster.build_path("htpasswd"));
     let [alice_line, bob_line] = [("Alice", "weak"), ("bob", PASSWORD)]
         .map(|(username, password)| format!("{username}:{}\n", bcrypt::hash(password, 4).unwrap()));

@@ -1,6 +1,7 @@
 //! Steps that several tests of operator commands share.
 
-use std::process::Stdio;
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use splitpass_testkit::{TestCluster, wait_until};
@@ -31,21 +32,31 @@ pub fn wait_for_records(cluster: &TestCluster, operator: u8, expected_count: u64
 ///
 /// Returns the number of runs that were killed. A run that fails by itself fails the test.
 pub fn run_with_crashes(cluster: &TestCluster, operator: u8, arguments: &[&str]) -> u32 {
-    let mut delay = Duration::from_millis(2);
-    for crash_count in 0.. {
-        let mut command = cluster.build_operator_command(operator, arguments);
-        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-        std::thread::sleep(delay);
-        child.kill().unwrap();
-        let output = child.wait_with_output().unwrap();
-        if let Some(code) = output.status.code() {
-            assert_eq!(code, 0, "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-            return crash_count;
-        }
-        delay = delay.mul_f64(1.25);
-        assert!(delay < splitpass_testkit::TIMEOUT, "{arguments:?} does not complete");
-    }
-    unreachable!("the delay is bounded")
+    let is_killed = |delay: &Duration| {
+        !run_until_killed(cluster.build_operator_command(operator, arguments), "", *delay)
+    };
+    iter_crash_delays().take_while(is_killed).count() as u32
+}
+
+/// Iterates over ever longer delays. Panics instead of ending.
+pub fn iter_crash_delays() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(Duration::from_millis(2)), |delay| {
+        assert!(*delay < splitpass_testkit::TIMEOUT, "the command does not complete");
+        Some(delay.mul_f64(1.25))
+    })
+}
+
+/// Kills `command` after `delay`. Returns whether it had exited, in which case it must succeed.
+#[track_caller]
+pub fn run_until_killed(mut command: Command, input: &str, delay: Duration) -> bool {
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    std::thread::sleep(delay);
+    child.kill().unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert!(matches!(output.status.code(), None | Some(0)), "{command:?}: {output:?}");
+    output.status.success()
 }
 
 /// Has the other `signers` sign the proposal at `path`, and the last of them apply it.
