@@ -55,9 +55,9 @@ impl<'a> Obligations<'a> {
         let guess_limit = self.parameters.guess_limit as usize;
         let (open_limit, unreserved_limit) =
             (guess_limit - guess_limit / 3, (guess_limit / 4).max(1));
-        let entry_count = count_entries(EntryKind::Owner)
-            + count_entries(EntryKind::Guess).min(open_limit)
-            + count_entries(EntryKind::Unreserved).min(unreserved_limit);
+        let unreserved_count = count_entries(EntryKind::Unreserved).min(unreserved_limit);
+        let open_count = (count_entries(EntryKind::Guess) + unreserved_count).min(open_limit);
+        let entry_count = open_count + count_entries(EntryKind::Owner);
         entry_count < if operation.has_device_key { guess_limit } else { open_limit }
     }
 

@@ -150,11 +150,9 @@ impl Report {
 fn move_held_logins(outages: &Outages, operations: &mut [Operation]) {
     let (writes, malicious) = (Writes::new(outages, operations), outages.list_permanent());
     for login in operations.iter_mut().filter(|it| it.operators & malicious != OperatorSet::EMPTY) {
-        if let Some(write_start_us) = writes.find_unreplicated(login) {
-            let call_us = login.get_call_time();
-            login.start_us = write_start_us.clamp(call_us, login.start_us);
-            login.held_us = login.start_us - call_us;
-        }
+        let start_us = writes.compute_earliest_start(login);
+        login.held_us -= login.start_us - start_us;
+        login.start_us = start_us;
     }
     operations.sort_by_key(|operation| operation.start_us);
 }

@@ -54,13 +54,20 @@ impl Writes {
         stale_sets.fold(OperatorSet::EMPTY, |all, stale| all | stale) & attempt.operators
     }
 
-    /// Returns the start of the first write that three of the operators of `login` may have lacked
-    /// or, if malicious, ignored at its `start_us`.
-    pub(crate) fn find_unreplicated(&self, login: &Operation) -> Option<u64> {
-        let has_stale_quorum = |write: &&Write| {
-            (write.list_stale(login.start_us) & login.operators).count() >= THRESHOLD
-        };
-        self.iter_begun(login).filter(has_stale_quorum).map(|it| it.operation.start_us).min()
+    /// Returns the earliest time from which a held `login` with a malicious operator may be ordered.
+    ///
+    /// It may precede a write that three of its operators lacked or ignored at its `start_us`, but
+    /// no other acknowledged write.
+    pub(crate) fn compute_earliest_start(&self, login: &Operation) -> u64 {
+        let (mut start_us, mut minimum_us) = (login.start_us, login.get_call_time());
+        for write in self.iter_begun(login) {
+            if (write.list_stale(login.start_us) & login.operators).count() >= THRESHOLD {
+                start_us = start_us.min(write.operation.start_us);
+            } else if matches!(write.operation.outcome, Outcome::Ok { .. }) {
+                minimum_us = minimum_us.max(write.operation.end_us.saturating_add(1));
+            }
+        }
+        start_us.max(minimum_us).min(login.start_us)
     }
 
     /// Iterates over the writes other than `operation` that began before its end.

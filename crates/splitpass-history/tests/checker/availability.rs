@@ -60,6 +60,7 @@ fn throttling_needs_a_full_open_part() {
 #[test]
 fn device_key_is_throttled_only_by_the_owners_attempts() {
     let mut rows = vec![(Guess, Unavailable, 1, 2); 100];
+    rows.extend([(OLD_LOGIN, Throttled, 3, 4); 3]);
     rows.extend([(NEW_LOGIN, Rejected, 3, 4); 3]);
     assert!(!is_excused(&build_history(&rows), ALL, 20, true));
     rows.push((OLD_LOGIN, Abandoned, 3, 4));

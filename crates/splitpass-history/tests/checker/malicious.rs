@@ -1,7 +1,7 @@
 //! Malicious operators excuse a wrong result only within the threat model's limits.
 
 use splitpass_history::OutageKind::Unreachable;
-use splitpass_history::Outcome::Rejected;
+use splitpass_history::Outcome::{Abandoned, Rejected};
 use splitpass_history::Promise::{Linearizability, Revocation};
 use splitpass_history::{Action, History, Outage};
 
@@ -43,6 +43,16 @@ fn held_handshake_survives_a_change_only_at_three_malicious_or_stale_operators()
         let expected = if is_excused { vec![] } else { vec![Linearizability, Revocation] };
         assert_eq!(list_broken_promises(history), expected, "{malicious_count}, {stale:?}");
     }
+}
+
+#[test]
+fn abandoned_write_excuses_no_handshake_that_is_held_across_another() {
+    let rival = Action::Change { password: 0, new_password: 2 };
+    let rows =
+        [(rival, Abandoned, 9, 10), (CHANGE, succeed(2), 11, 13), (OLD_LOGIN, succeed(1), 15, 16)];
+    let mut history = build_malicious_history(&rows, 2);
+    history.operations[2].held_us = 5_000_000;
+    assert_eq!(list_broken_promises(history), [Linearizability, Revocation]);
 }
 
 #[test]

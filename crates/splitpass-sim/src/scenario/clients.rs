@@ -53,10 +53,17 @@ impl Scenario {
             }
             caller.stretch_delay = self.draw_duration(0.001, 0.5);
             caller.has_device_state = self.draw_bool(0.7);
-            let lifetime =
-                if self.draw_bool(0.12) { self.draw_duration(0.001, 0.6) } else { Duration::MAX };
+            let may_fail = self.has_owner_errors && self.is_guessing();
+            let lifetime = if may_fail && self.draw_bool(0.12) {
+                self.draw_duration(0.001, 0.6)
+            } else {
+                Duration::MAX
+            };
             let account = self.draw_range(0..self.workload.count_accounts());
-            let action = self.workload.draw_action(account, &*driver);
+            let action = match may_fail {
+                true => self.workload.draw_action(account, &*driver),
+                false => self.workload.draw_valid_action(account, &*driver),
+            };
             let operation = self.workload.run_action(caller, account, action);
             select(pin!(operation), pin!(self.simulation.sleep(lifetime))).await;
             if lifetime != Duration::MAX || self.draw_bool(0.3) {
@@ -69,12 +76,16 @@ impl Scenario {
     /// Guesses at the first account only, so that the others' refusals have no excuse.
     async fn run_guesser(&self) {
         let driver = self.simulation.create_client_driver();
-        while self.simulation.scheduler.get_elapsed_time() < GUESSING_DURATION {
+        while self.is_guessing() {
             self.workload
                 .run_guess(self.simulation.get_cluster(), Arc::clone(&driver) as _, 0)
                 .await;
             self.sleep_randomly(0.02, 1.0).await;
         }
+    }
+
+    fn is_guessing(&self) -> bool {
+        self.simulation.scheduler.get_elapsed_time() < GUESSING_DURATION
     }
 
     fn build_caller(&self, driver: Arc<Driver>, operators: &[OperatorIndex]) -> Caller {

@@ -46,6 +46,9 @@ struct Scenario {
     malicious_operators: Vec<OperatorIndex>,
     /// How long owners and faults run.
     active_duration: Duration,
+    /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
+    /// their accounts stay under even a small limit, so that few refusals have an excuse.
+    has_owner_errors: bool,
     /// Operators under a fault, which get no second one.
     is_faulty: [Cell<bool>; OPERATOR_COUNT],
     lost_disk_count: Cell<usize>,
@@ -115,6 +118,7 @@ impl Scenario {
             outages: RefCell::new(outages.collect()),
             malicious_operators: operators,
             active_duration,
+            has_owner_errors: scheduler.draw_bool(0.6),
             events: RefCell::new(events),
         }
     }

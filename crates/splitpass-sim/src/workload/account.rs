@@ -15,6 +15,8 @@ pub(super) struct Account {
     previous_password: Option<PasswordId>,
     /// The passwords of writes that have no result and were not seen to take effect.
     pending_passwords: BTreeSet<PasswordId>,
+    /// Passwords that the owner avoids, because each wrong one excuses later refusals.
+    rejected_passwords: BTreeSet<PasswordId>,
     recovery_codes: BTreeMap<PasswordId, RecoveryCode>,
     device: DeviceState,
     /// The number of writes begun, and of those that may still take effect.
@@ -34,9 +36,13 @@ impl Account {
     pub(super) fn draw_action(&mut self, rng: &mut impl Rng) -> Action {
         self.last_password_id += 1;
         let new_password = self.last_password_id;
-        let pending_password =
-            self.pending_passwords.last().copied().filter(|_| rng.random_bool(0.25));
-        let Some(password) = pending_password.or(self.newest.1) else {
+        let is_plausible = |password: &PasswordId| !self.rejected_passwords.contains(password);
+        let newest_password = self.newest.1.filter(is_plausible);
+        let pending_password = (self.pending_passwords.iter().copied().rfind(is_plausible))
+            .filter(|_| newest_password != self.newest.1 || rng.random_bool(0.25));
+        let Some(password) = pending_password.or(newest_password) else {
+            // A rejection may have come before the write took effect.
+            self.rejected_passwords.clear();
             return match self.previous_password {
                 Some(password) if rng.random_bool(0.2) => Action::Login { password },
                 _ => Action::Register { new_password },
@@ -52,6 +58,11 @@ impl Account {
             (37..40, _) => Action::Register { new_password },
             _ => Action::Login { password },
         }
+    }
+
+    /// Returns whether `password` may be current, as far as the owner knows.
+    pub(super) fn is_candidate(&self, password: PasswordId) -> bool {
+        self.newest.1 == Some(password) || self.pending_passwords.contains(&password)
     }
 
     pub(super) fn get_recovery_code(&self, id: PasswordId) -> RecoveryCode {
@@ -82,6 +93,8 @@ impl Account {
         write_count_at_begin: u64,
     ) {
         self.recovery_codes.extend(action.get_new_password().zip(recovery_code));
+        self.rejected_passwords
+            .extend(action.get_password().filter(|_| outcome == Outcome::Rejected));
         if outcome == Outcome::Unknown {
             return;
         }
@@ -95,6 +108,7 @@ impl Account {
         if version > self.newest.0 {
             self.previous_password = self.newest.1.or(self.previous_password);
             self.newest = (version, password);
+            self.rejected_passwords.retain(|rejected| Some(*rejected) != password);
         }
         // A login that overlapped a write may have unwrapped the previous key.
         if version == self.newest.0 && (action.is_write() || self.device.device_key.is_none()) {

@@ -158,6 +158,17 @@ impl Workload {
         self.accounts[account].lock().draw_action(&mut PlatformRng(platform))
     }
 
+    /// As [`Self::draw_action`], but never with a password that the owner knows to be wrong.
+    pub fn draw_valid_action(&self, account: usize, platform: &dyn Platform) -> Action {
+        let mut account = self.accounts[account].lock();
+        loop {
+            let action = account.draw_action(&mut PlatformRng(platform));
+            if action.get_password().is_none_or(|password| account.is_candidate(password)) {
+                return action;
+            }
+        }
+    }
+
     /// Runs and records an `action` from [`Self::draw_action`], or a login. Dropping the future
     /// records it as abandoned.
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
