@@ -32,8 +32,9 @@ impl<'a> Obligations<'a> {
 
     /// Returns whether three of the operation's operators worked and were certainly under the limit.
     pub(crate) fn must_serve(&self, operation: &Operation) -> bool {
-        // A write whose outcome is unknown has passed the guess limit.
-        let needs_room = operation.action.is_attempt() && operation.outcome != Outcome::Unknown;
+        // A write that was sent has passed the guess limit.
+        let needs_room = operation.action.is_attempt()
+            && !matches!(operation.outcome, Outcome::Unknown | Outcome::Conflict);
         let can_serve =
             |operator: &OperatorIndex| !needs_room || self.has_room(*operator, operation);
         let start_us =

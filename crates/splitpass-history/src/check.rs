@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::outages::Outages;
-use crate::writes::Writes;
+use crate::writes::{Writes, has_competitor};
 use crate::{History, Operation, OperatorSet, Outcome, availability, guesses, linearizability};
 
 /// The most violations that a [`Report`] describes.
@@ -94,8 +94,12 @@ pub fn check(history: &mut History) -> Report {
                 Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
             );
             let must_serve = obligations.must_serve(operation);
+            let is_false_conflict = || {
+                operation.outcome == Outcome::Conflict
+                    && !has_competitor(&outages, operations, operation)
+            };
             obligation_count += u64::from(must_serve);
-            if is_refused && must_serve {
+            if must_serve && (is_refused || is_false_conflict()) {
                 add_violation(Promise::Availability, format!("{operation:?}"));
             }
         }

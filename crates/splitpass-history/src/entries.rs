@@ -125,25 +125,24 @@ impl<'a> EntryModel<'a> {
                 expiries[offset] = expiries[offset].max(imported_us);
             }
             if let Some(expiry_us) = expiries[offset].filter(is_live) {
-                expiries[offset] = Some(expiry_us.saturating_add(self.compute_aging_delay(outage)));
+                expiries[offset] = Some(self.postpone_expiry(expiry_us, outage));
             }
         }
         expiries
     }
 
-    /// Returns the time by which `outage` may postpone the expiry of its operator's entries.
-    fn compute_aging_delay(&self, outage: &Outage) -> u64 {
-        let duration_us = outage.end_us.saturating_sub(outage.start_us);
-        let is_downtime_confirmed = || {
-            let recovery_us = outage.end_us.saturating_add(1);
-            self.outages.find_quorum_contact(outage.operator, recovery_us, CLOCK_CHECK_DELAY_US)
-                == recovery_us.saturating_add(CLOCK_CHECK_DELAY_US)
-        };
+    /// Returns when an entry that is due at `expiry_us` expires after `outage` of its operator.
+    fn postpone_expiry(&self, expiry_us: u64, outage: &Outage) -> u64 {
+        let delayed_us = expiry_us.saturating_add(outage.end_us.saturating_sub(outage.start_us));
+        let maximum_us = delayed_us.saturating_add(CLOCK_STORE_INTERVAL_US);
         match outage.kind {
-            OutageKind::Unreachable => 0,
-            OutageKind::Suspension => duration_us,
-            OutageKind::Restart | OutageKind::Takeover if is_downtime_confirmed() => 0,
-            _ => duration_us.saturating_add(CLOCK_STORE_INTERVAL_US),
+            OutageKind::Unreachable => expiry_us,
+            OutageKind::Suspension => delayed_us,
+            OutageKind::RestartWithWrongClock => maximum_us,
+            // The downtime counts once two peers have confirmed the wall clock.
+            OutageKind::Restart | OutageKind::Takeover => (self.outages)
+                .find_quorum_contact(outage.operator, outage.end_us, CLOCK_CHECK_DELAY_US)
+                .clamp(expiry_us, maximum_us),
         }
     }
 

@@ -136,14 +136,14 @@ pub struct Outage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OutageKind {
-    /// A pause, a network fault or a full disk: the operator only misses requests.
+    /// A pause, a network fault, a full disk or a clock step: the operator only misses requests.
     Unreachable,
     /// A pause that also stops the monotonic clock, on which entries age.
     Suspension,
     /// A node restarts, and forgets the logins that it has seen succeed.
     Restart,
-    /// The wall clock is wrong, so the peers confirm no downtime of a restart during it.
-    ClockStep,
+    /// A restart with a wrong wall clock, so the peers never confirm its downtime.
+    RestartWithWrongClock,
     /// A restart, after which a node imports its peers' entries: rebuild, replacement or resharding.
     Takeover,
 }

@@ -3,7 +3,7 @@
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::outages::Outages;
-use crate::{Operation, OperatorSet, Outcome};
+use crate::{Action, Operation, OperatorSet, Outcome};
 
 /// How long after a client's result a working operator may need to apply and sync it.
 pub(crate) const SYNC_DELAY_US: u64 = 250_000;
@@ -11,6 +11,9 @@ pub(crate) const SYNC_DELAY_US: u64 = 250_000;
 const REPAIR_DELAY_US: u64 = 3_000_000;
 /// How long three operators may need to decide a write that has no result.
 const SETTLEMENT_DELAY_US: u64 = 10_000_000;
+
+/// How long after a login its client may still send a refresh, which the history does not record.
+const REFRESH_DELAY_US: u64 = 10_000_000;
 
 /// The writes of one account that may have taken effect.
 pub(crate) struct Writes(Vec<Write>);
@@ -75,6 +78,26 @@ impl Writes {
         (self.0.iter())
             .filter(|it| it.operation.start_us <= operation.end_us && it.operation != *operation)
     }
+}
+
+/// Returns whether another of the account's `operations` may have won against `write`.
+pub(crate) fn has_competitor(
+    outages: &Outages,
+    operations: &[Operation],
+    write: &Operation,
+) -> bool {
+    let may_refresh_concurrently = |login: &Operation| {
+        let sent_us = login.end_us.saturating_add(REFRESH_DELAY_US);
+        let is_unsettled = |operator| {
+            write.start_us <= outages.find_quorum_contact(operator, sent_us, SETTLEMENT_DELAY_US)
+        };
+        matches!((login.action, login.outcome), (Action::Login { .. }, Outcome::Ok { .. }))
+            && login.start_us <= write.end_us
+            && (write.operators & !outages.list_permanent()).iter().any(is_unsettled)
+    };
+    Writes::new(outages, operations).list_divergent(write) & !outages.list_permanent()
+        != OperatorSet::EMPTY
+        || operations.iter().any(may_refresh_concurrently)
 }
 
 impl Write {

@@ -1,8 +1,10 @@
 //! Which refusals outages and the guess limit excuse. L is 12, of which 8 are open, and W + 3C is 3690 s.
 
-use splitpass_history::Action::{Guess, Reset};
-use splitpass_history::OutageKind::{ClockStep, Restart, Suspension, Takeover, Unreachable};
-use splitpass_history::Outcome::{Abandoned, Rejected, Throttled, Unavailable, Unknown};
+use splitpass_history::Action::{Change, Guess, Reset};
+use splitpass_history::OutageKind::{
+    Restart, RestartWithWrongClock, Suspension, Takeover, Unreachable,
+};
+use splitpass_history::Outcome::{Abandoned, Conflict, Rejected, Throttled, Unavailable, Unknown};
 use splitpass_history::Promise::Availability;
 use splitpass_history::{History, Operation};
 
@@ -45,6 +47,18 @@ fn refusal_needs_three_outages_in_its_last_six_seconds() {
             assert_eq!(list_broken_promises(history), expected);
         }
     }
+}
+
+#[test]
+fn conflict_needs_a_competing_write() {
+    let rival = Change { password: 0, new_password: 2 };
+    assert_broken(&[(CHANGE, Conflict, 30, 31)], &[Availability]);
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Conflict, 30, 31)], &[Availability]);
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Abandoned, 25, 26)], &[]);
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Abandoned, 5, 6)], &[Availability]);
+    // A login may start a refresh.
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (OLD_LOGIN, succeed(1), 28, 29)], &[]);
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (OLD_LOGIN, succeed(1), 5, 6)], &[Availability]);
 }
 
 #[test]
@@ -97,18 +111,18 @@ fn only_unconfirmed_downtime_postpones_expiry() {
         (Unreachable, ALL, true, 0),
         (Restart, ALL, true, 0),
         (Takeover, &[1], true, 0),
-        (Restart, &[1], false, 110),
+        (Restart, &[1], false, 51),
         (Suspension, &[1], true, 100),
-        (ClockStep, &[1], true, 110),
+        (RestartWithWrongClock, &[1], true, 110),
     ] {
         let mut history = build_guesses(ALL);
         add_outages(&mut history, numbers, kind, 100, 200);
         if !has_peers {
-            add_outages(&mut history, &[2, 3, 4], Unreachable, 150, 250);
+            add_outages(&mut history, &[2, 3, 4], Unreachable, 150, 3750);
         }
         assert!(is_excused(&history, &[1, 2, 3], 3701 + delay_s, false), "{kind:?}");
         assert!(!is_excused(&history, &[1, 2, 3], 3702 + delay_s, false), "{kind:?}");
-        assert!(!is_excused(&history, ALL, 3702, false), "{kind:?}");
+        assert_eq!(is_excused(&history, ALL, 3702, false), !has_peers, "{kind:?}");
     }
 }
 

@@ -5,7 +5,7 @@ mod malicious;
 
 use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
 use splitpass_history::Outcome::{Abandoned, Conflict, Invalid, Rejected, Taken};
-use splitpass_history::Promise::{GuessLimit, Linearizability, Revocation, Validity};
+use splitpass_history::Promise::{Availability, GuessLimit, Linearizability, Revocation, Validity};
 use splitpass_history::{
     Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Promise, check,
 };
@@ -92,7 +92,10 @@ fn abandoned_write_takes_effect_at_most_once_and_is_never_undone() {
         &[(CHANGE, Abandoned, 1, 2), (NEW_LOGIN, new, 3, 4), (OLD_LOGIN, old, 5, 6)],
         &[Linearizability],
     );
-    assert_broken(&[(CHANGE, Conflict, 1, 2), (NEW_LOGIN, new, 3, 4)], &[Linearizability]);
+    assert_broken(
+        &[(CHANGE, Conflict, 1, 2), (NEW_LOGIN, new, 3, 4)],
+        &[Linearizability, Availability],
+    );
 }
 
 #[test]

@@ -62,7 +62,7 @@ const FAULTS: [Fault; 19] = {
 
 impl Fault {
     /// Returns `None` for a fault that excuses no refusal.
-    fn get_outage_kind(self) -> Option<OutageKind> {
+    fn get_outage_kind(self, has_restarted: bool) -> Option<OutageKind> {
         use Fault::*;
         match self {
             KeyRotation | SlowDisk => None,
@@ -71,7 +71,8 @@ impl Fault {
             }
             Suspension => Some(OutageKind::Suspension),
             PowerLoss | PowerLossOfAll => Some(OutageKind::Restart),
-            ClockStep => Some(OutageKind::ClockStep),
+            ClockStep if has_restarted => Some(OutageKind::RestartWithWrongClock),
+            ClockStep => Some(OutageKind::Unreachable),
             EmptyDisk | OldDisk | Resharding | Replacement => Some(OutageKind::Takeover),
         }
     }
@@ -115,13 +116,13 @@ impl Scenario {
             set_active(true);
             self.log_event(format!("{fault:?} begins at {operators:?}"));
             let start_us = self.workload.get_time_us();
-            self.inject_fault(fault, operators[0]).await;
+            let has_restarted = self.inject_fault(fault, operators[0]).await;
             for operator in operators.iter().filter(|_| is_exclusive) {
                 self.wait_until_recovered(*operator).await;
             }
             let end_us = self.workload.get_time_us();
             self.log_event(format!("{fault:?} ends at {operators:?}"));
-            if let Some(kind) = fault.get_outage_kind() {
+            if let Some(kind) = fault.get_outage_kind(has_restarted) {
                 let outages =
                     operators.iter().map(|&operator| Outage { operator, start_us, end_us, kind });
                 self.outages.borrow_mut().extend(outages);
@@ -159,8 +160,8 @@ impl Scenario {
         assert!(has_recovered, "operator {operator} is not ready after {RECOVERY_TIMEOUT:?}");
     }
 
-    /// Applies `fault` and undoes it after a random time.
-    async fn inject_fault(&self, fault: Fault, operator: OperatorIndex) {
+    /// Applies `fault` and undoes it after a random time. Returns whether a node restarted with a wrong clock.
+    async fn inject_fault(&self, fault: Fault, operator: OperatorIndex) -> bool {
         let simulation = &self.simulation;
         let names = self.list_operator_nodes(operator);
         let name = names[self.draw_range(0..names.len())];
@@ -233,16 +234,18 @@ impl Scenario {
                 } else {
                     -step_ms
                 });
-                self.interrupt_randomly(name).await;
+                let has_restarted = self.interrupt_randomly(name).await;
                 simulation.sleep(duration).await;
                 simulation.get_clock(name).set_wall_offset(0);
                 // A node notices a step when it next reads its clocks.
                 simulation.sleep(Duration::from_secs(1)).await;
+                return has_restarted;
             }
             Fault::Resharding => self.add_node(operator).await,
             Fault::Replacement => self.replace_node(name, duration).await,
             Fault::KeyRotation => self.rotate_keys(operator).await,
         }
+        false
     }
 
     async fn cut_power(&self, name: NodeName, duration: Duration) {
@@ -251,12 +254,15 @@ impl Scenario {
         self.simulation.start(name);
     }
 
-    /// Sometimes restarts a node that is in the middle of a recovery.
-    pub(super) async fn interrupt_randomly(&self, name: NodeName) {
+    /// Sometimes restarts a node that is in the middle of a recovery. Returns whether it did.
+    pub(super) async fn interrupt_randomly(&self, name: NodeName) -> bool {
+        let mut has_restarted = false;
         while self.draw_bool(0.35) {
             self.sleep_randomly(0.002, 1.5).await;
             self.log_event(format!("{name:?} restarts"));
             self.simulation.restart(name);
+            has_restarted = true;
         }
+        has_restarted
     }
 }

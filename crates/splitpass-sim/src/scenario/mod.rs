@@ -25,7 +25,7 @@ const GUESSING_DURATION: Duration = Duration::from_secs(45);
 /// The share of scenarios whose owners and faults continue until after the last guess has expired.
 const LONG_SCENARIO_PROBABILITY: f64 = 0.25;
 /// How long they continue after that.
-const POST_EXPIRY_DURATION: Duration = Duration::from_secs(15);
+const POST_EXPIRY_DURATION: Duration = Duration::from_secs(30);
 /// How long after the last fault every write must be decided and stored at every operator.
 const SETTLING_DURATION: Duration = Duration::from_secs(10);
 const ACCOUNT_COUNT: usize = 3;
