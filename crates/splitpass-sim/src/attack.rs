@@ -43,6 +43,8 @@ pub enum Attack {
     SplitCommit,
     /// Holds a handshake with the old password open across a change.
     HeldHandshake,
+    /// Uses up the guess limit once. An owner without a device key retries until after the window.
+    Lockout,
 }
 
 struct Attacker {
@@ -51,7 +53,7 @@ struct Attacker {
     outages: RefCell<Vec<Outage>>,
 }
 
-/// Runs the attack at index `seed % 7` of [`Attack::ALL`]. `seed` also determines all delays.
+/// Runs the attack at index `seed % 8` of [`Attack::ALL`]. `seed` also determines all delays.
 pub fn run_attack(seed: u64) -> ScenarioResult {
     let attack = Attack::ALL[seed as usize % Attack::ALL.len()];
     let mut config = SimulationConfig::default();
@@ -70,7 +72,7 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::GuessesAcrossPowerLoss,
         Self::BurstsAcrossLogins,
         Self::BurstsAcrossDiskLoss,
@@ -78,6 +80,7 @@ impl Attack {
         Self::MixedContexts,
         Self::SplitCommit,
         Self::HeldHandshake,
+        Self::Lockout,
     ];
 }
 
@@ -110,6 +113,7 @@ impl Attacker {
                 Attack::MixedContexts => return self.combine_early_answers(true).await,
                 Attack::SplitCommit => self.split_commit(round).await,
                 Attack::HeldHandshake => self.hold_handshake(round).await,
+                Attack::Lockout => return self.retry_through_lockout().await,
             }
         }
     }
@@ -190,6 +194,19 @@ impl Attacker {
         let caller = Caller { stretch_delay, ..self.build_caller(&OperatorIndex::ALL) };
         let login = self.workload.run_action(caller, account, LOGIN);
         join(login, self.run_action(account, CHANGE, &OperatorIndex::ALL)).await;
+    }
+
+    async fn retry_through_lockout(&self) {
+        self.send_burst().await;
+        let settings = self.simulation.get_cluster().get_settings().clone();
+        let end_time =
+            self.simulation.scheduler.get_elapsed_time() + 2 * settings.get_guess_window();
+        while self.simulation.scheduler.get_elapsed_time() < end_time {
+            let caller =
+                Caller { has_device_state: false, ..self.build_caller(&OperatorIndex::ALL) };
+            self.workload.run_action(caller, 0, LOGIN).await;
+            self.simulation.sleep(Duration::from_secs(1)).await;
+        }
     }
 
     async fn restart(&self, operators: &[OperatorIndex], kind: OutageKind) {
