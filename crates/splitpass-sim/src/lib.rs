@@ -8,6 +8,7 @@ mod clock;
 mod disk;
 mod driver;
 pub mod guesser;
+pub mod hooks;
 pub mod malicious;
 mod network;
 pub mod scenario;

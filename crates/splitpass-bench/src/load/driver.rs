@@ -14,9 +14,10 @@ use splitpass_protocol::client::{
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{AccountId, Nonce};
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
+use splitpass_sim::hooks::HookedPlatform;
 use splitpass_verifier::OfflineVerifier;
 
-use super::platform::{ABANDONMENT, LoadPlatform, Stretching, create_platform};
+use super::platform::{ABANDONMENT, StretchHooks, Stretching, create_platform};
 use super::workload::Workload;
 use crate::AccountSet;
 
@@ -75,7 +76,8 @@ impl Driver {
         let hold_time = Duration::from_millis(workload.hold_ms.into());
         let clients = [Stretching::Held, Stretching::DefaultProfile, Stretching::Abandoned].map(
             |stretching| {
-                let platform = LoadPlatform { native: Arc::clone(&native), stretching, hold_time };
+                let hooks = StretchHooks { stretching, hold_time };
+                let platform = HookedPlatform { inner: Arc::clone(&native), hooks };
                 Client::new(Arc::clone(cluster), Arc::new(platform), config.clone())
             },
         );

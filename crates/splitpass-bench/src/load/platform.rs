@@ -4,10 +4,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use splitpass_client::{ConnectionMode, NativeOptions, NativePlatform};
-use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
-use splitpass_protocol::client::{Channel, Platform, PlatformFuture};
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::{OperatorIndex, Timestamp};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, stretch};
+use splitpass_protocol::client::{Platform, PlatformFuture};
+use splitpass_sim::hooks::{PlatformHooks, StretchFuture};
 
 use super::Connections;
 
@@ -29,9 +28,8 @@ pub(super) enum Stretching {
     Abandoned,
 }
 
-/// Delegates everything but [`Platform::stretch`].
-pub(super) struct LoadPlatform {
-    pub(super) native: Arc<dyn Platform>,
+/// Applies a [`Stretching`].
+pub(super) struct StretchHooks {
     pub(super) stretching: Stretching,
     pub(super) hold_time: Duration,
 }
@@ -63,54 +61,25 @@ async fn run_default_profile(oprf_output: OprfOutput) {
     drop(end.await);
 }
 
-impl Platform for LoadPlatform {
-    fn get_monotonic_time(&self) -> Duration {
-        self.native.get_monotonic_time()
-    }
-
-    fn get_wall_time(&self) -> Timestamp {
-        self.native.get_wall_time()
-    }
-
-    fn fill_random(&self, bytes: &mut [u8]) {
-        self.native.fill_random(bytes);
-    }
-
-    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
-        self.native.sleep(duration)
-    }
-
-    fn spawn(&self, task: PlatformFuture<()>) {
-        self.native.spawn(task);
-    }
-
+impl PlatformHooks for StretchHooks {
     fn stretch(
         &self,
+        inner: &Arc<dyn Platform>,
         oprf_output: OprfOutput,
         profile: Argon2Profile,
-    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+    ) -> StretchFuture {
         let delay: PlatformFuture<()> = match self.stretching {
             Stretching::Held if self.hold_time.is_zero() => {
-                return self.native.stretch(oprf_output, profile);
+                return inner.stretch(oprf_output, profile);
             }
-            Stretching::Held => self.native.sleep(self.hold_time),
+            Stretching::Held => inner.sleep(self.hold_time),
             Stretching::DefaultProfile => Box::pin(run_default_profile(oprf_output.clone())),
             Stretching::Abandoned => return Box::pin(std::future::ready(Err(ABANDONMENT))),
         };
-        let output = self.native.stretch(oprf_output, profile);
+        let output = inner.stretch(oprf_output, profile);
         Box::pin(async move {
             delay.await;
             output.await
         })
-    }
-
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel> {
-        self.native.open_channel(cluster, operator, node, operation_id)
     }
 }

@@ -3,7 +3,7 @@
 //! The code uses only [`Platform`], so it runs in the simulator and against real test clusters.
 
 mod account;
-mod platform;
+mod stretch_delay;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +21,9 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
 use splitpass_verifier::{ExchangeKey, OfflineVerifier};
 
 use self::account::Account;
-use self::platform::SlowPlatform;
+use self::stretch_delay::StretchDelay;
 use crate::guesser::{Guess, Guesser, SUBSETS};
+use crate::hooks::HookedPlatform;
 use crate::{Clock, Simulation};
 
 /// Accounts that start unregistered, what their owners know, and all operations so far.
@@ -172,8 +173,8 @@ impl Workload {
     /// Runs and records an `action` from [`Self::draw_action`], or a login. Dropping the future
     /// records it as abandoned.
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
-        let platform =
-            Arc::new(SlowPlatform::new(Arc::clone(&caller.platform), caller.stretch_delay));
+        let hooks = StretchDelay { duration: caller.stretch_delay, first_end_time: Arc::default() };
+        let platform = Arc::new(HookedPlatform { inner: Arc::clone(&caller.platform), hooks });
         let mut config = Simulation::build_client_config(&caller.operators);
         config.refresh_at_login = caller.refresh_at_login;
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
@@ -203,7 +204,7 @@ impl Workload {
         operation.has_device_key = had_device_key && has_current_key();
         if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
             // No finish request leaves before the first Argon2 run ends.
-            let stretch_time = platform.get_first_stretch_time().unwrap_or(call_time);
+            let stretch_time = platform.hooks.first_end_time.get().copied().unwrap_or(call_time);
             operation.held_us = (stretch_time - call_time).as_micros() as u64;
             operation.start_us += operation.held_us;
         }

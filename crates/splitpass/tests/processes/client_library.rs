@@ -6,14 +6,14 @@ mod migrate_from_bcrypt;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use splitpass_client::*;
-use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, SigningKey, StretchedOutput};
-use splitpass_protocol::cluster::{NodeAddress, SignUp, parse_registrar_key};
+use splitpass_crypto::SigningKey;
+use splitpass_protocol::cluster::{SignUp, parse_registrar_key};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex, Timestamp};
+use splitpass_sim::hooks::{HookedPlatform, PlatformHooks};
 use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster, wait_until};
 
 use crate::operations::administer;
@@ -35,7 +35,7 @@ struct Crasher {
     next_crash: Mutex<Option<CrashPoint>>,
 }
 
-struct CrashingPlatform(NativePlatform, Arc<Crasher>);
+struct CrashHooks(Arc<Crasher>);
 
 struct CrashingChannel(Box<dyn Channel>, Arc<Crasher>);
 
@@ -55,44 +55,9 @@ impl Crasher {
     }
 }
 
-impl Platform for CrashingPlatform {
-    fn get_monotonic_time(&self) -> Duration {
-        self.0.get_monotonic_time()
-    }
-
-    fn get_wall_time(&self) -> Timestamp {
-        self.0.get_wall_time()
-    }
-
-    fn fill_random(&self, bytes: &mut [u8]) {
-        self.0.fill_random(bytes);
-    }
-
-    fn sleep(&self, duration: Duration) -> PlatformFuture<()> {
-        self.0.sleep(duration)
-    }
-
-    fn spawn(&self, task: PlatformFuture<()>) {
-        self.0.spawn(task);
-    }
-
-    fn stretch(
-        &self,
-        oprf_output: OprfOutput,
-        profile: Argon2Profile,
-    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
-        self.0.stretch(oprf_output, profile)
-    }
-
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel> {
-        let channel = self.0.open_channel(cluster, operator, node, operation_id);
-        Box::new(CrashingChannel(channel, Arc::clone(&self.1)))
+impl PlatformHooks for CrashHooks {
+    fn wrap_channel(&self, channel: Box<dyn Channel>) -> Box<dyn Channel> {
+        Box::new(CrashingChannel(channel, Arc::clone(&self.0)))
     }
 }
 
@@ -125,7 +90,8 @@ async fn request_status(channel: &dyn Channel) -> Result<Vec<u8>, ChannelError> 
 fn start_crashing_cluster(options: ClusterOptions) -> (Arc<Crasher>, Client) {
     let cluster = TestCluster::start_with(options);
     let crasher = Arc::new(Crasher { cluster, next_crash: Mutex::default() });
-    let platform = CrashingPlatform(NativePlatform::new(Default::default()), Arc::clone(&crasher));
+    let inner = Arc::new(NativePlatform::new(Default::default()));
+    let platform = HookedPlatform { inner, hooks: CrashHooks(Arc::clone(&crasher)) };
     let client = Client::new(crasher.cluster.read_cluster(), Arc::new(platform), build_config());
     (crasher, client)
 }
