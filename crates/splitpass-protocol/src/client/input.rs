@@ -122,7 +122,7 @@ impl std::fmt::Debug for Password {
 fn enforce_username_profile(text: &str) -> Option<String> {
     let narrowed = UsernameCaseMapped::new().width_mapping_rule(text).ok()?;
     IdentifierTable.allows(&narrowed).ok()?;
-    // Unlike the library's rule, this maps a final capital sigma as RFC 8265 requires.
+    // Unlike the library's rule, this maps a final capital sigma with toLowerCase(), as RFC 8265 prefers.
     let lowercase = narrowed.to_lowercase();
     let normalized = normalize_nfc(&lowercase)?;
     satisfies_bidi_rule(&normalized).then(|| normalized.to_string())

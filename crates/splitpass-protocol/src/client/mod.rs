@@ -185,7 +185,7 @@ impl Client {
         let build_value = |credential| WriteValue::Register { credential, recovery_key };
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::Registration(grant);
-        self.set_password(new_password, build_value, authority, Some(recovery_code), device).await
+        self.set_password(new_password, &build_value, authority, Some(recovery_code), device).await
     }
 
     /// As [`Self::register`], for a registration that [`build_registration`] has built.
@@ -249,7 +249,7 @@ impl Client {
         let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::Password(&oprf_input);
-        self.set_password(new_password, WriteValue::Change, authority, None, device).await
+        self.set_password(new_password, &WriteValue::Change, authority, None, device).await
     }
 
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
@@ -268,7 +268,7 @@ impl Client {
         let build_value = |credential| WriteValue::Reset { credential, recovery_key };
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::RecoveryKey(&key);
-        self.set_password(new_password, build_value, authority, Some(new_code), device).await
+        self.set_password(new_password, &build_value, authority, Some(new_code), device).await
     }
 
     /// Deletes the account. The username can then be registered under a new subject.
@@ -358,7 +358,7 @@ impl Client {
                 let authority = Authority::Refresh(&handshake, version);
                 let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
                 let result =
-                    client.set_password(new_password, build_value, authority, None, device);
+                    client.set_password(new_password, &build_value, authority, None, device);
                 if let Err(error) = result.await {
                     tracing::debug!(%error, "the credential was not refreshed");
                 }

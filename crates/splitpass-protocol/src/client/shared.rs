@@ -1,6 +1,5 @@
 //! The state that all clones of a client share.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +29,7 @@ struct State {
     next_update_times: [Duration; OPERATOR_COUNT],
     /// The digest of each operator's last document that left nothing to adopt.
     merged_digests: [Option<Digest>; OPERATOR_COUNT],
-    refreshing_accounts: BTreeSet<AccountId>,
+    refreshing_accounts: Vec<AccountId>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
@@ -109,8 +108,10 @@ impl Shared {
     /// Returns `None` if `account`, or too many others, are being refreshed.
     pub fn begin_refresh(self: &Arc<Self>, account: AccountId) -> Option<RefreshGuard> {
         let accounts = &mut self.state.lock().refreshing_accounts;
-        (accounts.len() < MAX_REFRESH_COUNT && accounts.insert(account))
-            .then(|| RefreshGuard(Arc::clone(self), account))
+        (accounts.len() < MAX_REFRESH_COUNT && !accounts.contains(&account)).then(|| {
+            accounts.push(account);
+            RefreshGuard(Arc::clone(self), account)
+        })
     }
 
     pub fn is_refreshing(&self) -> bool {
@@ -144,6 +145,6 @@ impl Drop for TaskGuard {
 
 impl Drop for RefreshGuard {
     fn drop(&mut self) {
-        self.0.state.lock().refreshing_accounts.remove(&self.1);
+        self.0.state.lock().refreshing_accounts.retain(|account| *account != self.1);
     }
 }

@@ -56,7 +56,7 @@ impl Client {
     pub(super) async fn set_password(
         &self,
         NewPassword { username, password, device_key }: NewPassword<'_>,
-        build_value: impl Fn(Credential) -> WriteValue,
+        build_value: &(dyn Fn(Credential) -> WriteValue + Sync),
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
         mut device: Option<&mut DeviceState>,

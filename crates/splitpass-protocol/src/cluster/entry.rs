@@ -1,8 +1,7 @@
 //! One operator's public keys, nodes and shard map.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use litemap::LiteMap;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{
     Digest, Element, PublicSealingKey, PublicSigningKey, VerifyingKey, validate_element,
@@ -64,11 +63,11 @@ pub struct NodeAddress {
 pub struct Operator {
     index: OperatorIndex,
     /// By key epoch.
-    keys: BTreeMap<u32, (PublicKeys, VerifyingKey)>,
+    keys: LiteMap<u32, (PublicKeys, VerifyingKey)>,
     pub(super) forked_keys: ForkedKeys,
     key_epoch: u32,
     oldest_active_epoch: u32,
-    nodes: BTreeMap<NodeId, NodeAddress>,
+    nodes: LiteMap<NodeId, NodeAddress>,
     shard_map: ShardMap,
     shard_map_version: u64,
     pub(super) revision: u64,
@@ -102,7 +101,7 @@ impl Operator {
 
     /// Returns the highest listed epoch. It exceeds [`Self::get_key_epoch`] during a rotation.
     pub fn get_newest_key_epoch(&self) -> u32 {
-        self.keys.last_key_value().map_or(0, |(key_epoch, _)| *key_epoch)
+        self.keys.last().map_or(0, |(key_epoch, _)| *key_epoch)
     }
 
     /// Returns the lowest epoch that is not retired.
@@ -135,7 +134,8 @@ impl Operator {
 
     /// Iterates over the DER root certificates of all epochs that are not retired.
     pub fn iter_tls_roots(&self) -> impl Iterator<Item = &[u8]> {
-        self.keys.range(self.oldest_active_epoch..).map(|(_, (keys, _))| keys.tls_root.as_slice())
+        let active_keys = self.keys.iter().filter(|(epoch, _)| **epoch >= self.oldest_active_epoch);
+        active_keys.map(|(_, (keys, _))| keys.tls_root.as_slice())
     }
 
     /// Returns the number of known keys that the operator added on forked chains.
@@ -149,7 +149,7 @@ impl Operator {
 
     /// Iterates over the nodes in ascending order of identifier.
     pub fn iter_nodes(&self) -> impl ExactSizeIterator<Item = &NodeAddress> {
-        self.nodes.values()
+        self.nodes.as_slice().iter().map(|(_, node)| node)
     }
 
     /// Returns the addresses of the node `id`.
@@ -185,11 +185,11 @@ impl Operator {
     ) -> Result<Self, ClusterError> {
         let mut operator = Self {
             index,
-            keys: BTreeMap::new(),
+            keys: LiteMap::new(),
             forked_keys: ForkedKeys::default(),
             key_epoch: 0,
             oldest_active_epoch: 0,
-            nodes: BTreeMap::new(),
+            nodes: LiteMap::new(),
             shard_map: entry.shard_map.clone(),
             shard_map_version: 0,
             revision: 0,
@@ -274,15 +274,15 @@ impl Operator {
     }
 
     fn put_nodes(&mut self, nodes: &[NodeAddress]) -> Result<(), ClusterError> {
-        let mut new_nodes = BTreeMap::new();
+        let mut new_ids: LiteMap<NodeId, ()> = LiteMap::new();
         for node in nodes {
             ensure_valid!(node.id.0 > 0, "node id 0 is invalid; ids start at 1");
             NodeAddress::split_host_and_port(&node.client_address)?;
             NodeAddress::split_host_and_port(&node.peer_address)?;
-            let duplicate = new_nodes.insert(node.id, node.clone());
+            let duplicate = new_ids.insert(node.id, ());
             ensure_valid!(duplicate.is_none(), "node {} is listed twice", node.id.0);
+            self.nodes.insert(node.id, node.clone());
         }
-        self.nodes.extend(new_nodes);
         Ok(())
     }
 

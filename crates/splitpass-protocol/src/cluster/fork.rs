@@ -3,8 +3,6 @@
 //! Honest nodes that followed that branch hold certificates and claims under those keys, which every
 //! other node must be able to verify. Documents therefore keep the keys of all branches.
 
-use std::collections::BTreeSet;
-
 use splitpass_crypto::{PublicSigningKey, Signature, VerifyingKey};
 
 use super::entry::parse_keys;
@@ -41,8 +39,10 @@ impl ForkedKeys {
     }
 
     /// Returns a value that is equal at two nodes once they have nothing to learn from each other.
-    pub(super) fn summarize(&self) -> Option<BTreeSet<PublicSigningKey>> {
-        (!self.is_full()).then(|| self.keys.iter().map(VerifyingKey::get_public_key).collect())
+    pub(super) fn summarize(&self) -> Option<Vec<PublicSigningKey>> {
+        let mut keys: Vec<_> = self.keys.iter().map(VerifyingKey::get_public_key).collect();
+        keys.sort_unstable();
+        (!self.is_full()).then_some(keys)
     }
 
     fn is_full(&self) -> bool {

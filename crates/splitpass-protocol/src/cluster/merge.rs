@@ -1,7 +1,5 @@
 //! Verification of the chains of updates, and the rule by which a pinned document advances.
 
-use std::collections::BTreeSet;
-
 use borsh::BorshSerialize;
 use splitpass_crypto::Digest;
 
@@ -211,11 +209,13 @@ impl Cluster {
         }
         genesis.settings.validate()?;
         let keys = genesis.operators.each_ref().map(|entry| &entry.keys);
-        ensure_valid!(
-            BTreeSet::from(keys.map(|keys| keys.signing_key)).len() == OPERATOR_COUNT
-                && BTreeSet::from(keys.map(|keys| keys.sealing_key)).len() == OPERATOR_COUNT,
-            "two operators have the same signing_key or sealing_key"
-        );
+        let has_duplicate = (0..OPERATOR_COUNT).any(|offset| {
+            keys[..offset].iter().any(|other| {
+                other.signing_key == keys[offset].signing_key
+                    || other.sealing_key == keys[offset].sealing_key
+            })
+        });
+        ensure_valid!(!has_duplicate, "two operators have the same signing_key or sealing_key");
         let id = genesis.compute_cluster_id();
         let head = Digest(id.0);
         let [first, second, third, fourth, fifth] = OperatorIndex::ALL.map(|index| {
