@@ -1,10 +1,13 @@
 # Security review
 
-This is a language model's review, not an audit. The model wrote none of the reviewed code. It read the source once against
-the invariants of the design and its own knowledge of RFC 9807, RFC 9497, RFC 9496, RFC 9180 and 3HashTDH; it did not have those
-texts open. Nothing here is a proof.
+These are two reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
-## Findings that are fixed
+## First review: up to commit 414c2ef
+
+The model read the source once against the invariants of the design and its own knowledge of RFC 9807, RFC 9497, RFC 9496,
+RFC 9180 and 3HashTDH; it did not have those texts open. Its limits are those of that commit.
+
+### Findings that are fixed
 
 The test of each of findings 1 to 7 failed before its fix.
 
@@ -23,7 +26,7 @@ The test of each of findings 1 to 7 failed before its fix.
 The test of finding 8 also failed first, but it shows only the refusal; the failed takeover was derived from the code. Finding 9
 adds a check that did not exist.
 
-### Finding 1 is an error in the design
+#### Finding 1 is an error in the design
 
 The design removed a successful login's entries "at that version or older". Sealed shares are bound to the account, not to a
 version, and every operator sees each credential: that of a registration that loses a race, of a change that loses one, and of
@@ -37,7 +40,7 @@ the guessed password, and logs in with the same element. The test made 16 of 16 
 | Bind a credential to its instance, or sign the write with its device key | A client deals before it knows the instance, and both change the write formats. |
 | Cover an older version unless a reset replaced it (chosen) | Every other write needs that version's password. The record already lists the last 8 kinds. A stale node waits for its repair, and keeps up to 3 entries after a reset. |
 
-## Retired signing keys: no simple tightening is sound
+### Retired signing keys: no simple tightening is sound
 
 Each option was only reasoned about.
 
@@ -51,7 +54,7 @@ Each option was only reasoned about.
 
 A sound fix signs every record again before a key retires.
 
-## Limits that remain
+### Limits that remain
 
 All were derived from the code, and none was run.
 
@@ -67,7 +70,7 @@ All were derived from the code, and none was run.
 - **A client seals to the keys that it knows** unless three operators report another `cluster.json`.
 - **An operator that was replaced without its old keys** refuses dormant accounts and answers for unknown ones.
 
-## Examined, with no finding
+### Examined, with no finding
 
 | Area | Checked |
 |---|---|
@@ -81,8 +84,97 @@ All were derived from the code, and none was run.
 | Protocol | Admission, rollback of entries, clocks, acceptor rules, adoption, grants, resets, approvals, fencing, merging of `cluster.json` |
 | Verifier and setup | Token encoding, audience, times and proof; ceremony, proposals, backup, file modes |
 
-## Not examined
+### Not examined
 
 The store beyond its `unsafe` block; the command line; the WebAssembly crate, JavaScript SDK and example application; the
 metrics port; deployment files; dependencies; the generated machine code and any timing measurement; the numeric values of
 curve and hash constants, which the test vectors cover; and all code added after commit 414c2ef.
+
+## Second review: up to commit 83a8aee
+
+The model read all of `node/login` and `client/login` again, compared `splitpass-crypto` with the specifications, read every
+`unsafe` block, judged five test changes, and read each later change to logins, keys, cryptography, Unicode handling and the
+history checker.
+
+### Findings
+
+"Test" means that the named test failed before the fix. The others were derived from the code.
+
+| | Who or what | Effect | Outcome |
+|---|---|---|---|
+| 10 | Any user with an account | Learns whether any other username exists, at no cost to a guess limit. `Confirm` skipped the signatures for a known attempt, but read the account that the unsigned statement named. | Fixed. Test: `unsigned_confirmation_of_own_attempt_does_not_reveal_another_account` |
+| 11 | One operator, with a competing registration | A handshake opened at the losing state of a version finished after convergence, and honest operators signed for the winner's account | Fixed: a handshake binds the credential's digest. Test: `handshake_does_not_finish_after_another_state_replaced_its_version` |
+| 12 | One operator that sheds load | Every retry replaced the timestamp, so with one operator down and one 1.5 s slow, three honest ones never completed a login | Fixed. Test: `shedding_operator_does_not_discard_the_answers_of_a_slow_third` |
+| 13 | The PRECIS library | `ΝΙΚΟΣ` and `Νικος` were two accounts, and right-to-left names with an inner vowel mark were refused. Found by comparison with `precis-i18n` 1.1.3. | Fixed |
+| 14 | A faulty client | Operators committed a record with an invalid client public key, which RFC 9807 forbids | Fixed |
+| 15 | A holder of three retired keys | A record under forked keys that named active epochs raised no alarm for retired keys | Fixed. Test: `a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm` |
+| 16 | One operator | Seven forked keys added seven signature checks to each of its honest certificates, permanently | Fixed for records: the listed key is tried first |
+| 17 | The checker | Three throttled retries and one wrong password excused the throttling of a device key | Fixed. The model's test failed; `device_key_is_throttled_only_by_the_owners_attempts` now has the case. |
+| 18 | The checker | Any `conflict` passed | Fixed, except within 20 s of a login, whose refresh no history records. Test: `conflict_needs_a_competing_write` |
+| 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |
+
+### The guess limit and the client's reactions
+
+The model found no uncounted guess beyond the stated limit of two certified states, and no reaction of the client that depends on
+the password before three operators' answers open one envelope.
+
+| Change after the first review | Why it frees no guess |
+|---|---|
+| A refresh reuses its login's `KE1` | It is evaluated without an entry only where that element is confirmed for the current version, and one element tests one password. RFC 9807 draws a new `KE1` for each session; here the operator's key share is new, and the context binds the purpose. |
+| A retry across a refresh moves its entry | The entry stays and can no longer be rolled back. A refresh needs the password of the version that it replaces. |
+| The start of a committed write is refused | Nothing is evaluated. |
+| An attempt confirmed at another version must reserve first | It only delays an evaluation, which still counts. |
+| `Throttled` carries the version tag | A reservation already gave the same tag for free. |
+| An entry keeps its proof's public key | A merge never turns a valid proof into an invalid one, so a source of a rebuild can only add to the count. |
+
+A correct password can still be refused in these ways, all derived from the code:
+
+- Two colluding liars make four answers consistent. The client then rejects 100 ms after the third reply, without the slowest
+  honest operator.
+- Two liars and one operator down give `invalid_credentials` at the timeout.
+- Three malicious or stale operators that throttle the current device key under one old tag give `throttled`, with no `sync`.
+- Two liars can cause ten Argon2id runs in one login, which on a slow device can outlast the timeout.
+
+### The specifications
+
+| Specification | Text that was read | Compared |
+|---|---|---|
+| RFC 9807 | Its last draft, `draft-irtf-cfrg-opaque-18`. The published text was not available. | Envelope, masking, fake records, preamble, key schedule, 3DH, configurations, implementation and security considerations |
+| RFC 9497 | The authors' source after draft 21. The published text was not available. | Context string, `DeriveKeyPair`, `Blind`, `Finalize`, the ristretto255 suite, input limits |
+| RFC 9180 | The authors' source after draft 12 | The SIMD back end's labeled KDF, DHKEM, key schedule, `DeriveKeyPair` and zero check |
+| RFC 8265 | The RFC, sections 3 and 4 | Both profiles, and the order of their rules |
+
+The vectors of RFC 9807 and RFC 9497 pass. Besides findings 13 and 14 and the differences in `docs/cryptography.md`:
+
+- The default Argon2id profile has 64 MiB. RFC 9807 recommends 2 GiB where an application has no profile of its own.
+- The checks for a zero scalar in `DeriveKeyPair` and for the identity in `Blind` are omitted. Each case has probability 2^-252.
+- An OPRF input may have 65,535 bytes, one more than RFC 9497 allows. No password gives such an input.
+- Passwords admit characters that OpaqueString does not. Usernames admit only those of Unicode 6.3.
+
+The table of password characters was checked against Python's Unicode 14.0 and Node.js's 17.0: it has every character of 14.0
+except control and private-use ones, and none of the 92 later ones that normalization affects.
+
+### `unsafe`
+
+No finding. The blocks are the eight entries to the SIMD back end, its intrinsics, four transmutes and one assembly block, two
+calls in its tests, `setsockopt`, the listener's registration, and opening LMDB. `FixedBaseTable` is the only vector type that
+leaves the SIMD module, and none of its methods does.
+
+### Test changes
+
+| Change | As strict as before? |
+|---|---|
+| `change_acknowledged_by_three_holds_at_every_subset` runs with L = 100 | Yes, for revocation: it requires `invalid_credentials` and `ok`, and a higher limit only keeps `throttled` from hiding a result. It also passed 12 of 12 runs with L = 12. |
+| `proof_of_an_old_password_does_not_cover_a_guess_at_the_new_one` sends its start twice | Yes. The assertion is the same, and fails unless the second start is evaluated. |
+| `fast_liar_blocks_one_login_but_not_the_next` delays two operators by 2 s, later 4 s, instead of 0.5 s | Yes. The client now waits longer, and a new test requires a success with a shorter delay. |
+| `wrong_password_after_a_proven_lie_is_reported_with_five_answers_or_at_the_timeout` | **No.** It no longer requires `unavailable` for a correct password with two liars and one operator down. That follows a deliberate change of the client, which the threat model states. |
+| The fault harness's outdated clients lag 16 s | **No.** It hid a defect: a client did not ask other nodes when an account's owners were gone. The replacement, any version that still reaches three operators, is as strict as availability allows. |
+| In 40% of the seeds, owners use no wrong password and abandon nothing | A trade. Those seeds excuse fewer refusals, and test neither old passwords nor abandoned writes on purpose. |
+
+The checker's new rules on expiry, held handshakes and rejections excuse nothing beyond the threat model's limits, except for
+findings 18 and 19.
+
+### Not examined
+
+The 3HashTDH paper; the SIMD arithmetic, which the first review read; Paxos and recovery beyond the rule for lost partitions; the
+store, command line, SDK and deployment files; dependencies, among them the `unsafe` code of `argon2-rust`; and timing.
