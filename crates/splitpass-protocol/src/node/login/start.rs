@@ -70,6 +70,13 @@ struct Snapshot {
     epochs: Epochs,
 }
 
+/// The class that a request's reserve proof grants under the keys of one version.
+#[derive(Clone, Copy)]
+struct Verification {
+    version: u64,
+    class: Class,
+}
+
 enum Decision {
     Admitted(Admission),
     NeedsProof,
@@ -174,18 +181,16 @@ impl Start<'_> {
 
     /// Obtains room, verifying the request's proof and waiting only if there is none without.
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
-        let mut has_unverified_proof = request.reserve_proof.is_some();
-        let mut proved_version = None;
+        let mut verification = None;
         let mut may_wait = true;
         loop {
-            let (snapshot, decision) =
-                self.decide(request, proved_version, has_unverified_proof, may_wait)?;
+            let (snapshot, decision) = self.decide(request, verification, may_wait)?;
             match decision {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
                     let proof = Proof::new(request, &snapshot.record).resolve(&self.attempt);
-                    proved_version = (proof == Proof::Valid).then_some(snapshot.record.version);
-                    has_unverified_proof = false;
+                    let class = if proof == Proof::Valid { Class::Owner } else { Class::Open };
+                    verification = Some(Verification { version: snapshot.record.version, class });
                 }
                 Decision::Wait(receiver) => {
                     may_wait = false;
@@ -202,19 +207,20 @@ impl Start<'_> {
     fn decide(
         &mut self,
         request: &StartRequest,
-        proved_version: Option<u64>,
-        has_unverified_proof: bool,
+        verification: Option<Verification>,
         may_wait: bool,
     ) -> Result<(Snapshot, Decision), Refusal> {
         let (node, account, limits) = (self.node, &self.account, &self.limits);
         let guard = node.lock_account(account);
         let epochs = guard.check_epochs(request.epochs)?;
         let record = credential::load_record(node, account)?;
+        // A write may have replaced the keys while the start waited.
+        let verification = verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
         let applicant = Applicant {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
-            class: if proved_version == Some(record.version) { Class::Owner } else { Class::Open },
+            class: verification.map_or(Class::Open, |it| it.class),
             is_claim: request.claim_reservation,
             // The attempt proved another version's password, so its client may have finished.
             needs_reservation: confirmed_version.is_some(),
@@ -238,7 +244,7 @@ impl Start<'_> {
             if let Some(admission) = queue.admit(&applicant, &log, limits, now) {
                 return Ok(Decision::Admitted(admission));
             }
-            if has_unverified_proof {
+            if request.reserve_proof.is_some() && verification.is_none() {
                 return Ok(Decision::NeedsProof);
             }
             match admission::compute_retry_delay(node, &applicant, &log, limits) {

@@ -51,6 +51,29 @@ fn liar_and_a_stale_operator_that_throttles_do_not_turn_the_password_into_a_wron
 }
 
 #[test]
+fn proof_is_verified_again_if_the_key_changes_while_its_start_waits() {
+    let fixture = Fixture::new(7);
+    let simulation = &fixture.simulation;
+    simulation.partition(&[ALL[0].into()]);
+    let mut device = DeviceState::default();
+    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    fixture.block_on(reset).expect("four operators are connected");
+    // These are recent, so a start without a valid proof waits for room.
+    fixture.add_attempts(OPEN_LIMIT);
+    let mut owner = fixture.prepare_guess(PASSWORD);
+    owner.add_device_proof(&device.device_key.expect("a reset keeps the device key"));
+    let repair = async {
+        simulation.sleep(SECOND / 10).await;
+        simulation.network.heal();
+        let mut other = fixture.prepare_guess("wrong");
+        other.request.sync = true;
+        other.request_evaluations(&ALL[..1]).await
+    };
+    let (results, _) = fixture.block_on(join(owner.request_evaluations(&ALL[..1]), repair));
+    assert!(results[0].is_ok(), "{results:?}");
+}
+
+#[test]
 fn outdated_device_key_is_followed_by_the_recovery_code_while_an_operator_is_stale() {
     let fixture = Fixture::new(3);
     let mut device = DeviceState::default();
