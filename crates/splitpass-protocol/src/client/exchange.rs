@@ -21,6 +21,8 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 /// The time after which an unanswered request is sent again. It doubles with each repetition.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the time until a client notices that a silent operator is reachable again.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(320);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -108,7 +110,9 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         let now = self.get_time();
         let status = &mut self.statuses[operator.to_offset()];
         let timeout = match status {
-            Status::Outstanding { timeout, due_time, .. } if *due_time <= now => 2 * *timeout,
+            Status::Outstanding { timeout, due_time, .. } if *due_time <= now => {
+                MAX_REQUEST_TIMEOUT.min(2 * *timeout)
+            }
             _ => REQUEST_TIMEOUT,
         };
         self.request_count += 1;

@@ -240,6 +240,20 @@ fn reservations_without_a_quorum_are_released_and_never_claimed() {
 }
 
 #[test]
+fn lost_request_is_repeated_within_five_seconds_however_long_the_outage() {
+    let fixture = Fixture::new(15);
+    let client = fixture.configure_client(|config| config.timeout = 6 * TIMEOUT);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let recovery_time = scheduler.get_elapsed_time() + 18 * SECOND;
+    fixture.delay_requests(move |operator, _| {
+        delay_if(operator >= 3 && scheduler.get_elapsed_time() < recovery_time, NEVER)
+    });
+    let (result, duration) = fixture.log_in_with(&client, PASSWORD, None);
+    result.unwrap();
+    assert!(duration < 23 * SECOND, "{duration:?}");
+}
+
+#[test]
 fn retry_after_is_when_three_operators_have_room() {
     let fixture = Fixture::new(12);
     fixture.edit_replies(|operator, reply| {
