@@ -20,7 +20,6 @@ const STATEMENT: [u8; 500] = [5; 500];
 const VOTE: [u8; 200] = [6; 200];
 
 struct Operator {
-    index: OperatorIndex,
     exchange_key: Arc<ExchangeKey>,
     signing_key: Arc<SigningKey>,
     verifying_key: VerifyingKey,
@@ -43,11 +42,10 @@ impl Cluster {
         let mut rng = ChaCha20Rng::seed_from_u64(0);
         let credential = deal_credential(&mut rng)?;
         let mut operators = Vec::new();
-        for (index, share) in OperatorIndex::ALL.into_iter().zip(&credential.shares) {
+        for share in &credential.shares {
             let (signing_key, symmetric_key) =
                 (SigningKey::generate(&mut rng), SymmetricKey::generate(&mut rng));
             operators.push(Operator {
-                index,
                 exchange_key: Arc::new(ExchangeKey::generate(&mut rng)),
                 verifying_key: VerifyingKey::parse(&signing_key.get_public_key())?,
                 signing_key: Arc::new(signing_key),
@@ -157,7 +155,6 @@ impl Operator {
         let jobs = collect_results(logins.len(), |index| {
             let ke1 = *logins[index].get_ke1();
             let element = ke1.get_blinded_element().0;
-            black_box(FakeCredential::derive(&self.symmetric_key, &ACCOUNT_ID, self.index));
             black_box(self.symmetric_key.compute_mac("version tag", &[&OPRF_CONTEXT, &element]));
             black_box(compute_digest("attempt id", &[&CLUSTER_ID, &ACCOUNT_ID, &element]));
             let share = self.symmetric_key.decrypt(&ACCOUNT_ID, &self.stored_share)?;

@@ -9,9 +9,7 @@ use sha2::{Digest as _, Sha512};
 use crate::secret::{expand_seed, redact_debug};
 use crate::share::Polynomials;
 use crate::wire::{concatenate, get_array};
-use crate::{
-    Digest, OpaqueRecord, OperatorIndex, PublicSigningKey, Share, SymmetricKey, compute_digest,
-};
+use crate::{OpaqueRecord, OperatorIndex, PublicSigningKey, Share, SymmetricKey, compute_digest};
 
 // Both public keys are hashed to the curve, so nobody knows their discrete logarithms. Neither is
 // ever sent to a client, so all fake credentials can share them.
@@ -35,8 +33,6 @@ pub struct FakeCredential {
     pub share: Share,
     /// A record whose client private key nobody knows.
     pub record: OpaqueRecord,
-    /// A pseudorandom substitute for the credential's digest, equal on all operators.
-    pub digest: Digest,
 }
 
 redact_debug!(FakeCredential);
@@ -48,15 +44,13 @@ impl FakeCredential {
     }
 
     /// Derives the credential of `account_id` with one HMAC, one key stream and no group operation.
-    ///
-    /// To keep the timing of real and unknown accounts equal, call this for both.
     pub fn derive(
         enumeration_key: &SymmetricKey,
         account_id: &[u8],
         operator: OperatorIndex,
     ) -> Self {
         let seed = enumeration_key.derive("splitpass-v1 fake-credential", &[account_id]);
-        let mut stream = expand_seed::<256>(seed.expose_secret());
+        let mut stream = expand_seed::<224>(seed.expose_secret());
         // The group order is 2^252 + 2^124.4, so 252 bits are uniform to within 2^-127.
         let polynomials = Polynomials(std::array::from_fn(|index| {
             stream[32 * index + 31] &= 0x0f;
@@ -64,8 +58,7 @@ impl FakeCredential {
         }));
         Self {
             share: polynomials.compute_share(operator),
-            record: OpaqueRecord(concatenate(&[&*CLIENT_PUBLIC_KEY, &stream[160..224], &[0; 96]])),
-            digest: Digest(*get_array(&*stream, 224)),
+            record: OpaqueRecord(concatenate(&[&*CLIENT_PUBLIC_KEY, &stream[160..], &[0; 96]])),
         }
     }
 }

@@ -130,9 +130,7 @@ fn fake_credential_interpolates_but_opens_no_envelope() {
     let answers = get_answers(&outputs, [0, 1, 2]);
     assert!(get_answers(&outputs, [3, 4]).iter().all(|other| is_on_polynomial(&answers, *other)));
     assert_eq!(open_envelope(&login, &answers).unwrap_err(), CryptoError::InvalidEnvelope);
-    assert!(
-        fakes.iter().all(|fake| (fake.record, fake.digest) == (fakes[0].record, fakes[0].digest))
-    );
+    assert!(fakes.iter().all(|fake| fake.record == fakes[0].record));
     assert!(VerifyingKey::parse(&FakeCredential::get_device_key()).is_ok());
 
     // The public keys do not depend on the enumeration key, so its holders have no private key.
