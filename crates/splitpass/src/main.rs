@@ -23,7 +23,7 @@ use clap::{Parser, Subcommand};
 
 /// See `journal/node-cpu.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Password login in which any three of five independent operators log a user in.
 #[derive(Parser)]
