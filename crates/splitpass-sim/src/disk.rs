@@ -205,6 +205,10 @@ impl Store for Disk {
         .boxed()
     }
 
+    fn wait_for_sync_start(&self, _: LogPosition) -> BoxFuture<'static, ()> {
+        std::future::ready(()).boxed()
+    }
+
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()> {
         std::future::ready(()).boxed()
     }

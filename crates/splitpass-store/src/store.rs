@@ -153,6 +153,10 @@ impl Store for DiskStore {
         self.engine.log.wait_until_durable(position.0)
     }
 
+    fn wait_for_sync_start(&self, position: LogPosition) -> BoxFuture<'static, ()> {
+        self.engine.log.wait_for_sync_start(position.0)
+    }
+
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()> {
         let engine = Arc::downgrade(&self.engine);
         async move {

@@ -97,6 +97,11 @@ pub trait Store: Send + Sync + 'static {
         position: LogPosition,
     ) -> BoxFuture<'static, Result<(), StoreError>>;
 
+    /// Requests that the batches up to `position` become durable, and completes once the sync that
+    /// covers them is about to begin, or cannot. It promises nothing: it lets the callers of one
+    /// sync compute together while they would otherwise wait for the disk.
+    fn wait_for_sync_start(&self, position: LogPosition) -> BoxFuture<'static, ()>;
+
     /// Completes when the store has room for bulk writes. Rebuilds and imports wait for it before
     /// each batch, so that they never make [`Store::write`] fail for a login.
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()>;

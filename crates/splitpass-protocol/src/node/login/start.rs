@@ -261,8 +261,8 @@ impl Start<'_> {
         Ok((snapshot, decision))
     }
 
-    /// Evaluates first and records afterwards, so that an invalid `KE1`, or a client that leaves
-    /// while its job is queued, writes nothing.
+    /// Records the attempt, and evaluates while the disk syncs it, so that the starts of one group
+    /// commit form one batch. An invalid `KE1` rolls its entry back.
     async fn evaluate(
         &mut self,
         request: StartRequest,
@@ -286,11 +286,12 @@ impl Start<'_> {
             cluster_id: self.cluster.get_id().0,
             seed: Zeroizing::new(environment.generate_bytes()),
         };
-        let output = (environment.evaluate(job).await)
-            .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
         let position = self.record_attempt(key, class, timestamp, proof, *epochs)?;
+        self.node.store.wait_for_sync_start(position).await;
+        let output = (environment.evaluate(job).await)
+            .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         self.node.store.wait_until_durable(position).await?;
         // The entry's lifetime covers only an answer that leaves while its context is fresh.
         check_freshness(self.node, timestamp, &self.limits)?;
