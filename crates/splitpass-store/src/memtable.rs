@@ -17,7 +17,7 @@ pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(crate) struct Memtable {
-    tables: [BTreeMap<Key, Option<Vec<u8>>>; Table::ALL.len()],
+    tables: [BTreeMap<Key, Option<Box<[u8]>>>; Table::ALL.len()],
     memory_bytes: usize,
 }
 
@@ -34,8 +34,10 @@ impl Memtable {
     /// Applies `mutation`. Without `needs_tombstone`, a deletion leaves no trace.
     pub(crate) fn apply_mutation(&mut self, mutation: Mutation, needs_tombstone: bool) {
         let Mutation { table, key, value } = mutation;
-        let get_row_bytes = |value: &Option<Vec<u8>>| {
-            ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::capacity)
+        // An encoder's buffer is several times as large as an attempt's row.
+        let value = value.map(Vec::into_boxed_slice);
+        let get_row_bytes = |value: &Option<Box<[u8]>>| {
+            ROW_OVERHEAD_BYTES + key.len() + value.as_deref().map_or(0, <[u8]>::len)
         };
         let rows = &mut self.tables[table as usize];
         let previous_value = if value.is_some() || needs_tombstone {
