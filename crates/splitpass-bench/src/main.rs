@@ -4,12 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use splitpass_allocator as _;
 use splitpass_bench::{audit, chaos, check, load, preload, report};
 use splitpass_compare::node;
-
-/// The allocator that nodes use.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Load generator and benchmarks for Splitpass.
 ///

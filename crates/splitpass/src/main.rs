@@ -20,10 +20,7 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-/// See `journal/node-cpu.md`.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+use splitpass_allocator as _;
 
 /// Password login in which any three of five independent operators log a user in.
 #[derive(Parser)]
