@@ -4,7 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select};
+use futures::future::{join_all, join3, select};
+use splitpass_history::Action;
 use splitpass_protocol::OperatorIndex;
 
 use super::{GUESSING_DURATION, Scenario};
@@ -16,7 +17,7 @@ impl Scenario {
     pub(super) async fn run_clients(&self) {
         let owners = join_all((0..self.draw_range(2..=6)).map(|_| self.run_owner()));
         let guessers = join_all((0..self.draw_range(0..=3)).map(|_| self.run_guesser()));
-        join(owners, guessers).await;
+        join3(owners, guessers, self.run_stale_operator_client()).await;
     }
 
     /// Finds each account's password, then uses it on each subset of three honest operators.
@@ -70,6 +71,43 @@ impl Scenario {
                 self.simulation.scheduler.kill(driver.process);
             }
             self.sleep_randomly(0.01, 8.0).await;
+        }
+    }
+
+    /// Changes the guessed account's password during an operator's fault. Right after the fault it
+    /// logs in with the new device key through that operator, which may still be stale.
+    async fn run_stale_operator_client(&self) {
+        let is_enabled = self.draw_bool(0.5);
+        while is_enabled && self.is_active() {
+            self.sleep_randomly(0.05, 1.0).await;
+            let operator = OperatorIndex::ALL[self.draw_range(0..OperatorIndex::ALL.len())];
+            let is_faulty = || self.is_faulty[operator.to_offset()].get();
+            if !is_faulty() || self.malicious_operators.contains(&operator) {
+                continue;
+            }
+            self.run_first_account_action(&OperatorIndex::ALL, |it| {
+                matches!(it, Action::Change { .. })
+            })
+            .await;
+            while is_faulty() {
+                self.sleep_randomly(0.002, 0.2).await;
+            }
+            let subsets: Vec<_> = SUBSETS.iter().filter(|it| it.contains(&operator)).collect();
+            let subset = subsets[self.draw_range(0..subsets.len())];
+            self.run_first_account_action(subset, |it| !it.is_write()).await;
+        }
+    }
+
+    /// Runs a valid action that satisfies `predicate`, if the account's state allows one.
+    async fn run_first_account_action(
+        &self,
+        operators: &[OperatorIndex],
+        predicate: fn(&Action) -> bool,
+    ) {
+        let caller = self.build_caller(self.simulation.create_client_driver(), operators);
+        let mut actions = (0..20).map(|_| self.workload.draw_valid_action(0, &*caller.platform));
+        if let Some(action) = actions.find(predicate) {
+            self.workload.run_action(caller, 0, action).await;
         }
     }
 

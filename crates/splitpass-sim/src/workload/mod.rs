@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use rand::{Rng, RngExt as _};
+use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Operation, Outcome, PasswordId, Report};
 use splitpass_protocol::client::{
     Client, ClientError, DeviceState, Platform, PlatformRng, RecoveryCode, Session, SessionRequest,
@@ -212,7 +213,8 @@ impl Workload {
         outcome
     }
 
-    /// Tests one wrong password at three random operators, and records it.
+    /// Tests one wrong password at three random operators, and records it. Half of the guesses have a
+    /// false reserve proof.
     pub async fn run_guess(
         &self,
         cluster: Arc<Cluster>,
@@ -221,7 +223,11 @@ impl Workload {
     ) {
         let operators =
             SUBSETS.choose(&mut PlatformRng(&*platform)).expect("there are ten subsets");
-        let guess = self.prepare_guess(cluster, platform, account);
+        let has_proof = PlatformRng(&*platform).random_bool(0.5);
+        let mut guess = self.prepare_guess(cluster, platform, account);
+        if has_proof {
+            guess.add_device_proof(&SigningKey::from_seed(&[1; 32]));
+        }
         self.run_prepared_guess(guess, account, operators, false).await;
     }
 
