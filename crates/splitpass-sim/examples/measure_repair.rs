@@ -148,7 +148,7 @@ fn measure_writes(simulation: &Simulation, phase: &str, records: &[Record], traf
             let response = futures::future::select(simulation.network.send(call), timeout);
             simulation.scheduler.spawn(ProcessId::ROOT, response.map(drop).boxed());
         }
-        simulation.block_on(simulation.sleep(WRITE_INTERVAL));
+        simulation.advance_time(WRITE_INTERVAL);
     }
     let write_count = records.len() as u32;
     let adopted_counts: Vec<_> = (simulation.list_nodes().into_iter())

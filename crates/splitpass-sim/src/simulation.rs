@@ -105,6 +105,11 @@ impl Simulation {
         self.scheduler.block_on(future)
     }
 
+    /// Runs all tasks for `duration`.
+    pub fn advance_time(&self, duration: Duration) {
+        self.block_on(self.sleep(duration));
+    }
+
     /// Completes after `duration` of virtual time.
     pub async fn sleep(&self, duration: Duration) {
         self.scheduler.sleep(duration).await;

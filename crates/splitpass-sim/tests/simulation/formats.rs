@@ -50,7 +50,7 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
     let names = simulation.list_nodes();
     names.iter().for_each(|name| simulation.crash(*name));
     simulation.set_cluster(Arc::new(Cluster::from_json(&read_text("cluster.json")).unwrap()));
-    simulation.block_on(simulation.sleep(Duration::from_secs(120)));
+    simulation.advance_time(Duration::from_secs(120));
     for name in &names {
         let keys = OperatorKeys::from_file_text(&read_text(&format!("{}.key", name.operator)));
         simulation.set_keys(&Arc::new(keys.unwrap()));

@@ -6,4 +6,5 @@ mod formats;
 mod harness;
 mod login;
 mod recovery;
+mod support;
 mod writes;

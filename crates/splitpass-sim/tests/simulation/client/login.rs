@@ -268,14 +268,18 @@ fn retry_after_is_when_three_operators_have_room() {
     );
 }
 
-#[test]
-fn operator_that_missed_a_rebuild_joins_a_quorum_with_the_rebuilt_one() {
-    let fixture = Fixture::new(13);
-    fixture.partition(&[get_name(1)]);
+fn rebuild_fifth_operator(fixture: &Fixture) {
     fixture.wipe(get_name(5));
     fixture.start(get_name(5));
     let rebuilt = fixture.get_node(get_name(5));
     assert!(fixture.block_on(fixture.wait_until(12 * TIMEOUT, || rebuilt.is_ready())));
+}
+
+#[test]
+fn operator_that_missed_a_rebuild_joins_a_quorum_with_the_rebuilt_one() {
+    let fixture = Fixture::new(13);
+    fixture.partition(&[get_name(1)]);
+    rebuild_fifth_operator(&fixture);
     let client = fixture.create_client_through(&[1, 4, 5]);
     let session = fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
     let Epochs(epochs) = session.certified.statement.epochs;
@@ -288,10 +292,7 @@ fn two_operators_that_lie_about_epochs_do_not_block_three_that_need_reconciling(
     for lie in [[0, 0, 9, 0, 0], [0, 0, 9, 9, 9], [7, 8, 0, 0, 1]] {
         let fixture = Fixture::new(14);
         fixture.partition(&[get_name(3)]);
-        fixture.wipe(get_name(5));
-        fixture.start(get_name(5));
-        let rebuilt = fixture.get_node(get_name(5));
-        assert!(fixture.block_on(fixture.wait_until(12 * TIMEOUT, || rebuilt.is_ready())));
+        rebuild_fifth_operator(&fixture);
         fixture.edit_replies(move |operator, reply| {
             if operator <= 2 {
                 reply.result = Err(Refusal::StaleEpochs(Epochs(lie)));

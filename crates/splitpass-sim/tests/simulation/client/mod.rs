@@ -22,11 +22,11 @@ use splitpass_protocol::message::{Evaluation, Reply, Request, Response, StartReq
 use splitpass_protocol::{AccountId, OperatorIndex};
 use splitpass_sim::{Host, NetworkConditions, NodeName, Simulation, SimulationConfig};
 
-const USERNAME: &str = "alice";
+use crate::support::{SECOND, USERNAME, create_client, get_name};
+
 const PASSWORD: &str = "correct horse";
 const NEW_PASSWORD: &str = "battery staple";
 const ROUND_TRIP: Duration = Duration::from_millis(20);
-const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than every simulation in this module.
 const NEVER: Duration = Duration::from_secs(1_000_000);
@@ -101,10 +101,6 @@ impl Fixture {
         self.intercept(get_delay, |_, _| {});
     }
 
-    fn advance_time(&self, duration: Duration) {
-        self.block_on(self.sleep(duration));
-    }
-
     /// Returns the output of `future` and the virtual time that it took.
     fn measure<T>(&self, future: impl Future<Output = T>) -> (T, Duration) {
         let start_time = self.scheduler.get_elapsed_time();
@@ -125,8 +121,7 @@ impl Fixture {
     }
 
     fn create_client_through(&self, operators: &[u8]) -> Client {
-        let operators: Vec<_> = operators.iter().map(|index| get_name(*index).operator).collect();
-        self.create_client_for(&operators)
+        create_client(self, operators)
     }
 
     fn configure_client(&self, edit: impl FnOnce(&mut ClientConfig)) -> Client {
@@ -157,10 +152,6 @@ impl Fixture {
         };
         self.requests.lock().iter().filter_map(get_start).collect()
     }
-}
-
-fn get_name(operator: u8) -> NodeName {
-    NodeName::new(operator, 1)
 }
 
 fn delay_if(condition: bool, delay: Duration) -> Duration {

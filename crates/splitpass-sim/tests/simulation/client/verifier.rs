@@ -145,7 +145,7 @@ fn new_and_running_verifiers_reject_retired_keys_with_two_operators_down() {
         matches!(error, Some(VerifyError::Signature(SignatureError::RetiredKeyEpoch(..))))
     };
     assert!(is_retired(&unused));
-    fixture.block_on(fixture.sleep(MAX_CLUSTER_AGE / 2));
+    fixture.advance_time(MAX_CLUSTER_AGE / 2);
     assert!(is_retired(&running));
 }
 
@@ -156,11 +156,11 @@ fn running_verifier_accepts_new_keys_and_works_without_operators() {
     verify_session(&fixture, &verifier, &fixture.log_in(PASSWORD).0.unwrap()).unwrap();
     fixture.rotate_keys();
     let session = fixture.log_in_with(&fixture.create_client(), PASSWORD, None).0.unwrap();
-    fixture.block_on(fixture.sleep(Duration::from_secs(1)));
+    fixture.advance_time(Duration::from_secs(1));
     verify_session(&fixture, &verifier, &session).unwrap();
 
     (1..=5).for_each(|operator| fixture.pause(get_name(operator)));
-    fixture.block_on(fixture.sleep(MAX_CLUSTER_AGE));
+    fixture.advance_time(MAX_CLUSTER_AGE);
     verify_session(&fixture, &verifier, &session).unwrap();
     let start_time = fixture.scheduler.get_elapsed_time();
     verify_session(&fixture, &verifier, &session).unwrap();

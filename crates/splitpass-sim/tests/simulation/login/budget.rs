@@ -228,12 +228,7 @@ fn owner_logs_in_while_a_botnet_keeps_the_account_throttled() {
 #[test]
 fn rebuild_leaves_the_reserved_part_to_the_owner() {
     let fixture = Fixture::new(15);
-    // Every operator holds other attempts, each with a false proof.
-    for operator in ALL.iter().cycle().take(5 * OPEN_LIMIT) {
-        let mut guess = fixture.prepare_guess("wrong");
-        guess.add_device_proof(&SigningKey::from_seed(&[1; 32]));
-        fixture.block_on(guess.request_evaluations(&[*operator]));
-    }
+    fixture.add_attempts_with_false_proofs();
     fixture.rebuild(ALL[0]);
     assert!(fixture.count_attempts()[0] >= 3 * OPEN_LIMIT);
     ALL[3..].iter().for_each(|operator| fixture.simulation.crash((*operator).into()));

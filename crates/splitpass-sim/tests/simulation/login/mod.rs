@@ -22,10 +22,10 @@ use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_sim::guesser::{Guess, Guesser, SUBSETS, Verdict};
 use splitpass_sim::{Simulation, SimulationConfig};
 
-const USERNAME: &str = "alice";
+use crate::support::{SECOND, USERNAME};
+
 const PASSWORD: &str = "correct horse";
 const ALL: [OperatorIndex; OPERATOR_COUNT] = OperatorIndex::ALL;
-const SECOND: Duration = Duration::from_secs(1);
 
 /// The default L.
 const LIMIT: usize = 12;
@@ -59,7 +59,7 @@ impl Fixture {
         let (client, mut device) = (simulation.create_client(), DeviceState::default());
         let receipt =
             simulation.block_on(client.register(USERNAME, PASSWORD, None, Some(&mut device)));
-        simulation.block_on(simulation.sleep(SECOND));
+        simulation.advance_time(SECOND);
         let cluster = simulation.get_cluster();
         Self {
             account: AccountId::derive(cluster.get_id(), USERNAME),
@@ -77,7 +77,7 @@ impl Fixture {
     }
 
     fn sleep(&self, duration: Duration) {
-        self.block_on(self.simulation.sleep(duration));
+        self.simulation.advance_time(duration);
     }
 
     fn get_time(&self) -> Duration {
@@ -157,6 +157,15 @@ impl Fixture {
     fn add_attempts(&self, count: usize) {
         for _ in 0..count {
             self.block_on(self.prepare_guess("wrong").request_evaluations(&ALL));
+        }
+    }
+
+    /// Fills each operator's open part with other attempts, each with a false reserve proof.
+    fn add_attempts_with_false_proofs(&self) {
+        for operator in ALL.iter().cycle().take(OPERATOR_COUNT * OPEN_LIMIT) {
+            let mut guess = self.prepare_guess("wrong");
+            guess.add_device_proof(&SigningKey::from_seed(&[1; 32]));
+            self.block_on(guess.request_evaluations(&[*operator]));
         }
     }
 

@@ -1,7 +1,6 @@
 //! The owner's part of the guess limit at stale and rebuilt operators.
 
 use futures::future::join;
-use splitpass_crypto::SigningKey;
 use splitpass_protocol::client::{ClientError, DeviceState};
 use splitpass_sim::malicious::{Behavior, Coalition};
 
@@ -105,11 +104,7 @@ fn replaced_device_key_is_throttled_at_once_by_three_current_operators() {
 #[test]
 fn false_proofs_from_before_a_change_do_not_fill_the_reserved_part_after_a_rebuild() {
     let fixture = Fixture::new(5);
-    for operator in ALL.iter().cycle().take(5 * OPEN_LIMIT) {
-        let mut guess = fixture.prepare_guess("wrong");
-        guess.add_device_proof(&SigningKey::from_seed(&[1; 32]));
-        fixture.block_on(guess.request_evaluations(&[*operator]));
-    }
+    fixture.add_attempts_with_false_proofs();
     let mut device =
         DeviceState { device_key: Some(fixture.device_key.clone()), ..DeviceState::default() };
     let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, Some(&mut device));

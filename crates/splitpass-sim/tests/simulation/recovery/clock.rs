@@ -8,14 +8,14 @@ const HOUR_MS: i64 = 3_600_000;
 
 async fn is_throttling(simulation: &Simulation, operator: u8) -> bool {
     let mut guess = prepare_guess(simulation);
-    guess.request.timestamp = simulation.get_node(name_node(operator)).get_time();
+    guess.request.timestamp = simulation.get_node(get_name(operator)).get_time();
     matches!(send_guess(&mut guess, operator).await, Err(Refusal::Throttled { .. }))
 }
 
 /// Returns how far the node's time is from the true time.
 fn measure_error(simulation: &Simulation, operator: u8) -> Duration {
     let true_time = simulation.create_client_driver().clock.get_wall_time();
-    simulation.get_node(name_node(operator)).get_time().abs_diff(true_time)
+    simulation.get_node(get_name(operator)).get_time().abs_diff(true_time)
 }
 
 #[test]
@@ -24,12 +24,12 @@ fn step_stops_evaluations_until_two_peers_confirm_the_time() {
         let simulation = &start_with_account(1);
         simulation.block_on(async {
             crash_nodes(simulation, &[3, 4, 5]);
-            simulation.get_clock(name_node(1)).set_wall_offset(offset_ms);
+            simulation.get_clock(get_name(1)).set_wall_offset(offset_ms);
             assert!(is_refusing(simulation, 1).await);
             simulation.sleep(MINUTE).await;
             assert!(is_refusing(simulation, 1).await, "one peer confirmed the time");
 
-            simulation.start(name_node(3));
+            simulation.start(get_name(3));
             simulation.sleep(5 * SECOND).await;
             assert!(measure_error(simulation, 1) < SECOND / 10);
             assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
@@ -41,10 +41,10 @@ fn step_stops_evaluations_until_two_peers_confirm_the_time() {
 fn restart_does_not_end_the_wait_for_confirmation() {
     let simulation = &start_with_account(2);
     simulation.block_on(async {
-        simulation.partition(&[name_node(1)]);
-        simulation.get_clock(name_node(1)).set_wall_offset(HOUR_MS);
+        simulation.partition(&[get_name(1)]);
+        simulation.get_clock(get_name(1)).set_wall_offset(HOUR_MS);
         simulation.sleep(5 * SECOND).await;
-        simulation.restart(name_node(1));
+        simulation.restart(get_name(1));
         simulation.sleep(MINUTE).await;
         assert!(is_refusing(simulation, 1).await);
         simulation.network.heal();
@@ -60,14 +60,14 @@ fn step_frees_no_attempt_even_at_all_five_operators() {
         simulation.block_on(async {
             exhaust_guesses(simulation, &[1, 2, 3]).await;
             for operator in 1..=stepped_count {
-                simulation.get_clock(name_node(operator)).set_wall_offset(2 * HOUR_MS);
+                simulation.get_clock(get_name(operator)).set_wall_offset(2 * HOUR_MS);
             }
             simulation.sleep(MINUTE).await;
             assert!(is_throttling(simulation, 1).await);
             // The time follows a majority of the operators, and no minority.
             assert_eq!(measure_error(simulation, 1) > MINUTE, stepped_count >= 3);
 
-            simulation.restart(name_node(1));
+            simulation.restart(get_name(1));
             simulation.sleep(MINUTE).await;
             assert!(is_throttling(simulation, 1).await);
         });
@@ -79,13 +79,13 @@ fn step_during_downtime_frees_no_attempt() {
     let simulation = &start_with_account(4);
     simulation.block_on(async {
         exhaust_guesses(simulation, &[1, 2, 3]).await;
-        simulation.crash(name_node(1));
+        simulation.crash(get_name(1));
         // One peer with the same wrong clock is not enough.
         for operator in [1, 2] {
-            simulation.get_clock(name_node(operator)).set_wall_offset(2 * HOUR_MS);
+            simulation.get_clock(get_name(operator)).set_wall_offset(2 * HOUR_MS);
         }
-        simulation.partition(&[name_node(1)]);
-        simulation.start(name_node(1));
+        simulation.partition(&[get_name(1)]);
+        simulation.start(get_name(1));
         simulation.sleep(MINUTE).await;
         assert!(is_throttling(simulation, 1).await);
         simulation.network.heal();
@@ -105,7 +105,7 @@ fn downtime_counts_once_two_peers_agree_with_the_wall_clock() {
         start_nodes(simulation, &[1, 2]);
         simulation.sleep(10 * SECOND).await;
         assert!(is_throttling(simulation, 1).await);
-        simulation.start(name_node(3));
+        simulation.start(get_name(3));
         simulation.sleep(10 * SECOND).await;
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
     });
@@ -120,12 +120,12 @@ fn suspended_node_does_not_evaluate_a_context_from_before_the_suspension() {
             simulation.sleep(10 * MINUTE - SECOND).await;
             send_guess(&mut guess, 1).await
         };
-        let ((), result) = join(simulation.suspend(name_node(1), 10 * MINUTE), late_request).await;
+        let ((), result) = join(simulation.suspend(get_name(1), 10 * MINUTE), late_request).await;
         assert!(matches!(result, Err(Refusal::NotReady(_))), "{result:?}");
         simulation.wait_until_ready().await;
         assert_eq!(send_guess(&mut guess, 1).await, Err(Refusal::ClockSkew));
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
-        assert_eq!(get_statistics(simulation, name_node(1)).takeover_count, 0);
+        assert_eq!(get_statistics(simulation, get_name(1)).takeover_count, 0);
     });
 }
 
@@ -133,10 +133,10 @@ fn suspended_node_does_not_evaluate_a_context_from_before_the_suspension() {
 fn paused_process_answers_at_once_without_peers() {
     let simulation = &start_with_account(7);
     simulation.block_on(async {
-        simulation.pause(name_node(1));
+        simulation.pause(get_name(1));
         simulation.sleep(10 * MINUTE).await;
-        simulation.partition(&[name_node(1)]);
-        simulation.resume(name_node(1));
+        simulation.partition(&[get_name(1)]);
+        simulation.resume(get_name(1));
         assert!(!is_refusing(simulation, 1).await);
     });
 }

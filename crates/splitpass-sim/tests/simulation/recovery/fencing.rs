@@ -52,12 +52,12 @@ fn replaced_node_completes_no_quorum_of_votes() {
     let simulation = &start_with_account(2);
     simulation.block_on(async {
         replace_unreachable_node(simulation).await;
-        simulation.partition(&[name_node(4), name_node(5)]);
+        simulation.partition(&[get_name(4), get_name(5)]);
         redirect_to_old_node(simulation, |call| {
             matches!(decode_peer_call(call), Some((_, PeerRequest::Write(_))))
         });
         assert_eq!(change_password(simulation, &[2, 3, 4]).await, "outcome_unknown");
-        assert_eq!(count_rows(simulation, name_node(2), Table::Instances), 1);
+        assert_eq!(count_rows(simulation, get_name(2), Table::Instances), 1);
         assert_eq!(log_in(simulation, &[2, 3, 4], OLD_PASSWORD).await, "ok");
     });
 }
@@ -69,7 +69,7 @@ fn replaced_node_completes_no_acknowledgement() {
         replace_unreachable_node(simulation).await;
         // Operators 2, 3 and 4 decide. The client hears that from 2, 3 and the old node only, which
         // leaves the new node, 4 and 5 possibly on the old password.
-        let old = name_node(1);
+        let old = get_name(1);
         simulation.network.set_interceptor(move |network, call| {
             let is_write = matches!(
                 (call.source, decode(&call.request)),
@@ -96,7 +96,7 @@ fn handshake_that_began_before_the_takeover_is_not_finished() {
     let simulation = &start_with_account(4);
     simulation.block_on(async {
         // The login begins at the old node, 2 and 3. Its second round is delayed by the takeover.
-        let (scheduler, old) = (Arc::clone(&simulation.scheduler), name_node(1));
+        let (scheduler, old) = (Arc::clone(&simulation.scheduler), get_name(1));
         simulation.network.set_interceptor(move |network, call| {
             use splitpass_protocol::message::Request::Finish;
             match decode_peer_call(&call) {
@@ -122,7 +122,7 @@ fn handshake_that_began_before_the_takeover_is_not_finished() {
 #[test]
 fn returning_node_stops_serving_and_deletes_its_records() {
     let simulation = &start_with_account(5);
-    let old = name_node(1);
+    let old = get_name(1);
     simulation.block_on(async {
         replace_unreachable_node(simulation).await;
         simulation.network.clear_interceptor();
@@ -136,7 +136,7 @@ fn returning_node_stops_serving_and_deletes_its_records() {
 #[test]
 fn second_process_with_the_same_node_number_does_not_take_the_partitions_back() {
     let simulation = &start_with_account(6);
-    let name = name_node(1);
+    let name = get_name(1);
     simulation.block_on(async {
         let old_image = simulation.get_disk(name).copy_image();
         simulation.wipe(name);

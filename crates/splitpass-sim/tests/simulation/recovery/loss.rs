@@ -5,13 +5,13 @@ use splitpass_protocol::node::recovery::LOSS_CONSENT_LIFETIME;
 use super::*;
 
 fn wipe_nodes(simulation: &Simulation, operators: &[u8]) {
-    operators.iter().for_each(|&operator| simulation.wipe(name_node(operator)));
+    operators.iter().for_each(|&operator| simulation.wipe(get_name(operator)));
     start_nodes(simulation, operators);
 }
 
 fn accept_loss(simulation: &Simulation, operators: &[u8]) {
     for &operator in operators {
-        assert_eq!(simulation.get_node(name_node(operator)).accept_data_loss(), 4);
+        assert_eq!(simulation.get_node(get_name(operator)).accept_data_loss(), 4);
     }
 }
 
@@ -19,7 +19,7 @@ fn accept_loss(simulation: &Simulation, operators: &[u8]) {
 async fn assert_no_rebuild(simulation: &Simulation) {
     simulation.sleep(2 * MINUTE).await;
     for operator in 1..=3 {
-        assert_eq!(simulation.get_node(name_node(operator)).list_served_partitions(), []);
+        assert_eq!(simulation.get_node(get_name(operator)).list_served_partitions(), []);
     }
 }
 
@@ -37,7 +37,7 @@ fn rebuild_needs_the_consent_of_every_operator_that_lacks_the_partition() {
         operators.rotate_left(seed as usize % 3);
         simulation.block_on(async {
             wipe_nodes(simulation, &operators);
-            assert_eq!(simulation.get_node(name_node(4)).accept_data_loss(), 0);
+            assert_eq!(simulation.get_node(get_name(4)).accept_data_loss(), 0);
             accept_loss(simulation, &operators[..2]);
             assert_no_rebuild(simulation).await;
 
@@ -54,16 +54,16 @@ fn rebuild_needs_the_consent_of_every_operator_that_lacks_the_partition() {
 fn rebuild_waits_for_every_operator_and_keeps_the_writes_and_attempts_that_one_holds() {
     let simulation = &start_with_account(1);
     simulation.block_on(async {
-        simulation.crash(name_node(4));
+        simulation.crash(get_name(4));
         assert_eq!(change_password(simulation, &[1, 2, 5]).await, "ok");
         exhaust_guesses(simulation, &[1, 2, 5]).await;
-        simulation.crash(name_node(5));
+        simulation.crash(get_name(5));
         wipe_nodes(simulation, &[1, 2, 3]);
-        simulation.start(name_node(4));
+        simulation.start(get_name(4));
         accept_loss(simulation, &[1, 2, 3]);
         assert_no_rebuild(simulation).await;
 
-        simulation.start(name_node(5));
+        simulation.start(get_name(5));
         simulation.wait_until_ready().await;
         assert_eq!(log_in(simulation, &[1, 2, 3], "wrong").await, "throttled");
         simulation.sleep(70 * MINUTE).await;
@@ -77,9 +77,9 @@ fn one_backup_restores_what_all_five_operators_have_lost() {
     for backup_operator in 1..=5 {
         let simulation = &start_with_account(backup_operator.into());
         simulation.block_on(async {
-            let image = simulation.get_disk(name_node(backup_operator)).copy_image();
-            (1..=5).for_each(|operator| simulation.wipe(name_node(operator)));
-            simulation.replace_disk(name_node(backup_operator), image, StoreOrigin::Suspect);
+            let image = simulation.get_disk(get_name(backup_operator)).copy_image();
+            (1..=5).for_each(|operator| simulation.wipe(get_name(operator)));
+            simulation.replace_disk(get_name(backup_operator), image, StoreOrigin::Suspect);
             start_nodes(simulation, &[1, 2, 3, 4, 5]);
             accept_loss(simulation, &[1, 2, 3, 4, 5]);
             simulation.wait_until_ready().await;
@@ -103,7 +103,7 @@ fn consent_expires_and_does_not_apply_to_a_later_loss() {
         // Operator 1 is fenced without a restart, and then lacks the partitions again.
         simulation.sleep(5 * SECOND).await;
         let cluster = simulation.get_cluster();
-        let operator = name_node(1).operator;
+        let operator = get_name(1).operator;
         let claim = recovery::Claim {
             operator,
             node: NodeId(1),
@@ -120,7 +120,7 @@ fn consent_expires_and_does_not_apply_to_a_later_loss() {
         wipe_nodes(simulation, &[2, 3]);
         accept_loss(simulation, &[2, 3]);
         let request = splitpass_protocol::encoding::encode(&PeerRequest::Recovery(request));
-        simulation.get_node(name_node(1)).handle_peer_request(operator, &request).await;
+        simulation.get_node(get_name(1)).handle_peer_request(operator, &request).await;
         assert_no_rebuild(simulation).await;
     });
 }

@@ -22,37 +22,29 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_sim::guesser::{Guess, Guesser};
 use splitpass_sim::{Call, Host, NodeName, Simulation, SimulationConfig};
 
-const USERNAME: &str = "alice";
+use crate::support::{
+    SECOND, USERNAME, create_client, decode_peer_call, drop_peer_requests, get_name,
+};
+
 const OLD_PASSWORD: &str = "old password";
 const NEW_PASSWORD: &str = "new password";
 /// The attempts that one operator admits without a device key, at the default `guess_limit`.
 const PUBLIC_ATTEMPT_COUNT: usize = 8;
-const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Returns the first node of `operator`.
-fn name_node(operator: u8) -> NodeName {
-    NodeName::new(operator, 1)
-}
-
 fn crash_nodes(simulation: &Simulation, operators: &[u8]) {
-    operators.iter().for_each(|&operator| simulation.crash(name_node(operator)));
+    operators.iter().for_each(|&operator| simulation.crash(get_name(operator)));
 }
 
 fn start_nodes(simulation: &Simulation, operators: &[u8]) {
-    operators.iter().for_each(|&operator| simulation.start(name_node(operator)));
-}
-
-fn create_client(simulation: &Simulation, operators: &[u8]) -> Client {
-    let operators: Vec<_> = operators.iter().map(|&index| name_node(index).operator).collect();
-    simulation.create_client_for(&operators)
+    operators.iter().for_each(|&operator| simulation.start(get_name(operator)));
 }
 
 /// Starts a cluster in which all five operators hold [`USERNAME`] with [`OLD_PASSWORD`].
 fn start_with_account(seed: u64) -> Simulation {
     let simulation = Simulation::new(seed);
     simulation.block_on(register_account(&simulation, USERNAME));
-    simulation.block_on(simulation.sleep(5 * SECOND));
+    simulation.advance_time(5 * SECOND);
     simulation
 }
 
@@ -94,7 +86,7 @@ fn prepare_guess(simulation: &Simulation) -> Guess {
 }
 
 async fn send_guess(guess: &mut Guess, operator: u8) -> Result<StartResponse, Refusal> {
-    guess.request_evaluations(&[name_node(operator).operator]).await.remove(0)
+    guess.request_evaluations(&[get_name(operator).operator]).await.remove(0)
 }
 
 async fn is_refusing(simulation: &Simulation, operator: u8) -> bool {
@@ -107,25 +99,6 @@ fn count_rows(simulation: &Simulation, name: NodeName, table: Table) -> usize {
 
 fn get_statistics(simulation: &Simulation, name: NodeName) -> recovery::RecoveryStatistics {
     simulation.get_node(name).get_recovery_statistics()
-}
-
-/// Returns the sender and the request if `call` is between nodes.
-fn decode_peer_call(call: &Call) -> Option<(NodeName, PeerRequest)> {
-    let Host::Node(sender) = call.source else { return None };
-    Some((sender, decode(&call.request).expect("nodes send valid requests")))
-}
-
-/// Drops the requests between nodes for which `is_dropped(sender, receiver, request)` holds.
-fn drop_peer_requests(
-    simulation: &Simulation,
-    is_dropped: impl Fn(NodeName, NodeName, &PeerRequest) -> bool + Send + Sync + 'static,
-) {
-    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
-        Some((sender, request)) if is_dropped(sender, call.destination, &request) => {
-            pending().boxed()
-        }
-        _ => network.transmit(call),
-    });
 }
 
 /// Signs `change` to the entry of `operator`. Only nodes and clients that start later know it.

@@ -19,7 +19,7 @@ fn move_account(seed: u64) -> (Simulation, Arc<Cluster>, [NodeName; 5]) {
     let previous_owners = OperatorIndex::ALL.map(|operator| {
         add_node(&simulation, NodeName { operator, id: NodeId(3) }, &[3]);
         simulation.block_on(simulation.wait_until_ready());
-        simulation.block_on(simulation.sleep(5 * SECOND));
+        simulation.advance_time(5 * SECOND);
         NodeName { operator, id: first_cluster.get_owner(operator, partition).id }
     });
     (simulation, first_cluster, previous_owners)

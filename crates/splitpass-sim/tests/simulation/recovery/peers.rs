@@ -50,11 +50,11 @@ fn tamper_with_heartbeats(
 
 /// Returns a claim in the name of operator 1, signed with the keys of `signer`.
 fn sign_claim(simulation: &Simulation, signer: u8, epoch: u32) -> SignedClaim {
-    let NodeName { operator, id } = name_node(1);
+    let NodeName { operator, id } = get_name(1);
     let partitions = PartitionRange { first: Partition(0), last: Partition(3) };
     let claim = Claim { operator, node: id, partitions, epoch, nonce: [0; 16] };
     let signature =
-        simulation.get_keys(name_node(signer).operator).sign(&simulation.get_cluster(), &claim);
+        simulation.get_keys(get_name(signer).operator).sign(&simulation.get_cluster(), &claim);
     SignedClaim { claim, signature }
 }
 
@@ -64,15 +64,14 @@ async fn send_request(
     request: recovery::PeerRequest,
 ) -> RecoveryResult {
     let bytes = encode(&PeerRequest::Recovery(request));
-    let node = simulation.get_node(name_node(receiver));
-    decode(&node.handle_peer_request(name_node(sender).operator, &bytes).await)
-        .expect("it is valid")
+    let node = simulation.get_node(get_name(receiver));
+    decode(&node.handle_peer_request(get_name(sender).operator, &bytes).await).expect("it is valid")
 }
 
 /// Requires that operator 1 has served without interruption, under the first epochs.
 async fn assert_undisturbed(simulation: &Simulation) {
     simulation.sleep(MINUTE).await;
-    let statistics = get_statistics(simulation, name_node(1));
+    let statistics = get_statistics(simulation, get_name(1));
     assert_eq!((statistics.served_partition_count, statistics.takeover_count), (4, 0));
     let response = send_guess(&mut prepare_guess(simulation), 2).await.expect("it answers");
     assert_eq!(response.epochs, Epochs::default());
@@ -120,10 +119,10 @@ fn one_epoch_is_granted_to_one_claim_even_across_a_restart() {
         }
     };
     simulation.block_on(async {
-        simulation.partition(&[name_node(2)]);
+        simulation.partition(&[get_name(2)]);
         assert!(is_granted(&first).await);
         assert!(!is_granted(&second).await);
-        simulation.restart(name_node(2));
+        simulation.restart(get_name(2));
         simulation.sleep(2 * SECOND).await;
         assert!(!is_granted(&second).await);
     });
@@ -138,10 +137,10 @@ fn stolen_key_cannot_use_up_the_epochs() {
     };
     simulation.block_on(async {
         announce(Epochs::EXCLUDED - 1).await.expect_err("the epoch is too high");
-        let highest_epoch = simulation.get_node(name_node(2)).get_time().0 / 1000;
+        let highest_epoch = simulation.get_node(get_name(2)).get_time().0 / 1000;
         announce(highest_epoch as u32).await.expect("the epoch is allowed");
         simulation.sleep(20 * SECOND).await;
-        assert_eq!(get_statistics(simulation, name_node(1)).takeover_count, 4);
+        assert_eq!(get_statistics(simulation, get_name(1)).takeover_count, 4);
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
     });
 }
@@ -149,7 +148,7 @@ fn stolen_key_cannot_use_up_the_epochs() {
 #[test]
 fn forged_position_forces_no_rebuild() {
     let simulation = &start_with_account(4);
-    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(name_node(4).operator));
+    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(get_name(4).operator));
     for is_signed_again in [false, true] {
         let (cluster, keys) = (Arc::clone(&cluster), Arc::clone(&keys));
         tamper_with_heartbeats(simulation, move |response| {
@@ -170,7 +169,7 @@ fn forged_position_forces_no_rebuild() {
 fn position_with_a_partition_out_of_range_is_ignored() {
     let simulation = &start_with_account(11);
     // A retired key suffices, because positions verify under every key that was ever listed.
-    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(name_node(1).operator));
+    let (cluster, keys) = (simulation.get_cluster(), simulation.get_keys(get_name(1).operator));
     tamper_with_heartbeats(simulation, move |response| {
         if let Some(signed) = &mut response.position
             && signed.signature.operator.get() == 1
@@ -204,7 +203,7 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
     let response = encode(&RecoveryResult::Ok(PeerResponse::Attempts(vec![forged])));
     simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Recovery(recovery::PeerRequest::ExportAttempts(request))))
-            if call.destination == name_node(4)
+            if call.destination == get_name(4)
                 && request.first_account.get_partition(4) == account.get_partition(4) =>
         {
             futures::future::ready(Ok(response.clone())).boxed()
@@ -212,8 +211,8 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
         _ => network.transmit(call),
     });
     simulation.block_on(async {
-        simulation.wipe(name_node(1));
-        simulation.start(name_node(1));
+        simulation.wipe(get_name(1));
+        simulation.start(get_name(1));
         simulation.wait_until_ready().await;
         simulation.sleep(MINUTE).await;
         let result = send_guess(&mut prepare_guess(simulation), 1).await;
@@ -236,10 +235,10 @@ fn position_from_before_a_rebuild_forces_no_second_one() {
     });
     simulation.block_on(async {
         assert!(simulation.wait_until(MINUTE, || old_position.lock().is_some()).await);
-        simulation.wipe(name_node(1));
-        simulation.start(name_node(1));
+        simulation.wipe(get_name(1));
+        simulation.start(get_name(1));
         simulation.sleep(MINUTE).await;
-        let statistics = get_statistics(simulation, name_node(1));
+        let statistics = get_statistics(simulation, get_name(1));
         assert_eq!((statistics.rollback_count, statistics.takeover_count), (0, 4));
     });
 }
@@ -255,8 +254,8 @@ fn two_peers_cannot_move_the_time() {
         simulation.block_on(async {
             crash_nodes(simulation, &[2, 3]);
             simulation.sleep(10 * MINUTE).await;
-            let true_time = simulation.get_clock(name_node(2)).get_wall_time();
-            assert!(simulation.get_node(name_node(1)).get_time().abs_diff(true_time) < SECOND / 10);
+            let true_time = simulation.get_clock(get_name(2)).get_wall_time();
+            assert!(simulation.get_node(get_name(1)).get_time().abs_diff(true_time) < SECOND / 10);
         });
     }
 }
@@ -274,11 +273,11 @@ fn rebuild_completes_although_one_source_stalls_at_any_request() {
     for is_stalled in stalls {
         let simulation = &start_with_account(7);
         drop_peer_requests(simulation, move |_, to, request| {
-            to == name_node(2) && is_stalled(request)
+            to == get_name(2) && is_stalled(request)
         });
-        simulation.wipe(name_node(1));
-        simulation.start(name_node(1));
-        let is_ready = || simulation.get_node(name_node(1)).is_ready();
+        simulation.wipe(get_name(1));
+        simulation.start(get_name(1));
+        let is_ready = || simulation.get_node(get_name(1)).is_ready();
         assert!(simulation.block_on(simulation.wait_until(10 * SECOND, is_ready)));
         assert_eq!(simulation.block_on(log_in(simulation, &[1, 3, 4], OLD_PASSWORD)), "ok");
     }
@@ -294,8 +293,8 @@ fn sources_that_report_forged_claims_do_not_count() {
         }
     });
     simulation.block_on(async {
-        simulation.wipe(name_node(1));
-        simulation.start(name_node(1));
+        simulation.wipe(get_name(1));
+        simulation.start(get_name(1));
         simulation.sleep(4 * SECOND).await;
         assert!(is_refusing(simulation, 1).await);
         simulation.network.clear_interceptor();
@@ -324,24 +323,24 @@ fn concurrent_updates_of_cluster_json_reach_every_node_and_survive_a_restart() {
     let is_spread = || simulation.list_nodes().into_iter().all(has_both);
     assert!(simulation.block_on(simulation.wait_until(10 * SECOND, is_spread)));
 
-    simulation.block_on(simulation.sleep(2 * SECOND));
-    simulation.restart(name_node(2));
-    assert!(has_both(name_node(2)));
+    simulation.advance_time(2 * SECOND);
+    simulation.restart(get_name(2));
+    assert!(has_both(get_name(2)));
 }
 
 #[test]
 fn update_of_cluster_json_with_another_operators_signature_does_not_spread() {
     let simulation = &start_with_account(10);
-    let (cluster, victim) = (simulation.get_cluster(), name_node(1).operator);
+    let (cluster, victim) = (simulation.get_cluster(), get_name(1).operator);
     let change = OperatorChange::PutNodes(vec![NodeAddress::build_placeholder(victim, NodeId(2))]);
     let update = cluster.propose_operator_change(victim, change);
-    let signatures = vec![simulation.get_keys(name_node(4).operator).sign(&cluster, &update)];
+    let signatures = vec![simulation.get_keys(get_name(4).operator).sign(&cluster, &update)];
     let mut document = cluster.get_document().clone();
     document.operator_updates[0]
         .push(splitpass_protocol::cluster::SignedUpdate { update, signatures });
     let request = recovery::PeerRequest::ExchangeCluster(Box::new(document));
     simulation.block_on(send_request(simulation, (4, 2), request)).expect_err("it is forged");
-    assert_eq!(simulation.get_node(name_node(2)).get_cluster().get_revision(), 0);
+    assert_eq!(simulation.get_node(get_name(2)).get_cluster().get_revision(), 0);
 }
 
 #[test]
@@ -349,14 +348,14 @@ fn requests_peers_and_rows_per_node_do_not_grow_with_the_cluster() {
     // The mean number of requests per node, and the most foreign peers and metadata rows of a node.
     let measure_costs = |node_count| {
         let simulation = &start_large_cluster(node_count);
-        simulation.block_on(simulation.sleep(5 * SECOND));
+        simulation.advance_time(5 * SECOND);
         let receivers = Arc::new(Mutex::new(BTreeMap::<_, Vec<_>>::new()));
         let recorded = Arc::clone(&receivers);
         drop_peer_requests(simulation, move |sender, receiver, _| {
             recorded.lock().entry(sender).or_default().push(receiver);
             false
         });
-        simulation.block_on(simulation.sleep(MINUTE));
+        simulation.advance_time(MINUTE);
         let receivers = receivers.lock();
         let peer_counts = receivers.iter().map(|(sender, receivers)| {
             BTreeSet::from_iter(receivers.iter().filter(|it| it.operator != sender.operator)).len()

@@ -14,7 +14,7 @@ fn assert_change_survives(origin: StoreOrigin, get_image: fn(&Simulation) -> Dis
             let is_stale = |name: NodeName| name.operator.get() >= 4;
             match request {
                 PeerRequest::Repair(_) => {
-                    is_stale(sender) || is_stale(receiver) && sender != name_node(1)
+                    is_stale(sender) || is_stale(receiver) && sender != get_name(1)
                 }
                 PeerRequest::Write(_) => is_stale(receiver),
                 _ => false,
@@ -24,17 +24,17 @@ fn assert_change_survives(origin: StoreOrigin, get_image: fn(&Simulation) -> Dis
         assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
         simulation.sleep(5 * SECOND).await;
 
-        simulation.replace_disk(name_node(1), image, origin);
-        simulation.crash(name_node(2));
+        simulation.replace_disk(get_name(1), image, origin);
+        simulation.crash(get_name(2));
         start_nodes(simulation, &[4, 5, 1]);
         // Operator 1 may pull the record only as part of a takeover, and must not answer before.
         for _ in 0..20 {
             assert_ne!(log_in(simulation, &[1, 4, 5], OLD_PASSWORD).await, "ok");
         }
-        assert_eq!(get_statistics(simulation, name_node(1)).takeover_count, 4);
+        assert_eq!(get_statistics(simulation, get_name(1)).takeover_count, 4);
         assert_eq!(log_in(simulation, &[4, 5, 3], OLD_PASSWORD).await, "unavailable");
 
-        simulation.crash(name_node(3));
+        simulation.crash(get_name(3));
         simulation.network.clear_interceptor();
         simulation.sleep(70 * MINUTE).await;
         assert_eq!(log_in(simulation, &[1, 4, 5], NEW_PASSWORD).await, "ok");
@@ -42,7 +42,7 @@ fn assert_change_survives(origin: StoreOrigin, get_image: fn(&Simulation) -> Dis
 }
 
 fn copy_first_disk(simulation: &Simulation) -> DiskImage {
-    simulation.get_disk(name_node(1)).copy_image()
+    simulation.get_disk(get_name(1)).copy_image()
 }
 
 #[test]
@@ -65,23 +65,23 @@ fn suspect_disk_neither_answers_nor_votes_until_three_peers_are_up() {
     for image in [|_: &_| DiskImage::default(), copy_first_disk] {
         let simulation = &start_with_account(2);
         simulation.block_on(async {
-            simulation.replace_disk(name_node(1), image(simulation), StoreOrigin::Suspect);
+            simulation.replace_disk(get_name(1), image(simulation), StoreOrigin::Suspect);
             crash_nodes(simulation, &[4, 5]);
-            simulation.start(name_node(1));
+            simulation.start(get_name(1));
             simulation.sleep(MINUTE).await;
             // The local checks pass at the second start, but their first result was stored.
-            simulation.restart(name_node(1));
+            simulation.restart(get_name(1));
             simulation.sleep(MINUTE).await;
-            assert!(!simulation.get_node(name_node(1)).is_ready());
+            assert!(!simulation.get_node(get_name(1)).is_ready());
             assert!(is_refusing(simulation, 1).await);
 
             // Operator 4 authorizes a change, but is cut off from the nodes and so does not vote.
-            simulation.partition(&[name_node(4)]);
-            simulation.start(name_node(4));
+            simulation.partition(&[get_name(4)]);
+            simulation.start(get_name(4));
             simulation.sleep(5 * SECOND).await;
             assert_eq!(change_password(simulation, &[2, 3, 4]).await, "outcome_unknown");
-            assert_eq!(count_rows(simulation, name_node(2), Table::Instances), 1);
-            assert_eq!(count_rows(simulation, name_node(1), Table::Instances), 0);
+            assert_eq!(count_rows(simulation, get_name(2), Table::Instances), 1);
+            assert_eq!(count_rows(simulation, get_name(1), Table::Instances), 0);
 
             simulation.network.heal();
             simulation.wait_until_ready().await;
@@ -95,21 +95,21 @@ fn intact_disk_serves_without_peers_and_is_not_rebuilt() {
     let simulation = &start_with_account(3);
     simulation.block_on(async {
         for operator in 1..=5 {
-            simulation.partition(&[name_node(operator)]);
-            simulation.restart(name_node(operator));
+            simulation.partition(&[get_name(operator)]);
+            simulation.restart(get_name(operator));
         }
         simulation.sleep(2 * SECOND).await;
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
         simulation.network.heal();
         simulation.sleep(MINUTE).await;
-        assert_eq!(get_statistics(simulation, name_node(1)).takeover_count, 0);
+        assert_eq!(get_statistics(simulation, get_name(1)).takeover_count, 0);
     });
 }
 
 #[test]
 fn rollback_is_noticed_later_even_if_the_log_has_grown_past_the_signed_position() {
     let simulation = &start_with_account(4);
-    let name = name_node(1);
+    let name = get_name(1);
     simulation.block_on(async {
         let image = copy_first_disk(simulation);
         assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
@@ -159,7 +159,7 @@ fn two_operators_rebuild_at_once_but_three_cannot() {
     for seed in 0..10 {
         let simulation = &start_with_account(seed);
         let wipe_all = |operators: &[u8]| {
-            operators.iter().for_each(|operator| simulation.wipe(name_node(*operator)));
+            operators.iter().for_each(|operator| simulation.wipe(get_name(*operator)));
             start_nodes(simulation, operators);
         };
         simulation.block_on(async {
@@ -186,9 +186,9 @@ fn attempts_survive_a_rebuild_and_expire_on_time() {
         // Of the three sources, only operator 3 holds the attempts.
         exhaust_guesses(simulation, &[1, 2, 3]).await;
         simulation.sleep(30 * MINUTE).await;
-        simulation.crash(name_node(2));
-        simulation.wipe(name_node(1));
-        simulation.start(name_node(1));
+        simulation.crash(get_name(2));
+        simulation.wipe(get_name(1));
+        simulation.start(get_name(1));
         simulation.wait_until_ready().await;
         assert!(is_throttled().await);
         simulation.sleep(29 * MINUTE).await;
@@ -217,14 +217,14 @@ fn chosen_but_uncommitted_write_survives_a_rebuild() {
         assert_eq!(change_password(simulation, &[1, 2, 3]).await, "outcome_unknown");
 
         drop_peer_requests(simulation, |_, _, request| matches!(request, PeerRequest::Write(_)));
-        simulation.wipe(name_node(1));
-        simulation.crash(name_node(2));
+        simulation.wipe(get_name(1));
+        simulation.crash(get_name(2));
         start_nodes(simulation, &[4, 5, 1]);
         simulation.wait_until_ready().await;
         assert_eq!(log_in(simulation, &[1, 3, 4], OLD_PASSWORD).await, "ok");
 
         // The rebuilt node is now the only one that knows the chosen value.
-        simulation.crash(name_node(3));
+        simulation.crash(get_name(3));
         simulation.network.clear_interceptor();
         simulation.sleep(20 * SECOND).await;
         assert_eq!(log_in(simulation, &[1, 4, 5], NEW_PASSWORD).await, "ok");
@@ -234,7 +234,7 @@ fn chosen_but_uncommitted_write_survives_a_rebuild() {
 #[test]
 fn failing_disk_stops_answers_and_loses_nothing() {
     let simulation = &start_with_account(8);
-    let name = name_node(1);
+    let name = get_name(1);
     simulation.block_on(async {
         simulation.get_disk(name).set_failing(true);
         assert!(is_refusing(simulation, 1).await);
@@ -252,7 +252,7 @@ fn failing_disk_stops_answers_and_loses_nothing() {
 #[test]
 fn node_that_reported_ready_stays_complete_after_a_power_loss() {
     for seed in 0..20 {
-        let (simulation, name) = (&Simulation::new(seed), name_node(1));
+        let (simulation, name) = (&Simulation::new(seed), get_name(1));
         simulation.block_on(async {
             simulation.wipe(name);
             simulation.get_disk(name).set_sync_latency(SECOND / 5);
@@ -278,8 +278,8 @@ fn rolled_back_node_asks_reachable_peers_before_its_first_answer() {
             let network = Arc::clone(network);
             scheduler.sleep(delay).then(move |()| network.transmit(call)).boxed()
         });
-        simulation.replace_disk(name_node(1), image, StoreOrigin::Intact);
-        simulation.start(name_node(1));
+        simulation.replace_disk(get_name(1), image, StoreOrigin::Intact);
+        simulation.start(get_name(1));
         assert!(is_refusing(simulation, 1).await);
     });
 }

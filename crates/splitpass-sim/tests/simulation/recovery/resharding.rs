@@ -130,7 +130,7 @@ fn source_crashes_at_every_step() {
 fn operator_grows_and_shrinks_while_another_is_paused() {
     for seed in 0..12 {
         let simulation = &start_with_accounts(seed);
-        simulation.pause(name_node(5));
+        simulation.pause(get_name(5));
         simulation.block_on(run_under_load(simulation, async {
             add_node(simulation, NodeName::new(1, 2), &[1, 2]);
             wait_until_moved(simulation, 2).await;
@@ -138,7 +138,7 @@ fn operator_grows_and_shrinks_while_another_is_paused() {
             wait_until_moved(simulation, 3).await;
         }));
         // Attempts that were open during a transfer were imported, and must not keep counting.
-        simulation.block_on(simulation.sleep(2 * MINUTE));
+        simulation.advance_time(2 * MINUTE);
         assert_eq!(count_rows(simulation, NodeName::new(1, 3), Table::Attempts), 0);
     }
 }
@@ -150,8 +150,8 @@ fn move_is_reverted_at_any_time() {
         simulation.block_on(run_under_load(simulation, async {
             add_node(simulation, NodeName::new(1, 2), &[2]);
             simulation.sleep(Duration::from_millis(delay_ms)).await;
-            assign_partitions(simulation, name_node(1).operator, &[1]);
-            let result = (simulation.get_node(name_node(1)))
+            assign_partitions(simulation, get_name(1).operator, &[1]);
+            let result = (simulation.get_node(get_name(1)))
                 .update_cluster(simulation.get_cluster().get_document());
             result.expect("the document chains");
             simulation.sleep(3 * SECOND).await;

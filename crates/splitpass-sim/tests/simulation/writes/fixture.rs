@@ -3,8 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use futures::FutureExt as _;
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use splitpass_protocol::account::{Credential, WriteValue};
 use splitpass_protocol::client::{
     ClientError, RecoveryCode, Registration, Session, SessionRequest, build_registration,
@@ -18,9 +17,12 @@ use splitpass_protocol::node::write::{Accepted, Ballot, Promise, Proposal, Recor
 use splitpass_protocol::node::{PeerRequest, Table, repair, write};
 use splitpass_protocol::statement::{Authorization, Certified, OperatorSignature, Signable};
 use splitpass_protocol::{AccountId, Epochs, OperatorIndex, Timestamp};
-use splitpass_sim::{Call, Host, NodeName, Simulation, SimulationConfig};
+use splitpass_sim::guesser::SUBSETS;
+use splitpass_sim::{Call, Host, Simulation, SimulationConfig};
 
-pub const USERNAME: &str = "alice";
+pub use crate::support::{USERNAME, get_name, get_operator};
+use crate::support::{create_client, drop_peer_requests};
+
 pub const OLD_PASSWORD: &str = "old password";
 pub const NEW_PASSWORD: &str = "new password";
 pub const OTHER_PASSWORD: &str = "other password";
@@ -46,18 +48,9 @@ impl Deref for Fixture {
     }
 }
 
-pub fn get_operator(operator: u8) -> OperatorIndex {
-    get_name(operator).operator
-}
-
-pub fn get_name(operator: u8) -> NodeName {
-    NodeName::new(operator, 1)
-}
-
 /// Returns the ten sets of three operators.
 pub fn list_quorums() -> Vec<[u8; 3]> {
-    let pairs = (1..=5).flat_map(|first| (first + 1..=5).map(move |second| (first, second)));
-    pairs.flat_map(|(first, second)| (second + 1..=5).map(move |it| [first, second, it])).collect()
+    SUBSETS.map(|subset| subset.map(u8::from)).to_vec()
 }
 
 impl Fixture {
@@ -78,11 +71,6 @@ impl Fixture {
         let outcomes = fixture.submit(&ALL_OPERATORS, &fixture.registration);
         assert_eq!(outcomes, vec![Ok(WriteOutcome::Committed); 5]);
         fixture
-    }
-
-    /// Runs the cluster for `duration`.
-    pub fn advance_time(&self, duration: Duration) {
-        self.block_on(self.sleep(duration));
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -257,14 +245,8 @@ impl Fixture {
         &self,
         is_lost: impl Fn(u8, &PeerRequest) -> bool + Send + Sync + 'static,
     ) {
-        self.network.set_interceptor(move |network, call| {
-            let request = (call.source != Host::Client).then(|| decode(&call.request));
-            match request {
-                Some(Ok(request)) if is_lost(call.destination.operator.get(), &request) => {
-                    pending().boxed()
-                }
-                _ => network.transmit(call),
-            }
+        drop_peer_requests(self, move |_, receiver, request| {
+            is_lost(receiver.operator.get(), request)
         });
     }
 
@@ -292,8 +274,7 @@ impl Fixture {
     }
 
     pub fn log_in(&self, operators: &[u8], password: &str) -> Result<Session, ClientError> {
-        let operators: Vec<_> = operators.iter().copied().map(get_operator).collect();
-        let client = self.create_client_for(&operators);
+        let client = create_client(self, operators);
         self.block_on(client.login(USERNAME, password, &SessionRequest::default(), None))
     }
 
