@@ -45,10 +45,37 @@ Each rule was disabled in turn; the count is of the 15 tests in `cluster::tests`
 | A fork needs more quorum updates, changed to the longest branch | 2 |
 | Distinct signers | 2 |
 
+## Forks that honest nodes have acted on
+
+A superseded or rejected branch took its keys with it, so a commit certificate under one of them verified only at the
+nodes on that branch: no repair, and no rebuild of that partition. The first answer, refusing a replacement that would
+drop keys, let a thief void every proposal. Reading `propose-replacement` showed a second fault: it followed the
+proposer's own head, so a fork that split the others two against two left no three signers.
+
+The options were only reasoned about, except the last.
+
+| Option | Verdict |
+|---|---|
+| Three operators sign each `AddKeys` | Two quorums can share only the forking operator. It needs three of the four peers, and each to remember its endorsement through a lost disk. |
+| Commit to all future signing keys at setup, with a Merkle root | No fork is possible, but one theft of the seed defeats every later rotation. |
+| Each signature carries its key and a certificate by a root key | 96 bytes per signature, a quarter more per record, and a root key that never rotates. |
+| Stop checking an operator's stored signatures after any fork | An accident, such as `rotate prepare` in two copies of a directory, would lower the threshold to two for ever. |
+| Keep the keys of all branches, without a bound | The forger chooses the document's size. |
+| The same with a bound | The forger fills it first. |
+| Keep 8, and then stop checking that operator's stored signatures (chosen) | Whoever reaches the bound holds a key that stays valid for stored statements anyway. |
+
+Three faults of the chosen rule were found while writing and reviewing it:
+
+- A peer could show an outdated node eight regular rotations of an honest operator as forked keys. Keys that continue
+  from the newest listed key therefore do not switch the check off.
+- A forked key verifies under any epoch, so it escaped the alarm for retired keys. The alarm now checks the signature.
+- Forked keys were tried first, which would have added up to seven unbatched verifications to every honest certificate.
+
+A replacement used to take the next key epoch, which a superseded branch may also have used. A credential sealed to the
+thief's key would then have looked current and never been refreshed, so the epoch now jumps.
+
 ## What remains
 
 - An operator that signs two different updates splits the nodes over its own entry until three replace it.
-- A superseded branch takes its key epochs with it. A commit certificate that a thief signed under such an
-  epoch no longer verifies.
 - Two settings proposals with three signatures each, applied at the same moment, fork the settings until a
   further update extends one.

@@ -30,8 +30,9 @@ rotated. All 70,000 logins and 1,400 changes succeeded. `prepare` took 0.1-0.3 s
 `retire` 0.6-1.5 s, mostly waiting for heartbeats.
 
 The run before it reported 44,561 wrong results. The first guess, a fault in the client's switch of 3DH
-keys, was wrong: the load generator's verifier kept the first `cluster.json`. Applications can make the same
-mistake, so the runbook names it.
+keys, was wrong: the load generator's verifier kept the first `cluster.json`. Applications could make the same
+mistake, and worse, go on accepting retired keys, so `Verifier` now updates itself. Failing closed when no operator answers
+was rejected without a trial: the thief of three nodes' old signing keys has their old TLS keys too, and can answer.
 
 ## HPKE keys outlive their epoch
 
@@ -41,6 +42,19 @@ therefore deletes the signing and 3DH keys only; `erase` deletes an HPKE key whe
 The first version of `setup rejoin` started from new keys alone. After a breach, where the old keys still
 exist, that discarded the operator's share of every dormant account, and three such replacements would have
 lost their passwords. It now takes over the old HPKE keys.
+
+## Certificates under retired keys
+
+A first reading concluded that signing every record again before a retirement would let nodes refuse retired keys. It
+does not: the record that matters is the one that the others have not yet seen. All options were only reasoned about.
+
+| Option | Why it fails |
+|---|---|
+| Sign every record again, then refuse the old key | An honest operator that was cut off returns with an acknowledged write that nobody signed again. |
+| Require two operators to vouch for such a record, by an active key or by holding it | It stops one operator with two stolen keys. But two malicious operators could then keep an acknowledged change from ever reaching the two stale ones. |
+| A node refuses the old key once it has compared with all peers | The attacker is a peer, and never completes the comparison. |
+| The same with three peers | The fourth may be the honest operator of the first row. |
+| Adopt it and raise an alarm (chosen) | It prevents nothing, and changes no outcome within the promises. |
 
 ## The key backup
 

@@ -20,10 +20,10 @@ The test of each of findings 1 to 7 failed before its fix.
 | 5 | One source of a rebuild | It displaces an account's attempts with 96 logins of its own, which peers then confirm | Entries that survive a truncation cannot be confirmed | `source_cannot_displace_attempts_with_confirmed_ones` |
 | 6 | A peer with any past signing key of the victim | One heartbeat response crashes the node: a signed position names a partition out of range | The ranges are validated | `position_with_a_partition_out_of_range_is_ignored` |
 | 7 | One operator | Bulk requests on the interactive lane count 8 KiB each: 8,192 responses of 1.3 MB on one connection (calculated) | The connection is closed | `a_bulk_request_is_served_only_on_the_bulk_lane` |
-| 8 | A thief of one operator's keys | A replacement drops the keys that the thief added. Certificates and claims under them no longer verify, so takeovers of their partitions fail | In part: such a replacement is not applied. See below | `a_replacement_that_would_drop_a_listed_key_is_not_applied` |
+| 8 | A thief of one operator's keys | A replacement drops the keys that the thief added. Certificates and claims under them no longer verify, so takeovers of their partitions fail | Documents keep those keys: see [cluster-json-chains.md](cluster-json-chains.md) | `cluster::tests::forks`, `writes::keys` |
 | 9 | One operator, at setup | Unequal contributions give honest operators unequal enumeration keys, so their version tags never agree | `setup finish` prints a fingerprint to compare | `unequal_contributions_give_unequal_fingerprints` |
 
-The test of finding 8 also failed first, but it shows only the refusal; the failed takeover was derived from the code. Finding 9
+Finding 9
 adds a check that did not exist.
 
 #### Finding 1 is an error in the design
@@ -52,7 +52,7 @@ Each option was only reasoned about.
 | Tighten records alone | A forged promise, with an expired authorization, makes honest acceptors sign the value with current keys. |
 | Have three peers vouch for such a record | A rebuild must accept a write that only one of its three sources holds. |
 
-A sound fix signs every record again before a key retires.
+Signing every record again does not help either: see [key-rotation.md](key-rotation.md).
 
 ### Limits that remain
 
@@ -61,9 +61,6 @@ All were derived from the code, and none was run.
 - **Two certified states for one version** share that version's attempts. One operator that holds a username can create them, and
   free guesses at one with logins to the other until repair converges. Every round raises the conflict alarm. A fix would put the
   credential's digest into tokens and confirmations.
-- **Keys that are not on the final chain.** If an operator forks its chain, or adds keys while its replacement spreads, honest nodes
-  can hold certificates, claims and promises that others cannot verify. Takeovers of those partitions then fail, and no command
-  repairs that. The runbook has the other four exclude the operator's traffic first.
 - **A malicious operator can exhaust a peer's memory, processor and audit log.** The bounds are per connection (64 MiB, 640
   connections), and a decoded message can be about 70 times its encoding. Without a certificate, 512 idle connections to the peer
   port block new peer connections.

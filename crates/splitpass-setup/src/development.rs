@@ -55,7 +55,7 @@ impl Placement {
     /// Parses lines of the form `OPERATOR HOST`, one per node. `#` starts a comment.
     pub fn parse_hosts(text: &str) -> Result<Self> {
         let mut hosts: [Vec<String>; OPERATOR_COUNT] = Default::default();
-        for (line_number, line) in (1..).zip(text.lines()) {
+        for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
             let content = line.split('#').next().unwrap_or_default();
             let mut add_node = || match content.split_whitespace().collect::<Vec<_>>()[..] {
                 [] => Ok(()),

@@ -82,7 +82,7 @@ fn dev_lays_out_a_cluster_for_other_hosts() {
             "dev --init-only --dir out --hosts hosts --node-template template --partitions 64";
         run_command(build_command(&[]).args(line.split(' ')).current_dir(&directory), "")
     };
-    let hosts = "\u{feff}# operator host\r\n1 a.invalid\r\n1\tb.invalid\r\n\r\n2 b.invalid\n3 c.invalid\n4 d.invalid\n5 e.invalid";
+    let hosts = "\u{feff}# operator host\r\n1 a.invalid\r\n1\tb.invalid\r\n\r\n2 b.invalid\r3 c.invalid\n4 d.invalid\n5 e.invalid";
     let template = "worker_threads = 3\n[files]\ndata_directory = '../../state/{operator}-{node}'";
     run_dev("1 a.invalid", template).assert_error("operator 2 has no node");
     run_dev("1 a.invalid\n6 b.invalid", template).assert_error("line 2");

@@ -55,6 +55,9 @@ fn rotation_resumes_after_crashes_while_another_operator_is_down() {
         cluster.start_node(1, 1);
         cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
     }
+    wait_until("a login has refreshed the credential", || {
+        fetch_node_status(&cluster, 1)["account_counts_by_key_epoch"]["1"] == 1
+    });
     let entry = cluster.open_operator(1).get_entry().clone();
     assert_eq!((entry.get_revision(), entry.get_oldest_active_epoch()), (3, 1));
     cluster.start_node(5, 1);
