@@ -17,6 +17,8 @@ use crate::{NodeId, OperatorIndex, Partition};
 /// How far a [`OperatorChange::Replace`] advances the revision and the key epoch: further than a
 /// chain of own updates can, so that both exceed those of any branch that it supersedes.
 const REPLACEMENT_STEP: u32 = 10_000;
+/// Bounds the time of verification, because an insertion into the sorted list of nodes is linear.
+const MAX_NODE_COUNT: usize = 4096;
 pub(super) const MAX_TLS_ROOT_BYTES: usize = 4096;
 
 /// What an operator publishes at setup, or after it lost its keys.
@@ -282,6 +284,11 @@ impl Operator {
             let duplicate = new_ids.insert(node.id, ());
             ensure_valid!(duplicate.is_none(), "node {} is listed twice", node.id.0);
             self.nodes.insert(node.id, node.clone());
+            ensure_valid!(
+                self.nodes.len() <= MAX_NODE_COUNT,
+                "operator {} lists more than {MAX_NODE_COUNT} nodes",
+                self.index
+            );
         }
         Ok(())
     }

@@ -214,6 +214,19 @@ fn a_full_chain_can_still_be_replaced() {
 }
 
 #[test]
+fn an_operator_lists_at_most_4096_nodes() {
+    let fixture = Fixture::new(18);
+    let build_node = |id| NodeAddress::build_placeholder(OperatorIndex::ALL[0], NodeId(id));
+    let put_nodes = |cluster: &Cluster, ids: std::ops::RangeInclusive<u16>| {
+        let change = OperatorChange::PutNodes(ids.map(build_node).collect());
+        cluster.change_own_entry(&fixture.keys[0], change)
+    };
+    let error =
+        put_nodes(&put_nodes(&fixture.genesis, 1..=4096).unwrap(), 4097..=4097).unwrap_err();
+    assert!(error.to_string().contains("more than 4096 nodes"), "{error}");
+}
+
+#[test]
 fn retired_keys_sign_nothing_new() {
     let mut fixture = Fixture::new(11);
     let genesis = fixture.genesis.clone();
