@@ -164,8 +164,7 @@ impl ClientLogin {
         randomness: &[u8; 64],
     ) -> Result<Self, CryptoError> {
         let input = OprfInput::new(oprf_input)?;
-        let ephemeral_key =
-            Zeroizing::new(opaque::derive_private_keys(&[get_array(randomness, 32)])[0]);
+        let ephemeral_key = Zeroizing::new(opaque::derive_private_key(get_array(randomness, 32)));
         // The products with the static keys need no answer, and here they occupy idle SIMD lanes.
         let mut batch = GroupBatch::with_capacity(2 + OPERATOR_COUNT);
         let hashed_input = batch.add_base(input.hash_to_group());

@@ -6,7 +6,7 @@ use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::backend::{Base, GroupBatch};
-use crate::opaque::derive_private_keys;
+use crate::opaque::derive_private_key;
 use crate::secret::{draw_bytes, redact_debug};
 use crate::{CryptoError, Element, SymmetricKey, compute_digest};
 
@@ -34,7 +34,7 @@ impl ExchangeKey {
 
     /// Applies RFC 9807's `DeriveDiffieHellmanKeyPair` to `seed`.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let scalar = Zeroizing::new(derive_private_keys(&[seed])[0]);
+        let scalar = Zeroizing::new(derive_private_key(seed));
         let public_key = Element(multiply_generator(&scalar));
         Self { seed: Zeroizing::new(*seed), scalar, public_key }
     }

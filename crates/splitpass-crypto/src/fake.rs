@@ -50,7 +50,7 @@ impl FakeCredential {
         operator: OperatorIndex,
     ) -> Self {
         let seed = enumeration_key.derive("splitpass-v1 fake-credential", &[account_id]);
-        let mut stream = expand_seed::<224>(seed.expose_secret());
+        let mut stream = expand_seed(seed.expose_secret());
         // The group order is 2^252 + 2^124.4, so 252 bits are uniform to within 2^-127.
         let polynomials = Polynomials(std::array::from_fn(|index| {
             stream[32 * index + 31] &= 0x0f;
@@ -58,7 +58,7 @@ impl FakeCredential {
         }));
         Self {
             share: polynomials.compute_share(operator),
-            record: OpaqueRecord(concatenate(&[&*CLIENT_PUBLIC_KEY, &stream[160..], &[0; 96]])),
+            record: OpaqueRecord(concatenate(&[&*CLIENT_PUBLIC_KEY, &stream[160..224], &[0; 96]])),
         }
     }
 }

@@ -42,13 +42,12 @@ impl<'a> Identities<'a> {
     }
 }
 
-/// Applies `DeriveDiffieHellmanKeyPair` to each seed and returns the private keys.
-pub(crate) fn derive_private_keys(seeds: &[&[u8; 32]]) -> Zeroizing<Vec<Scalar>> {
+/// Applies `DeriveDiffieHellmanKeyPair` to `seed` and returns the private key.
+pub(crate) fn derive_private_key(seed: &[u8; 32]) -> Scalar {
     // The RFC increments the final counter byte if the scalar is zero, which has probability 2^-252.
     const INFO: &[u8] = b"\x00\x21OPAQUE-DeriveDiffieHellmanKeyPair\x00";
-    let messages: Vec<_> = seeds.iter().map(|seed| [&seed[..], INFO]).collect();
-    let uniform = expand_messages(&messages, b"DeriveKeyPairOPRFV1-\x00-ristretto255-SHA512");
-    Zeroizing::new(uniform.iter().map(Scalar::from_bytes_mod_order_wide).collect())
+    let uniform = expand_messages(&[[seed, INFO]], b"DeriveKeyPairOPRFV1-\x00-ristretto255-SHA512");
+    Scalar::from_bytes_mod_order_wide(&uniform[0])
 }
 
 /// The RFC's `randomized_password`.
@@ -83,7 +82,7 @@ impl RandomizedPassword {
             add_message(&[nonce, label.as_bytes(), &[1]]);
         })
         .compute_macs(|_| &self.0);
-        let private_key = derive_private_keys(&[get_array(&keys[2], 0)])[0];
+        let private_key = derive_private_key(get_array(&keys[2], 0));
         let public_key = multiply_generator(&private_key);
         let [client, server] = identities.resolve(&public_key, server_key);
         let credentials =

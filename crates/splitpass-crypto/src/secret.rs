@@ -30,9 +30,10 @@ pub(crate) fn draw_scalar(rng: &mut (impl CryptoRng + ?Sized)) -> Zeroizing<Scal
     Zeroizing::new(Scalar::from_bytes_mod_order_wide(&draw_bytes(rng)))
 }
 
-/// Returns the first `N` bytes of the ChaCha20 key stream for `seed` and the zero nonce.
-pub(crate) fn expand_seed<const N: usize>(seed: &[u8; 32]) -> Zeroizing<[u8; N]> {
-    let mut bytes = Zeroizing::new([0; N]);
+/// Returns four blocks of the ChaCha20 key stream for `seed` and the zero nonce. They are computed in
+/// parallel, so fewer would take longer.
+pub(crate) fn expand_seed(seed: &[u8; 32]) -> Zeroizing<[u8; 256]> {
+    let mut bytes = Zeroizing::new([0; 256]);
     ChaCha20::new(seed.into(), &[0; 12].into()).apply_keystream(&mut *bytes);
     bytes
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use curve25519_dalek::Scalar;
 use subtle::ConstantTimeEq;
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::backend::{Base, GroupBatch, Hash};
 use crate::opaque::{self, Identities, Masking, Transcript, offset};
@@ -55,11 +56,19 @@ pub struct ServerHandshake {
     pub(crate) session_key: Zeroizing<Hash>,
 }
 
+/// The random values of one `KE2`.
+#[derive(Zeroize, ZeroizeOnDrop)]
+pub(crate) struct Randomness {
+    pub(crate) masking_nonce: [u8; 32],
+    pub(crate) server_nonce: [u8; 32],
+    pub(crate) ephemeral_key: Scalar,
+}
+
 redact_debug!(StartJob, ServerHandshake);
 
 /// Evaluates the threshold OPRF and generates `KE2` for each job. A failed job affects no other.
 pub fn evaluate_batch(jobs: &[StartJob]) -> Vec<Result<StartOutput, CryptoError>> {
-    let randomness: Vec<_> = jobs.iter().map(|job| expand_seed(&job.seed)).collect();
+    let randomness: Vec<_> = jobs.iter().map(|job| Randomness::expand(&job.seed)).collect();
     evaluate_with_randomness(jobs, &randomness, Identities::default())
 }
 
@@ -73,10 +82,21 @@ impl ServerHandshake {
     }
 }
 
-/// `randomness` is `masking_nonce || server_nonce || server_keyshare_seed` for each job.
+impl Randomness {
+    /// RFC 9807 hashes random bytes to the ephemeral key; reducing them gives the same distribution.
+    fn expand(seed: &[u8; 32]) -> Self {
+        let stream = expand_seed(seed);
+        Self {
+            masking_nonce: *get_array(&*stream, 0),
+            server_nonce: *get_array(&*stream, 32),
+            ephemeral_key: Scalar::from_bytes_mod_order_wide(get_array(&*stream, 64)),
+        }
+    }
+}
+
 pub(crate) fn evaluate_with_randomness(
     jobs: &[StartJob],
-    randomness: &[Zeroizing<[u8; 96]>],
+    randomness: &[Randomness],
     identities: Identities<'_>,
 ) -> Vec<Result<StartOutput, CryptoError>> {
     let sums = compute_elements(jobs, randomness);
@@ -86,13 +106,13 @@ pub(crate) fn evaluate_with_randomness(
 
     let maskings = jobs.iter().zip(randomness).map(|(job, randomness)| Masking {
         key: get_array(&job.record.0, offset::RECORD_MASKING_KEY),
-        nonce: get_array(&**randomness, 0),
+        nonce: &randomness.masking_nonce,
         input: concatenate(&[&job.cluster_id, &job.record.0[offset::RECORD_ENVELOPE..]]),
     });
     let masked_responses = opaque::apply_masks(&maskings.collect::<Vec<_>>());
     let build_message = |index: usize| {
         let [evaluation, key_share, ..] = get_elements(index);
-        let (masking_nonce, nonce) = randomness[index][..64].split_at(32);
+        let Randomness { masking_nonce, server_nonce: nonce, .. } = &randomness[index];
         let masked_response = &masked_responses[index];
         Ke2(concatenate(&[evaluation, masking_nonce, masked_response, nonce, key_share, &[0; 64]]))
     };
@@ -124,15 +144,14 @@ pub(crate) fn evaluate_with_randomness(
 
 fn compute_elements(
     jobs: &[StartJob],
-    randomness: &[Zeroizing<[u8; 96]>],
+    randomness: &[Randomness],
 ) -> Zeroizing<Vec<Option<[u8; 32]>>> {
-    let seeds: Vec<_> = randomness.iter().map(|bytes| get_array(&**bytes, 64)).collect();
-    let ephemeral_keys = opaque::derive_private_keys(&seeds);
     let contexts: Vec<_> = jobs.iter().map(|job| [&job.oprf_context, &job.ke1.0[..32]]).collect();
     let context_hashes = expand_messages(&contexts, CONTEXT_TAG);
 
     let mut batch = GroupBatch::with_capacity((SUM_COUNT + 1) * jobs.len());
-    for ((job, ephemeral_key), hash) in jobs.iter().zip(&*ephemeral_keys).zip(&*context_hashes) {
+    for ((job, randomness), hash) in jobs.iter().zip(randomness).zip(&*context_hashes) {
+        let ephemeral_key = &randomness.ephemeral_key;
         let blinded = batch.add_base(Base::Encoded(*get_array(&job.ke1.0, 0)));
         let context = batch.add_base(Base::Uniform(*hash));
         let key_share = Base::Encoded(*get_array(&job.ke1.0, offset::KE1_KEY_SHARE));

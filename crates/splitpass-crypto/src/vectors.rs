@@ -12,10 +12,10 @@ use rand_core::SeedableRng;
 use serde_json::Value;
 use zeroize::Zeroizing;
 
-use crate::opaque::Identities;
+use crate::opaque::{Identities, derive_private_key};
 use crate::oprf::expand_messages;
 use crate::secret::draw_scalar;
-use crate::server::evaluate_with_randomness;
+use crate::server::{Randomness, evaluate_with_randomness};
 use crate::share::Polynomials;
 use crate::wire::concatenate;
 use crate::*;
@@ -94,8 +94,11 @@ fn check_opaque_vector(vector: &Value) {
     let evaluate = |ke1: Ke1, record: OpaqueRecord| {
         let share = Share { key, zero: Scalar::ZERO };
         let job = build_job(ke1, share, record, &server_key, context.clone());
-        let names = ["masking_nonce", "server_nonce", "server_keyshare_seed"];
-        let randomness = [Zeroizing::new(read_concatenation(inputs, &names))];
+        let randomness = [Randomness {
+            masking_nonce: read_array(inputs, "masking_nonce"),
+            server_nonce: read_array(inputs, "server_nonce"),
+            ephemeral_key: derive_private_key(&read_array(inputs, "server_keyshare_seed")),
+        }];
         let output = evaluate_with_randomness(&[job], &randomness, identities).remove(0).unwrap();
         assert_eq!(output.ke2.0, read_array(outputs, "KE2"));
         output

@@ -20,11 +20,11 @@ pub(super) struct Point {
 
 /// Eight points prepared as the second operand of an addition.
 #[derive(Clone, Copy, Default)]
-struct Addend {
-    y_plus_x: Field,
-    y_minus_x: Field,
-    two_z: Field,
-    two_d_t: Field,
+pub(super) struct Addend {
+    pub(super) y_plus_x: Field,
+    pub(super) y_minus_x: Field,
+    pub(super) two_z: Field,
+    pub(super) two_d_t: Field,
 }
 
 /// The multiples 1 to 8 of eight points.
@@ -161,18 +161,8 @@ impl Point {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn add_multiple(&mut self, table: &Table, nibbles: &Vector) {
-        let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
-        let mut addend = Addend::IDENTITY;
-        let mut distance = digit.get_magnitude();
-        for entry in &table.0 {
-            distance = distance - Vector::splat(1);
-            let mask = distance.get_magnitude().is_zero();
-            addend.y_plus_x = Field::select(mask, entry.y_plus_x, addend.y_plus_x);
-            addend.y_minus_x = Field::select(mask, entry.y_minus_x, addend.y_minus_x);
-            addend.two_z = Field::select(mask, entry.two_z, addend.two_z);
-            addend.two_d_t = Field::select(mask, entry.two_d_t, addend.two_d_t);
-        }
-        *self = self.add_signed(&addend, Some(digit.is_negative()));
+        let (addend, is_negative) = table.select_entry(nibbles);
+        *self = self.add_signed(&addend, Some(is_negative));
     }
 }
 
@@ -204,6 +194,23 @@ impl Table {
             *entry = multiple.to_addend();
         }
         table
+    }
+
+    /// Returns `|digit| * P` and the sign of `digit`, where `digit + 8` is in bits 0 to 3 of `nibbles`.
+    #[inline(always)]
+    pub(super) fn select_entry(&self, nibbles: &Vector) -> (Addend, Mask) {
+        let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
+        let mut addend = Addend::IDENTITY;
+        let mut distance = digit.get_magnitude();
+        for entry in &self.0 {
+            distance = distance - Vector::splat(1);
+            let mask = distance.get_magnitude().is_zero();
+            addend.y_plus_x = Field::select(mask, entry.y_plus_x, addend.y_plus_x);
+            addend.y_minus_x = Field::select(mask, entry.y_minus_x, addend.y_minus_x);
+            addend.two_z = Field::select(mask, entry.two_z, addend.two_z);
+            addend.two_d_t = Field::select(mask, entry.two_d_t, addend.two_d_t);
+        }
+        (addend, digit.is_negative())
     }
 }
 

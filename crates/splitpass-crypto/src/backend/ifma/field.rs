@@ -238,6 +238,25 @@ impl Unreduced {
     }
 }
 
+/// Applies [`Vector::zip_even`] and [`Vector::zip_odd`] to every limb.
+macro_rules! implement_zips {
+    ($($name:ident),+) => {$(
+        impl $name {
+            #[inline(always)]
+            pub(super) fn zip_even(self, other: Self) -> Self {
+                Self(map_limbs!(index => self.0[index].zip_even(other.0[index])))
+            }
+
+            #[inline(always)]
+            pub(super) fn zip_odd(self, other: Self) -> Self {
+                Self(map_limbs!(index => self.0[index].zip_odd(other.0[index])))
+            }
+        }
+    )+};
+}
+
+implement_zips!(Field, Unreduced);
+
 impl Add for Unreduced {
     type Output = Self;
 

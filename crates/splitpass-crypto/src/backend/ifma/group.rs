@@ -6,6 +6,7 @@ use zeroize::Zeroizing;
 use super::edwards::{Point, Table, multiply_twice, sum_products};
 use super::field::raise_to_p58;
 use super::lanes::*;
+use super::paired::{PAIR_COUNT, sum_adjacent_products};
 use super::ristretto::{Decoding, Encoding, Mapping};
 use super::schedule::{Lane, Schedule};
 use super::vector::LANE_COUNT;
@@ -96,7 +97,7 @@ fn multiply_terms(batch: &GroupBatch, bases: &Lanes) -> Lanes {
         (gather_points(&bases.points, terms.map(|term| bases.numbers[term?.base.0?])), digits)
     };
     let mut products = Lanes {
-        points: Zeroizing::new(Vec::with_capacity(batch.terms.len() / LANE_COUNT + 5)),
+        points: Zeroizing::new(Vec::with_capacity(batch.terms.len() / LANE_COUNT + 6)),
         numbers: vec![None; batch.terms.len()],
     };
     for (first, second) in schedule.summed.chunks(LANE_COUNT).map(split_lanes) {
@@ -114,6 +115,16 @@ fn multiply_terms(batch: &GroupBatch, bases: &Lanes) -> Lanes {
     for (terms, _) in schedule.single.chunks(LANE_COUNT).map(split_lanes) {
         let (point, digits) = load_operands(terms);
         products.push(&sum_products(&[(&Table::new(&point), &digits)]), terms);
+    }
+    for lanes in schedule.paired.chunks(PAIR_COUNT) {
+        let (first, second) = split_lanes(lanes);
+        let interleave = |odd_terms: [Option<usize>; LANE_COUNT]| {
+            std::array::from_fn(|lane| [first, odd_terms][lane % 2][lane / 2])
+        };
+        let (point, digits) = load_operands(interleave(second));
+        let has_odd_terms = second.iter().any(Option::is_some);
+        let sums = sum_adjacent_products(&Table::new(&point), &digits, has_odd_terms);
+        products.push(&sums, interleave([None; LANE_COUNT]));
     }
     let get_item = |term: &usize| [(get_generator_table(), &batch.terms[*term].scalar)];
     let fixed_products =

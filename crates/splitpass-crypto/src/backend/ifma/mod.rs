@@ -1,7 +1,7 @@
 //! The AVX-512 IFMA back end: eight independent operations, one per 64-bit lane.
 //!
 //! - `vector` wraps the instructions. It and this file contain all the `unsafe` code.
-//! - The **kernels** (`field`, `edwards`, `ristretto`, `montgomery`, `sha512`) do the arithmetic.
+//! - The **kernels** (`field`, `edwards`, `paired`, `ristretto`, `montgomery`, `sha512`) compute.
 //!   They do not allocate, and hold data only in vector registers, so that no branch or address can
 //!   depend on it. `scripts/check-constant-time` checks that on the generated machine code.
 //! - The other modules assign work to lanes, by public counts and indices alone.
@@ -14,6 +14,7 @@ mod group;
 mod hashing;
 mod lanes;
 mod montgomery;
+mod paired;
 mod ristretto;
 mod schedule;
 mod sealing;

@@ -9,6 +9,7 @@ use super::Ifma;
 use super::edwards::Point;
 use super::field::{Field, PRODUCT_BOUND, REDUCED_BOUND, SUBTRAHEND_BOUND, Unreduced};
 use super::lanes::store_strings;
+use super::paired::{PairedAddend, PairedPoint};
 use super::vector::{LANE_COUNT, Vector};
 
 type Limbs = [[u64; LANE_COUNT]; 5];
@@ -119,11 +120,17 @@ proptest! {
             let sum = unsafe { point.add(&Point { x: x2, y: y2, z: z2, t: t2 }) };
             // SAFETY: as above.
             unsafe { point.double_repeatedly(2) };
-            [sum.x, sum.y, sum.z, sum.t, point.x, point.y, point.z, point.t]
+            let mut paired = [PairedPoint { xy: x, zt: y }; 2];
+            // SAFETY: as above.
+            unsafe { paired[0].add(&PairedAddend { xy: z.reduce(), zt: t.reduce() }) };
+            // SAFETY: as above.
+            unsafe { paired[1].double_repeatedly(2) };
+            let results = [sum, point].into_iter().flat_map(|it| [it.x, it.y, it.z, it.t]);
+            results.chain(paired.into_iter().flat_map(|it| [it.xy, it.zt]))
         };
         let inputs = limbs.map(|limbs| Unreduced(limbs.map(Vector::from_lanes)));
         let expected = apply_formulas(inputs.map(|input| input.reduce().widen()));
-        for (result, expected) in apply_formulas(inputs).into_iter().zip(expected) {
+        for (result, expected) in apply_formulas(inputs).zip(expected) {
             let expected = get_values(expected.0);
             assert_result(result.0, PRODUCT_BOUND, |lane| expected[lane].clone());
         }

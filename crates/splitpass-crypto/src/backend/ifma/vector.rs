@@ -89,6 +89,14 @@ impl Vector {
         /// Lane `i` of the result is lane `indices[i]` of the 16 lanes of `self` and `other`.
         pub(super) fn permute(indices, other) = _mm512_permutex2var_epi64
     );
+    wrap_intrinsic!(
+        /// Lanes `2i` and `2i + 1` of the result are lane `2i` of `self` and of `other`.
+        pub(super) fn zip_even(other) = _mm512_unpacklo_epi64
+    );
+    wrap_intrinsic!(
+        /// Lanes `2i` and `2i + 1` of the result are lane `2i + 1` of `self` and of `other`.
+        pub(super) fn zip_odd(other) = _mm512_unpackhi_epi64
+    );
     wrap_intrinsic!(fn shift_right_signed<COUNT: u32>() = _mm512_srai_epi64);
     wrap_intrinsic!(fn shuffle_bytes(indices) = _mm512_shuffle_epi8);
 
