@@ -91,3 +91,50 @@ Seeds 27167, 70861 and 91870 fail at `05de1bb` and are not diagnosed. A model th
 that all six changes to it weaken it, that the held-login change applies even where no operator is stale, and that
 failed attempts never expire in it. Without the rule on lost proofs, its own history of 83,230 operations had 62,860
 obligations instead of 39,961, and still no violation.
+
+## A bound per operator
+
+The availability check compared one count of failed attempts per account with the limit, and never lowered it. With
+expiry removed from the nodes, it passed all of seeds 0 to 199. It was replaced by an upper bound on each operator's
+attempt log, which fails 166 of them. The rules are in `docs/testing.md`; those of the sections above no longer apply.
+
+Both checkers on the same histories, seeds 0 to 999 at `7eee5ad`:
+
+| | Before | After |
+|---|---|---|
+| Operations that had to be served, of 183,133 (guesses excluded) | 56,179 | 84,561 |
+| Rejections with a malicious operator that linearizability must explain, of 3,428 | 476 | 837 |
+| Successful logins with a malicious operator that are ordered from before their first finish request, of 13,152 | All | 0 |
+
+Of the operations that still have an excuse, 44,867 lacked three working operators and 53,705 may have met the limit.
+Only 9,172 of the latter were throttled, so the bound remains loose: a history does not say which operators evaluated a
+failed attempt. 146 operations had to be served before and no longer do; they were not examined one by one. The new
+bound does count one thing that the old one ignored: a proved attempt while its operator cannot reach three peers.
+
+5,446 obligations are logins, changes and deletions without a device key on an account that a botnet had filled, after
+its guesses expired. 410 of them come before the last fault ends.
+
+| Step, on seeds 0 to 299 | Result |
+|---|---|
+| Entries per operator that expire; a quarter of the scenarios run past the expiry | 20,490 obligations against the old checker's 15,598, but 163 of the old ones lost |
+| Unreserved entries share the open part with guesses, instead of adding to it | 23 lost. The sum had checked a reserve of 4 as a reserve of 1. |
+| A pending write no longer excuses a handshake that is held across an acknowledged one (same step) | 1 of 3,369 logins moved. Before, 1,377 of 3,297 met the rule's condition. |
+| Owners avoid rejected passwords (same step) | Throttled operations on accounts without guessers, with a quorum: 2,245 to 1,502 |
+| In 40% of the scenarios, and after the guessers stop, owners make no errors | The same: 854. Obligations: 21,810 |
+| A restart postpones expiry only until two peers are in contact; a clock step only with a restart; 30 s instead of 15 s after the expiry | Obligations after expiry: 652 to 1,579. All: 25,454 |
+
+The first version added the downtime and 10 s for every restart that peers could not confirm at once. Faults are so
+dense that these delays added up, and takeovers spread them to all operators.
+
+Two rules came from other models' reading of the checker. A `conflict` was never checked. And an outage at any time in an
+operation excused it, which hid about 1,000 timeouts of a fault run whose operators had been healthy for seconds; now only
+one in the last 6 s does.
+
+That rule found the only failure of seeds 0 to 41,999 at `bd18e93`. The client doubled a request's timeout without a
+bound, so a request that was lost after 3.1 s was next due after the deadline. The timeout now stops at 4 s.
+
+A wrong guess: I expected operators that resume with an unconfirmed entry to throttle before they had asked their peers.
+The checker does not excuse that, and no seed of that run showed it.
+
+Not built: an outage that says "this operator certainly served nothing". Without it, correct logins that time out during an
+outage count as failed attempts.
