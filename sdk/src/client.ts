@@ -15,6 +15,8 @@ import type {
 
 /** Nodes close a connection after 60 s without a request. */
 const PRECONNECT_INTERVAL_MS = 20_000;
+/** The storage key of the latest `cluster.json`, in its binary encoding. */
+const CLUSTER_ITEM = "cluster.bin";
 
 interface Outcome<T> {
   value: T;
@@ -43,8 +45,8 @@ export abstract class BaseClient {
   ): Promise<T> {
     const runtime = await createRuntime(environment, options);
     const client = construct(runtime, options.storage ?? environment.createStorage());
-    const savedCluster = await client.#loadItem("cluster.json");
-    if (savedCluster) runtime.core.restoreCluster(new TextDecoder().decode(savedCluster));
+    const savedCluster = await client.#loadItem(CLUSTER_ITEM);
+    if (savedCluster) runtime.core.restoreCluster(savedCluster);
     client.#savedRevision = runtime.core.getClusterRevision();
     return client;
   }
@@ -161,7 +163,7 @@ export abstract class BaseClient {
     if (outcome.deviceState) await this.#saveItem(deviceItem, outcome.deviceState);
     if (core.getClusterRevision() > this.#savedRevision) {
       this.#savedRevision = core.getClusterRevision();
-      await this.#saveItem("cluster.json", new TextEncoder().encode(core.encodeCluster()));
+      await this.#saveItem(CLUSTER_ITEM, core.encodeCluster());
     }
     if (outcome.error?.code === "invalid_input" && host.workerError !== earlierWorkerError) {
       throw host.workerError ?? outcome.error;

@@ -18,7 +18,7 @@ import {
 let cluster, browser, url;
 
 before(async () => {
-  cluster = await TestCluster.start("--argon2=1024,1,4");
+  cluster = await TestCluster.start("--argon2=1024,3,4");
   [browser, url] = [
     await launchBrowser(cluster),
     await serveDirectory(join(SDK_DIRECTORY, "dist")),
@@ -140,6 +140,34 @@ test("a worker that cannot load is reported as such", async () => {
   );
   await page.unrouteAll();
   assert.equal((await callClient(page, "register", "carol", PASSWORD)).version, 1);
+});
+
+test("a final sigma and right-to-left marks give the CLI's account", async () => {
+  const page = await openClientPage();
+  for (const [registered, typed] of [
+    ["Νικος", "ΝΙΚΟΣ"],
+    ["\u0645\u0651\u064e\u062f", "\u0645\u064e\u0651\u062f"],
+  ]) {
+    assert.equal(cluster.runClient(["register", registered], PASSWORD).version, 1);
+    assert.ok((await callClient(page, "login", typed, PASSWORD)).token);
+  }
+});
+
+test("an engine older than Unicode 14.0 accepts only ASCII", async () => {
+  const page = await openClientPage((page) =>
+    page.evaluate(() => {
+      String.prototype.normalize = function () {
+        return String(this);
+      };
+    }),
+  );
+  assert.equal((await callClient(page, "register", "ascii", PASSWORD)).version, 1);
+  for (const credentials of [
+    ["zoe\u0308", PASSWORD],
+    ["zoe", `${PASSWORD}e\u0301`],
+  ]) {
+    assert.equal((await callClient(page, "register", ...credentials)).code, "invalid_input");
+  }
 });
 
 test("operations work where localStorage throws", async () => {

@@ -100,7 +100,11 @@ test("invalid arguments are refused before any request", async () => {
     await expectCode("invalid_input", client.login(username, PASSWORD), /username/);
   }
   await expectCode("invalid_input", client.login("alice", PASSWORD, { challenge: {} }), /nonce/);
-  await expectCode("invalid_input", client.login("alice", PASSWORD, { audience: "x" }), /audience/);
+  await expectCode(
+    "invalid_input",
+    client.login("alice", PASSWORD, { audience: "x" }),
+    /audience "x"/,
+  );
   await expectCode("invalid_input", client.reset("alice", "123", PASSWORD), /recovery code/);
   assert.deepEqual(replies, []);
 });
@@ -121,6 +125,50 @@ test("invalid options are refused by name", async () => {
   await createClient({
     cluster: `\ufeff${cluster.readFile("cluster.json").replaceAll("\n", "\r\n")}`,
   });
+});
+
+test("a malformed cluster.json is refused with the path to the value", async () => {
+  for (const [modify, message] of [
+    [({ settings }) => (settings.guess_limit = 1.5), /settings: guess_limit: expected an unsigned/],
+    [({ settings }) => (settings.guess_limit = -1), /guess_limit: expected an unsigned/],
+    [({ settings }) => (settings.guess_limit = "12"), /guess_limit: expected an unsigned/],
+    [({ settings }) => (settings.guess_limit += 2 ** 32), /guess_limit: .* out of range/],
+    [({ settings }) => delete settings.guess_limit, /settings: missing field `guess_limit`/],
+    [({ settings }) => (settings.sign_up = "closed"), /sign_up: unknown variant/],
+    [({ settings }) => (settings.registrars = {}), /registrars: expected an array/],
+    [({ operators }) => operators.push(operators[0]), /operators: expected 5 elements/],
+    [({ operators }) => (operators[2].keys = null), /operators: 2: keys: expected an object/],
+    [({ settings }) => (settings.guess_limit += 1), /the file was edited/],
+  ]) {
+    const document = structuredClone(cluster.document);
+    modify(document.genesis);
+    await expectCode("invalid_input", createClient({ cluster: document }), message);
+  }
+  await expectCode("invalid_input", createClient({ cluster: "{" }), /not JSON/);
+});
+
+test("every kind of update in cluster.json is parsed, and then verified", async () => {
+  const { settings, operators } = cluster.document.genesis;
+  const [entry] = operators;
+  const predecessor = "00".repeat(32);
+  const signatures = [{ operator: 1, key_epoch: 0, signature: "00".repeat(64) }];
+  const changes = Object.entries({
+    add_keys: entry.keys,
+    activate_keys: 1,
+    retire_keys_before: 1,
+    put_nodes: entry.nodes,
+    remove_node: 1,
+    set_shard_map: entry.shard_map,
+    replace: entry,
+  }).map(([kind, value]) => {
+    const update = { operator: 1, predecessor, change: { [kind]: value } };
+    return { operator_updates: [[{ update, signatures }], [], [], [], []] };
+  });
+  changes.push({ settings_updates: [{ update: { predecessor, settings }, signatures }] });
+  for (const change of changes) {
+    const creation = createClient({ cluster: { ...cluster.document, ...change } });
+    await expectCode("invalid_input", creation, /is not the latest update/);
+  }
 });
 
 test("the device key is saved privately, in the CLI's format", async () => {

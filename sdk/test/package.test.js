@@ -16,8 +16,8 @@ import {
   startServer,
 } from "./support/processes.js";
 
-/** Guards against growth. The goal of 200,000 is not met: `journal/npm-package-size.md`. */
-const MAX_PACKAGE_BYTES = 385_000;
+/** `journal/npm-package-size.md` says where the bytes are. */
+const MAX_PACKAGE_BYTES = 200_000;
 const cwd = createTemporaryDirectory();
 const env = {
   ...process.env,
@@ -82,7 +82,7 @@ before(async () => {
 });
 after(() => Promise.all([browser?.close(), ...servers.map(({ stop }) => stop())]));
 
-test("the archive has not grown", () => {
+test("the archive has at most 200 KB", () => {
   const { size } = statSync(env.SPLITPASS_PACKAGE);
   assert.ok(size <= MAX_PACKAGE_BYTES, `the archive has ${size} bytes`);
 });

@@ -151,7 +151,7 @@ test("the verifier and the client follow a key rotation, and the client saves it
   assert.ok(verifier.getJwks().keys.length > initialKeyCount);
   await waitUntil("the client saves cluster.json", async () => {
     await logIn();
-    return storage.get(`${cluster.document.cluster_id}/cluster.json`);
+    return storage.get(`${cluster.document.cluster_id}/cluster.bin`);
   });
   client = await Client.create({ ...options, storage });
   await verifier.verify(await logIn());

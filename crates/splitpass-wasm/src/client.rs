@@ -12,7 +12,7 @@ use splitpass_protocol::client::{
     SessionRequest, Username, WriteReceipt,
 };
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
-use splitpass_protocol::encoding::encode;
+use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
 use wasm_bindgen::prelude::*;
 
@@ -60,21 +60,21 @@ impl Core {
         Ok(Self { client, platform, config })
     }
 
-    /// Adopts the updates in a saved `cluster.json`, if they chain from the pinned one.
+    /// Adopts the updates in a result of [`Self::encode_cluster`], if they chain from the pinned one.
     #[wasm_bindgen(js_name = restoreCluster)]
-    pub fn restore_cluster(&mut self, cluster_json: &str) {
-        let merged = ClusterDocument::from_json(cluster_json)
-            .and_then(|document| self.client.get_cluster().merge(&document));
-        if let Ok(Some(cluster)) = merged {
+    pub fn restore_cluster(&mut self, bytes: &[u8]) {
+        if let Ok(document) = decode::<ClusterDocument>(bytes)
+            && let Ok(Some(cluster)) = self.client.get_cluster().merge(&document)
+        {
             let platform = Arc::new(self.platform.clone());
             self.client = Client::new(Arc::new(cluster), platform, self.config.clone());
         }
     }
 
-    /// Returns the latest `cluster.json`.
+    /// Returns the latest `cluster.json` in its transmitted encoding, which needs no JSON writer.
     #[wasm_bindgen(js_name = encodeCluster)]
-    pub fn encode_cluster(&self) -> String {
-        self.client.get_cluster().get_document().to_json()
+    pub fn encode_cluster(&self) -> Vec<u8> {
+        encode(self.client.get_cluster().get_document())
     }
 
     /// Returns the cluster's identifier in hexadecimal.

@@ -12,10 +12,20 @@ mod operation;
 mod platform;
 mod values;
 
+use std::alloc::System;
+
 use splitpass_crypto::{Argon2Profile, OprfOutput};
 use wasm_bindgen::prelude::*;
+use zeroizing_alloc::ZeroAlloc;
 
 use crate::values::Error;
+
+/// Erases Argon2id's memory, and every copy of a secret that the bindings make on the heap.
+#[global_allocator]
+static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
+
+/// More than Argon2id's deepest call uses.
+const STRETCH_STACK_BYTES: usize = 64 << 10;
 
 /// Takes the page faults and the baseline compiler's slow code out of a worker's first hash.
 #[wasm_bindgen(js_name = prepareStretch)]
@@ -39,9 +49,15 @@ pub fn stretch_in_place(
     iterations: u32,
     parallelism: u32,
 ) -> Result<(), Error> {
+    let result = stretch_bytes(bytes, &Argon2Profile { memory_kib, iterations, parallelism });
+    zeroize::zeroize_stack::<STRETCH_STACK_BYTES>();
+    result
+}
+
+#[inline(never)]
+fn stretch_bytes(bytes: &js_sys::Uint8Array, profile: &Argon2Profile) -> Result<(), Error> {
     let input = OprfOutput::from_bytes(&values::read_secret(bytes));
-    let profile = Argon2Profile { memory_kib, iterations, parallelism };
-    let output = splitpass_crypto::stretch(&input, &profile).map_err(Error::from_input)?;
+    let output = splitpass_crypto::stretch(&input, profile).map_err(Error::from_input)?;
     bytes.copy_from(output.expose_secret());
     Ok(())
 }

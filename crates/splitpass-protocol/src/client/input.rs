@@ -17,6 +17,13 @@ pub const MAX_PASSWORD_BYTES: usize = 4096;
 
 /// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`.
 const COMMON_PASSWORDS: &str = include_str!("../../data/common-passwords.txt");
+/// [`COMMON_PASSWORDS`] with each line's first bytes replaced by the number that it shares with the
+/// line before, which is below `b' '`. It makes the npm package 2 KB smaller.
+const FRONT_CODED_PASSWORDS: &[u8] = {
+    const BUFFER: ([u8; COMMON_PASSWORDS.len()], usize) = encode_front(COMMON_PASSWORDS.as_bytes());
+    const EXACT: [u8; BUFFER.1] = *BUFFER.0.first_chunk().expect("the length is within the buffer");
+    &EXACT
+};
 
 /// A username in UsernameCaseMapped form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,8 +105,7 @@ impl PasswordPolicy {
         if password.0.chars().count() < self.minimum_length {
             return Err(InputError::PasswordTooShort { minimum_length: self.minimum_length });
         }
-        let mut common_passwords = COMMON_PASSWORDS.lines();
-        if self.reject_common && common_passwords.any(|it| it.eq_ignore_ascii_case(&password.0)) {
+        if self.reject_common && is_common_password(&password.0) {
             return Err(InputError::CommonPassword);
         }
         Ok(password)
@@ -116,6 +122,35 @@ impl std::fmt::Debug for Password {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("Password(<redacted>)")
     }
+}
+
+fn is_common_password(text: &str) -> bool {
+    let mut password = Vec::new();
+    FRONT_CODED_PASSWORDS.chunk_by(|_, next| *next >= b' ').any(|entry| {
+        password.truncate(entry[0].into());
+        password.extend_from_slice(&entry[1..]);
+        password.eq_ignore_ascii_case(text.as_bytes())
+    })
+}
+
+/// Returns the front coding of distinct `lines`, and its length.
+const fn encode_front<const N: usize>(lines: &[u8]) -> ([u8; N], usize) {
+    let (mut output, mut length) = ([0; N], 0);
+    let (mut previous_start, mut index) = (0, 0);
+    while index < N {
+        let start = index;
+        while start > 0 && lines[index] == lines[previous_start + index - start] {
+            index += 1;
+        }
+        output[length] = (index - start) as u8;
+        length += 1;
+        while lines[index] != b'\n' {
+            output[length] = lines[index];
+            (length, index) = (length + 1, index + 1);
+        }
+        (previous_start, index) = (start, index + 1);
+    }
+    (output, length)
 }
 
 /// Applies UsernameCaseMapped. The library's `enforce` would add 70 KB to the npm package.
@@ -235,6 +270,13 @@ mod tests {
         }
         assert_eq!(Username::parse("a\tb"), Err(InputError::UsernameCharacters));
         assert_eq!(Username::parse(""), Err(InputError::UsernameLength(0)));
+    }
+
+    #[test]
+    fn every_listed_password_is_common() {
+        for text in COMMON_PASSWORDS.lines() {
+            assert!(is_common_password(text) && !is_common_password(&format!("{text}~")), "{text}");
+        }
     }
 
     #[test]
