@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use splitpass_allocator as _;
 use splitpass_bench::{audit, chaos, check, load, preload, report};
 use splitpass_compare::node;
 
@@ -59,6 +58,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    splitpass_allocator::disable_huge_pages();
     run_command(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(2)

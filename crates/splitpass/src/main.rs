@@ -20,7 +20,6 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use splitpass_allocator as _;
 
 /// Password login in which any three of five independent operators log a user in.
 #[derive(Parser)]

@@ -56,6 +56,7 @@ pub struct ConfigFile {
 
 /// Serves until SIGTERM or SIGINT.
 pub fn serve(arguments: ServeArguments) -> Result<()> {
+    splitpass_allocator::disable_huge_pages();
     let config = arguments.config.load()?;
     if arguments.stop_at_end_of_input {
         splitpass_setup::terminate_at_end_of_input();
