@@ -74,6 +74,9 @@ Three faults of the chosen rule were found while writing and reviewing it:
 A replacement used to take the next key epoch, which a superseded branch may also have used. A credential sealed to the
 thief's key would then have looked current and never been refreshed, so the epoch now jumps.
 
+With forked keys ignored, 6 of the 11 tests in `cluster::tests::forks` and `writes::keys` fail. With the proposer's own head as
+the predecessor, `three_operators_replace_one_whose_fork_splits_them_two_against_two` fails.
+
 ## What remains
 
 - An operator that signs two different updates splits the nodes over its own entry until three replace it.

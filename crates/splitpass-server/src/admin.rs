@@ -85,7 +85,7 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AdminError {
     /// No response arrived. The request may still have taken effect.
-    #[error("the node is unreachable: {0}")]
+    #[error("the node is unreachable")]
     Unreachable(#[from] NetworkError),
     /// The node did not carry out the request.
     #[error("the node refused: {0}")]
