@@ -16,6 +16,9 @@ pub struct SigningKey {
     pub(crate) expanded: ExpandedSecretKey,
     /// Computed on first use: most unwrapped device keys never sign.
     public_key: OnceLock<ed25519_dalek::VerifyingKey>,
+    /// Computed when the portable back end first signs.
+    #[cfg(feature = "aws-lc")]
+    key_pair: OnceLock<aws_lc_rs::signature::Ed25519KeyPair>,
 }
 
 /// A validated Ed25519 public key. Parse a long-lived key once and keep it: on the SIMD back end its
@@ -68,8 +71,13 @@ impl SigningKey {
 
     /// Expands an RFC 8032 private key.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let expanded = ExpandedSecretKey::from(seed);
-        Self { seed: Zeroizing::new(*seed), public_key: OnceLock::new(), expanded }
+        Self {
+            seed: Zeroizing::new(*seed),
+            expanded: ExpandedSecretKey::from(seed),
+            public_key: OnceLock::new(),
+            #[cfg(feature = "aws-lc")]
+            key_pair: OnceLock::new(),
+        }
     }
 
     /// Returns the RFC 8032 private key.
@@ -87,15 +95,31 @@ impl SigningKey {
         backend::sign_all(&[(self, message)])[0]
     }
 
-    pub(crate) fn get_dalek_key(&self) -> &ed25519_dalek::VerifyingKey {
+    #[cfg(feature = "aws-lc")]
+    pub(crate) fn sign_with_library(&self, message: &[u8]) -> Signature {
+        let key_pair = self.key_pair.get_or_init(|| {
+            aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(&*self.seed)
+                .expect("the seed has 32 bytes")
+        });
+        Signature(*crate::wire::get_array(key_pair.sign(message).as_ref(), 0))
+    }
+
+    #[cfg(not(feature = "aws-lc"))]
+    pub(crate) fn sign_with_library(&self, message: &[u8]) -> Signature {
+        use ed25519_dalek::hazmat::raw_sign;
+        Signature(
+            raw_sign::<sha2::Sha512>(&self.expanded, message, self.get_dalek_key()).to_bytes(),
+        )
+    }
+
+    fn get_dalek_key(&self) -> &ed25519_dalek::VerifyingKey {
         self.public_key.get_or_init(|| (&self.expanded).into())
     }
 }
 
 impl Clone for SigningKey {
     fn clone(&self) -> Self {
-        let expanded = ExpandedSecretKey::from(self.expose_seed());
-        Self { seed: self.seed.clone(), expanded, public_key: self.public_key.clone() }
+        Self { public_key: self.public_key.clone(), ..Self::from_seed(&self.seed) }
     }
 }
 

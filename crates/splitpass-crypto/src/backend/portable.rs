@@ -60,10 +60,7 @@ pub(super) fn compute_macs<'a>(
 }
 
 pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
-    let sign_message = |&(key, message): &(&SigningKey, &[u8])| {
-        ed25519_dalek::hazmat::raw_sign::<Sha512>(&key.expanded, message, key.get_dalek_key())
-    };
-    jobs.iter().map(|job| Signature(sign_message(job).to_bytes())).collect()
+    jobs.iter().map(|(key, message)| key.sign_with_library(message)).collect()
 }
 
 pub(super) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
