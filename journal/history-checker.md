@@ -87,7 +87,7 @@ more than 5%, so nothing cheap was found.
 
 ## 100,002 seeds, and an independent check
 
-Seeds 27167, 70861 and 91870 fail at `05de1bb` and are not diagnosed. A model that did not write the checker found
+Seeds 27167, 70861 and 91870 failed at `05de1bb`: see `refusals-at-stale-operators.md`. A model that did not write the checker found
 that all six changes to it weaken it, that the held-login change applies even where no operator is stale, and that
 failed attempts never expire in it. Without the rule on lost proofs, its own history of 83,230 operations had 62,860
 obligations instead of 39,961, and still no violation.

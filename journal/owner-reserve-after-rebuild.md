@@ -30,4 +30,5 @@ rebuilt, the owner cannot log in. Random simulations showed a throttled owner in
 
 One simulated owner was still throttled afterwards. An operator had missed a password change, so it rejected
 the new device key, and the client reported `throttled` because only two of its three operators had room. A
-client whose key some operator accepts now retries once with `sync` first.
+client whose key some operator accepts then retried once with `sync` first. That was not enough, and neither was
+counting every proof for an older version as valid: see `refusals-at-stale-operators.md`.

@@ -1,7 +1,12 @@
 //! The owner's part of the guess limit at stale and rebuilt operators.
 
 use futures::future::join;
+use futures::{FutureExt as _, TryFutureExt as _};
+use splitpass_crypto::{Digest, SigningKey};
 use splitpass_protocol::client::{ClientError, DeviceState};
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::{Refusal, Reply};
+use splitpass_sim::Host;
 use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::{ALL, Fixture, OPEN_LIMIT, PASSWORD, SECOND, USERNAME};
@@ -73,22 +78,31 @@ fn proof_is_verified_again_if_the_key_changes_while_its_start_waits() {
 }
 
 #[test]
-fn outdated_device_key_is_followed_by_the_recovery_code_while_an_operator_is_stale() {
+fn false_version_tags_do_not_keep_the_client_from_trying_the_recovery_code() {
     let fixture = Fixture::new(3);
-    let mut device = DeviceState::default();
-    fixture
-        .block_on(fixture.client.login(USERNAME, PASSWORD, &Default::default(), Some(&mut device)))
-        .expect("the account has room");
-    device.recovery_code = Some(fixture.recovery_code.clone());
-    fixture.simulation.partition(&[ALL[0].into(), ALL[1].into()]);
-    fixture.change_password(PASSWORD);
-    fixture.add_attempts(OPEN_LIMIT);
-    fixture.sleep(5 * SECOND);
-    // Operator 1 is stale, and only the recovery code admits the login at operators 3 to 5.
-    fixture.simulation.crash(ALL[1].into());
+    for _ in 0..OPEN_LIMIT {
+        fixture.block_on(fixture.prepare_guess("wrong").request_evaluations(&ALL[2..4]));
+    }
+    fixture.simulation.advance_time(5 * SECOND);
+    fixture.simulation.network.set_interceptor(|network, call| {
+        let is_liar = call.source == Host::Client && ALL[..2].contains(&call.destination.operator);
+        let edit_reply = move |bytes: Vec<u8>| {
+            if !is_liar {
+                return bytes;
+            }
+            let refusal = Refusal::Throttled { retry_after_s: 1, version_tag: Digest([0; 32]) };
+            encode(&Reply { result: Err(refusal), ..decode(&bytes).expect("the reply is valid") })
+        };
+        network.transmit(call).map_ok(edit_reply).boxed()
+    });
+    let mut device = DeviceState {
+        device_key: Some(SigningKey::from_seed(&[1; 32])),
+        recovery_code: Some(fixture.recovery_code.clone()),
+        ..DeviceState::default()
+    };
     let request = Default::default();
     let login = fixture.client.login(USERNAME, PASSWORD, &request, Some(&mut device));
-    fixture.block_on(login).expect("the recovery code is valid");
+    fixture.block_on(login).expect("the recovery code is valid at three honest operators");
 }
 
 #[test]

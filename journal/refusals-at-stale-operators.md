@@ -1,0 +1,62 @@
+# Correct logins that stale and rebuilt operators refused
+
+## Problem
+
+Three of 100,002 simulator seeds failed at `05de1bb`. A trace of every start and of every write to the attempt log
+gave the causes. All three need a botnet that has filled the open part of the limit.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 91870 | Throttled, with a device key | An operator had missed a reset, so it refused the new key. The client retried once with `sync`. That request joined a pull which had begun before the partition ended and got no answer. |
+| 70861 | Wrong password | A stale operator refused the new key, one was down, and one of the other three lied. The client waited for operators with another version tag, but a refusal had none. |
+| 27167 | Throttled, with a device key | A rebuilt node imported an entry that a stale operator had recorded at version 0. It no longer had that version's key, so it counted the proof as valid and the entry against the owner's part. |
+
+The last is also an attack: a botnet attaches false proofs, and after any write a rebuild counts them all.
+
+## Stale operators
+
+- Retry with `sync` until the timeout whenever another operator has room. Reasoned about only: an operator with room in
+  its open part says nothing about the key, so devices with a replaced key would often wait 10 s for their refusal.
+- Let a node pull the account whenever a proof fails. Reasoned about only: a botnet would use up the rate limit of pulls.
+- **`Throttled` carries the version tag** (chosen). It costs one MAC per refusal, and reveals nothing that a
+  reservation does not. A client with a key believes a refusal only if three operators report that tag: one of any three
+  has every acknowledged write. Otherwise it syncs, and tries its keys in turn, so that false tags cannot hide a valid one.
+
+A rejection by exactly three operators was final after 500 ms, which is also how long a start waits for room. It now
+waits for every operator that is busy or has replied before, and 2 s for one that is silent. The price: while two
+operators are silent, a wrong password takes 2 to 3 s. Waiting for the whole timeout would be exact, and was not built,
+because every typing error during such an outage would take 10 s.
+
+## Proofs of older versions
+
+- Verify an account's proofs when a write replaces its keys. Reasoned about only: it misses entries that are imported
+  from a stale peer, as in the seed.
+- Verify them at export. Reasoned about only: a botnet would add one Ed25519 verification per entry to a rebuild.
+- **Keep the public key in the entry** (chosen): 31 more bytes in an entry with a proof. Verification no longer needs
+  the account's record, which also removed code.
+
+## Making the cases frequent
+
+Each change reshuffles the schedules, so a passing seed shows nothing. A temporary build biased the generator, and
+ran with and without the fixes.
+
+A first bias only raised the rates of faults, writes and liars. It was useless: all 8,000 seeds passed without the
+fixes too. The cases need an order of events, so the second one ran a change during each fault, and a device login
+through that operator 2 to 200 ms after it. Another gave the guessers false proofs, with frequent rebuilds.
+
+| Failed seeds | Without the fixes | With the fixes above | With a second verification |
+|---|---|---|---|
+| False proofs and rebuilds | 12 of 700 | 0 of 700 | 0 of 2,500 |
+| Stale operator, with liars | 20 of 700 | 3 of 700 | 0 of 2,000 |
+| Stale operator, without liars | 56 of 700 | 24 of 700 | 0 of 2,000 |
+
+The middle column was a fourth fault, in the node. A proof failed under the stale key, the start waited for room, the
+node caught up, and it refused the start under the current tag without verifying the proof again. The standard
+scenarios now contain both biases. `login/reserve.rs` has a directed test for each cause.
+
+## Not changed
+
+A rebuilt node still counts the valid proofs of correct logins that an outage left at one or two operators, although
+they were no guesses. With a full open part, four of them fill the owner's part at that node. This is reasoned, and no
+seed has shown it. Binding the proof into the OPRF context only for claimed reservations would remove it, but immediate
+and claimed evaluations would then no longer combine.
