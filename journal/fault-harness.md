@@ -56,6 +56,22 @@ retry. A refused connection triggers the question at once, silence after 3 s, an
 Reading that code showed a second defect. The native client never dropped the connection pool of a removed node, whose idle
 connections could keep seven eighths of the operator's permits.
 
+## Rehearsals with the stricter checker
+
+Each had 200,000 operations and shared 24 cores with builds and simulations.
+
+| Commit | Seed | Load average | Violations |
+|---|---|---|---|
+| `7c70404` | 11 | About 50 | None |
+| `7eee5ad` | 12 | 70 to 90 | Two of availability: two changes timed out after 10 s |
+| The same, repeated to measure scheduling | 12 | 47 to 95 | None |
+
+Both timeouts fell in periods in which the median successful login of all clients took 0.5 to 1.7 s, and a change needs several such
+steps. In one, a node replied that it was overloaded; in the other, two nodes had not replied. In the repetition,
+`/proc/PID/task/*/schedstat` showed that the nodes' threads waited for a core up to eleven times as long as they ran, and that the
+CPU use of the harness and the nodes did not grow during the run. I attribute the two timeouts to that starvation. The failed run itself has no such
+measurement, so this is an inference. Neither the checker nor the workload was changed for it.
+
 ## An availability check that applies
 
 The checker excuses all refusals on an account after a few failed attempts. With a fixed set of accounts, a long
