@@ -68,13 +68,45 @@ share the vector pipes: single-stepping counts 227,000 instructions per login in
 is 14 us at four per cycle. The best measured time is 21.8 us, with 57% in point doubling and addition,
 11% in exponentiation and 11% in SHA-512.
 
-## Misses
+## One login alone
 
-- **A batch of one is 3.1 to 3.6x, not 4x.** It pays for one whole pass, in which three lanes idle, and
-  for three dependent exponentiations and scalar hashes. Spreading one point operation over several
-  lanes would need a second set of kernels and was not tried. A busy node forms batches.
-- **Without IFMA both targets are missed.** On an idle Zen 3 (AVX2 only), six runs gave 1.0 to 1.2x for
-  the operator (238-273 us) and 1.6 to 1.9x for the client. A four-lane AVX2 back end was only reasoned
-  about: dalek already uses the same multipliers in its variable-base products, so about 1.5x is left.
+The figures above left a batch of one at 3.1 to 3.6x. In its profile, point doubling and addition were 51%,
+SHA-512 18% and exponentiation 12%. These changes followed, timed on a shared Zen 5 machine:
+
+| Change | Its own gain for one login |
+|---|---|
+| Two lanes per point when a pass has at most four sums (`paired.rs`). A doubling takes two squarings and two multiplications instead of four and three. | `evaluate_batch`: medians of 65.6, 70.6, 65.4, 68.6 us against 73.3, 78.9, 73.4, 74.9 (10%); fastest 51.1 against 55.2 |
+| AWS-LC's ChaCha20-Poly1305 in place of RustCrypto's, whose AVX2 Poly1305 calls its intrinsics without inlining them | Opening a share: 0.5 us against 2.2. Encrypting a reply: 0.7 against 3.1. |
+| The ephemeral key straight from the random stream, which is now four ChaCha20 blocks. One and a half blocks took longer. | The 73.3 to 78.9 above against 75.6, 79.3, 75.7, 76.7 (2%) |
+| `compare` no longer derives a fake credential for a real account. This corrects the benchmark: nodes had stopped doing so. | 2.1 us |
+| AWS-LC's SHA-512 and HMAC | None: 2.6 us against 2.4 for eight blocks, and 1.7 against 1.3 for an HMAC. Dropped. |
+
+The second and fourth changes gave 3.65x and 3.87x, and all four 4.13x to 4.34x.
+
+One login has five variable-base products and only four pairs of lanes, so the evaluation's two terms share an
+accumulator and every window has two additions. That is why the pass gains a quarter and not a half. Other uses of the
+idle lanes were only reasoned about: splitting a scalar saves no doubling, because its upper half needs the doubled base.
+
+## The portable path
+
+Without IFMA both cryptography targets are missed: on an idle Zen 3 (AVX2 only), six runs gave 1.0 to 1.2x for the
+operator and 1.6 to 1.9x for the client.
+
+An operator needs three variable-base products and one of two terms, where `opaque-ke` needs four single ones. In a
+profile of the portable `evaluate_batch` they are about 70%, in dalek's AVX2 routines; square roots and other scalar field
+arithmetic are 15% and SHA-512 5%. These products alone take over half of `opaque-ke`'s time, so no change to the rest can
+reach 2x, and the target is 4x.
+
+| Option | Result |
+|---|---|
+| One inversion for all encodings (`double_and_compress_batch`), and the generator's table | In use from the start |
+| AWS-LC's Ed25519 signing | 10.8 us against 21.1, which is 4% of a login. Shipped. |
+| Shared doublings for the two products of the client's key share | Not built: dalek exposes no doubling on its AVX2 path |
+| Tables for the operators' static keys in the client | Not built: a device logs in once, and a table costs more than one product |
+| A four-lane AVX2 back end | Only reasoned about: dalek already keeps the same multipliers busy, so about 1.5x is left |
+
+## Not tried
+
 - Encoding five outputs with one inversion would save four of eleven exponentiations, about 3% of a
-  login, and needs a second encoder. Not tried.
+  login, and needs a second encoder.
+- Keeping the SHA-512 states that two hashes or HMACs share would save about 10 of one login's 55 compressions.
