@@ -133,6 +133,13 @@ one in the last 6 s does.
 That rule found the only failure of seeds 0 to 41,999 at `bd18e93`. The client doubled a request's timeout without a
 bound, so a request that was lost after 3.1 s was next due after the deadline. The timeout now stops at 4 s.
 
+About 90,000 seeds at `3f4a154` had four failures, all with two malicious operators and all the system's:
+
+| Seeds | Cause |
+|---|---|
+| 11939, 21464 | A change that had to deal again after a rotation searched all ten subsets twice, at up to 0.5 s per Argon2id run, and timed out. Its second login now starts with the subset that succeeded: 14 runs instead of 22. |
+| 26053, 46528 | A node with a full disk granted reservations and then failed their claims, so each correct login left an entry at the other two honest operators. |
+
 A wrong guess: I expected operators that resume with an unconfirmed entry to throttle before they had asked their peers.
 The checker does not excuse that, and no seed of that run showed it.
 

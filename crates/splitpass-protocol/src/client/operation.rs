@@ -43,6 +43,9 @@ pub(super) struct Operation {
     pub epochs: Option<Epochs>,
     /// Whether requests ask operators to pull the account from their peers first.
     pub sync: bool,
+    /// The three operators whose answers last opened the envelope. A write that logs in again tries
+    /// them first, because each other subset costs an Argon2id run.
+    pub opening_subset: Option<OperatorSet>,
     id: u32,
     /// The operators that had reported epochs at the last selection, and the selections since.
     epoch_reporters: OperatorSet,
@@ -71,6 +74,7 @@ impl Operation {
             deadline: platform.get_monotonic_time().saturating_add(client.config.timeout),
             epochs: None,
             sync: false,
+            opening_subset: None,
             id: u32::from_le_bytes(platform.generate_bytes()),
             epoch_reporters: OperatorSet::default(),
             epoch_selection_count: 0,

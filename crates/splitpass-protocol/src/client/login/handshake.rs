@@ -84,7 +84,7 @@ impl Handshake {
         Ok(())
     }
 
-    /// Tries the first three of `candidates`, and the other subsets if they would give other outputs.
+    /// Tries three of `candidates`, and the other subsets if they would give other outputs.
     pub(super) async fn search(
         &mut self,
         exchange: &mut Exchange<Step>,
@@ -93,7 +93,9 @@ impl Handshake {
     ) -> Result<SearchResult, ClientError> {
         let answers: Vec<_> = candidates.iter().map(|candidate| candidate.get_answer()).collect();
         let operators: OperatorSet = answers.iter().map(|answer| answer.operator).collect();
-        for (index, subset) in iter_subsets(operators, THRESHOLD).enumerate() {
+        let mut subsets: Vec<_> = iter_subsets(operators, THRESHOLD).collect();
+        subsets.sort_by_key(|subset| Some(*subset) != exchange.operation.opening_subset);
+        for (index, subset) in subsets.into_iter().enumerate() {
             let (members, others): (Vec<Answer<'_>>, Vec<_>) =
                 answers.iter().partition(|answer| subset.contains(answer.operator));
             let members = [members[0], members[1], members[2]];
@@ -102,6 +104,7 @@ impl Handshake {
             if let Ok(envelope) = self.login.open_envelope(&output, &stretched, &answers) {
                 let sessions = self.finish(&envelope, candidates);
                 if sessions.iter().flatten().count() >= THRESHOLD {
+                    exchange.operation.opening_subset = Some(subset);
                     return Ok(SearchResult::Opened(envelope, sessions));
                 }
             }

@@ -1,12 +1,18 @@
 //! Clients whose `cluster.json` is older than the operators'.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use futures::future::try_join_all;
 use itertools::Itertools;
+use splitpass_crypto::{Argon2Profile, OprfOutput};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::account::{WriteKind, WriteValue};
+use splitpass_protocol::client::Platform;
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
 use splitpass_sim::guesser::Guesser;
+use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
+use splitpass_sim::malicious::{Behavior, Coalition};
 use splitpass_verifier::OfflineVerifier;
 
 use super::*;
@@ -40,6 +46,40 @@ fn login_learns_a_full_key_rotation_and_refreshes_the_credential_once() {
     assert_eq!(log_in(), (2, generation, device_key));
     assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
     assert_eq!(fixture.client.get_cluster().get_digest(), fixture.get_cluster().get_digest());
+}
+
+struct StretchCounter(Arc<AtomicUsize>);
+
+impl PlatformHooks for StretchCounter {
+    fn stretch(
+        &self,
+        inner: &Arc<dyn Platform>,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> StretchFuture {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        let (delay, output) = (inner.sleep(ROUND_TRIP), inner.stretch(oprf_output, profile));
+        delay.then(|()| output).boxed()
+    }
+}
+
+#[test]
+fn change_that_deals_again_searches_the_subsets_only_once() {
+    let (fixture, stretch_count) = (Fixture::new(9), Arc::<AtomicUsize>::default());
+    let hooks = StretchCounter(Arc::clone(&stretch_count));
+    let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks };
+    let config = Simulation::build_client_config(&OperatorIndex::ALL);
+    let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+    fixture.rotate_keys();
+    Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::WrongEvaluation).install();
+    // The liars answer first, and all others during the first Argon2id run.
+    for operator in 3..=5 {
+        let latency = Duration::from_millis(3 * u64::from(operator));
+        fixture.get_disk(get_name(operator)).set_sync_latency(latency);
+    }
+    fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+    // Two credentials, ten subsets in the first login, and two in the second.
+    assert_eq!(stretch_count.load(Ordering::Relaxed), 14);
 }
 
 /// Returns a fixture whose client has logged in, and whose refresh starts arrive 500 ms later.
