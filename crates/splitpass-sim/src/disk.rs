@@ -178,6 +178,10 @@ impl Store for Disk {
         Ok(LogPosition(state.image.position))
     }
 
+    fn check_writable(&self) -> Result<(), StoreError> {
+        self.state.lock().check_available()
+    }
+
     fn get_written_position(&self) -> LogPosition {
         LogPosition(self.state.lock().image.position)
     }

@@ -168,12 +168,7 @@ impl Engine {
         }
 
         let mut overlay = self.overlay.write();
-        if overlay.get_memory_bytes() >= self.options.memory_budget_bytes {
-            return Err(StoreError::Unavailable(format!(
-                "writes that await a checkpoint exceed memory_budget_bytes ({})",
-                self.options.memory_budget_bytes
-            )));
-        }
+        self.check_memory_budget(overlay.get_memory_bytes())?;
         let position = self.log.push_batch(&batch)?;
         let was_frozen_meanwhile = freeze_count != Some(overlay.freeze_count);
         let mut is_stored = is_stored.into_iter();
@@ -183,6 +178,22 @@ impl Engine {
             overlay.active.apply_mutation(mutation, needs_tombstone);
         }
         Ok(position)
+    }
+
+    pub(crate) fn check_writable(&self) -> Result<(), StoreError> {
+        let memory_bytes = self.overlay.read().get_memory_bytes();
+        self.check_memory_budget(memory_bytes)?;
+        self.log.get_failure().map_or(Ok(()), Err)
+    }
+
+    fn check_memory_budget(&self, memory_bytes: usize) -> Result<(), StoreError> {
+        if memory_bytes >= self.options.memory_budget_bytes {
+            return Err(StoreError::Unavailable(format!(
+                "writes that await a checkpoint exceed memory_budget_bytes ({})",
+                self.options.memory_budget_bytes
+            )));
+        }
+        Ok(())
     }
 
     /// Returns `None` if bulk writes may proceed, and otherwise a future after which to ask again.

@@ -142,6 +142,10 @@ impl Store for DiskStore {
         self.engine.write(batch).map(LogPosition)
     }
 
+    fn check_writable(&self) -> Result<(), StoreError> {
+        self.engine.check_writable()
+    }
+
     fn get_written_position(&self) -> LogPosition {
         LogPosition(self.engine.log.get_written_position())
     }

@@ -87,6 +87,9 @@ pub trait Store: Send + Sync + 'static {
     /// Applies `batch` without blocking and returns its position. An error changes nothing.
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError>;
 
+    /// Fails if the store is in a state in which [`Store::write`] refuses every batch.
+    fn check_writable(&self) -> Result<(), StoreError>;
+
     /// Returns the position of the last batch written.
     fn get_written_position(&self) -> LogPosition;
 

@@ -94,6 +94,10 @@ impl LogQueue {
         self.durable_position.load(Ordering::Acquire)
     }
 
+    pub(crate) fn get_failure(&self) -> Option<StoreError> {
+        self.state.lock().failure.clone()
+    }
+
     pub(crate) fn has_failed(&self) -> bool {
         self.state.lock().failure.is_some()
     }

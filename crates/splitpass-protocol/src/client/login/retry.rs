@@ -54,7 +54,9 @@ impl Login {
             if let Some(error) = self.build_throttled_error() {
                 self.reserve_keys.pop();
                 if self.reserve_keys.is_empty() {
-                    return Err(error);
+                    // The login's own retries at newer versions may have filled the limit.
+                    let is_rejected = self.rejection.is_some_and(|it| it.is_consistent);
+                    return Err(if is_rejected { ClientError::InvalidCredentials } else { error });
                 }
             } else if self.has_disagreement && !self.reserve_keys.is_empty() {
                 // Either the key or an operator is out of date. The retry syncs, with the next key.

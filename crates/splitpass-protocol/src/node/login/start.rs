@@ -108,7 +108,12 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
         Admission::Evaluate(class) => {
             Some(start.evaluate(request, &snapshot, class, oprf_context).await?)
         }
-        Admission::Reserve => None,
+        Admission::Reserve => {
+            // If its claim failed here, the client's other claims would be entries without a quorum.
+            node.store.check_writable()?;
+            credential::open_credential(&start.cluster, &start.keys, &account, &snapshot.record)?;
+            None
+        }
     };
     start.progress = Progress::NothingToUndo;
     Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })

@@ -163,6 +163,23 @@ fn wrong_password_with_two_silent_operators_is_reported_before_the_timeout() {
 }
 
 #[test]
+fn wrong_password_whose_retry_is_throttled_is_reported_as_wrong() {
+    let fixture = Fixture::new(26);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let retry_time = scheduler.get_elapsed_time() + 3 * ROUND_TRIP / 2;
+    fixture.edit_replies(move |operator, reply| {
+        let Ok(Response::Start(response)) = &mut reply.result else { return };
+        // Two dissenters make the client retry after its rejection.
+        response.version_tag.0[0] ^= u8::from(operator >= 4);
+        if scheduler.get_elapsed_time() > retry_time {
+            let version_tag = response.version_tag;
+            reply.result = Err(Refusal::Throttled { retry_after_s: 100, version_tag });
+        }
+    });
+    assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
+}
+
+#[test]
 fn inconsistent_answers_make_the_client_wait_for_a_slow_honest_operator() {
     let fixture = Fixture::new(7);
     fixture.intercept(|operator, _| delay_if(operator == 5, 3 * SECOND), corrupt_evaluations(2));

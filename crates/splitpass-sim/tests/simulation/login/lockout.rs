@@ -92,6 +92,23 @@ fn login_succeeds_after_fifty_tries_during_an_outage() {
 }
 
 #[test]
+fn operator_with_a_full_disk_grants_no_reservation() {
+    let fixture = Fixture::new(14);
+    fixture.add_attempts(LIMIT / 4);
+    let disk = fixture.simulation.get_disk(ALL[2].into());
+    let (client, request) = (fixture.simulation.create_client_for(&ALL[..3]), Default::default());
+    let log_in = || fixture.block_on(client.login(USERNAME, PASSWORD, &request, None));
+    disk.set_failing(true);
+    for _ in 0..OPEN_LIMIT {
+        let result = log_in();
+        assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    }
+    assert_eq!(fixture.count_attempts(), [LIMIT / 4; 5]);
+    disk.set_failing(false);
+    log_in().expect("three operators have room");
+}
+
+#[test]
 fn busy_account_survives_a_pause_and_a_crash_of_each_operator() {
     let fixture = Fixture::new(6);
     let simulation = &fixture.simulation;
