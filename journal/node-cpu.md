@@ -54,6 +54,52 @@ Five variants ran as the five nodes of one cluster, under the same load. "Idle m
 A wrong guess: the first profiles suggested that reused connections cost as much as new ones. They were profiles of a collapse, in
 which the client's pool kept reconnecting. [overload-control.md](overload-control.md) has the cause.
 
+## Second round of changes
+
+Five variants again ran as the five nodes of one cluster. An operator's position changes its CPU by up to 10%, because
+clients finish with the first three answers, so each figure is the mean of five runs of 4 s in which the variants rotate.
+The machine had IFMA and a load average of 45 to 110. Figures are the worker's microseconds per login, without and with the change.
+
+| Change | Reused, 2,000 to 2,500/s | New connections, 800 to 1,200/s | Decision |
+|---|---|---|---|
+| Evaluate a start while its attempt syncs | 214 to 195; the log thread 48 to 51 | 554 to 533; the log thread 121 to 125 | Shipped |
+| jemalloc instead of mimalloc | 204 to 197 | 444 to 425 | Shipped |
+| glibc's allocator instead | 204 to 201 | 444 to 437 | |
+| tcmalloc instead | 204 to 194 | 444 to 422 | No: it was preloaded from the system, and 1% does not pay for a C++ dependency |
+| Huge pages for the heap | 195 to 196 | 533 to 533 | Off in nodes: see below |
+| Fat LTO with one code generation unit | 204 to 197, and 214 to 206 | 444 to 426 | The profile `production`: it makes a build three times as long |
+| One code generation unit with thin LTO | 212 to 207, and 214 to 213 | | No |
+| AWS-LC's ChaCha20-Poly1305, and a faster single login | 4 us, and 8 us for a batch of one, in [microbenchmarks](simd-backend.md) | | Shipped |
+| `O_DIRECT` with `O_DSYNC` for the log | A microbenchmark: 164, 160, 144 us per commit against 184, 170, 163 | | Not built: 1% of a login |
+| No write to the guard file | The same: 178, 161, 154 | | Not built |
+
+**Evaluating during the sync.** Batches were small because a worker that never waits evaluates each start as it arrives.
+But every start then waits for a group commit anyway. The node now records the attempt first, and evaluates when the log
+thread takes the group, or at once if that thread is idle. The starts of one commit form one batch: at 4,000/s the median
+start was in a batch of 3 to 8. The evaluation also overlaps the sync, so latency falls. The mean duration of a start
+request at 1,100/s on the portable back end, where a long batch could have cost more than it saved, fell from 3.1 to 2.2 ms.
+The price is that an invalid `KE1` now writes an entry and rolls it back. Two other designs were only reasoned about:
+
+- Evaluating after the sync batches equally well, but adds the batch's duration to every start.
+- Keeping the order and delaying the batch until just before the next commit needs a barrier between the workers. Without
+  one, the first worker to finish starts the commit, and the others wait for a whole further interval.
+
+**The allocator.** The first round chose mimalloc on an idle machine. Here 4% of the profile was one of its instructions, the
+load of a free list's next pointer: it cycles through a page's blocks, which have left the cache, while jemalloc and
+tcmalloc return the block that was freed last. Allocation fell from 6% of the profile to about 2%.
+
+**Huge pages.** mimalloc had asked for them, which nobody had noticed. Without them `splitpass login` took 150 ms instead of
+80 (medians of 21), all in Argon2id's page faults, so jemalloc is told to use them. But these virtual machines get their memory from the host
+on demand, and the first access to a huge page took 8.0 ms (median of 2,000; 65 us if the host had already supplied it).
+Every 2 MiB of heap growth therefore stalled a worker for 8 ms, and those faults were 19% of the profile of a load generator
+with a backlog. Nodes and generators now disable huge pages. The effect on p99 could not be separated from this machine's noise.
+
+**The log thread** costs about 110 us per commit, mostly in three context switches: the write, the flush and the interval. At
+most 1,000 commits a second make that 11% of a core, whatever the load. Fewer commits would add latency.
+
+Not built: signing the statement with the start's batch would save about 5 us, because finishes arrive one by one. It would
+create a token's signature before the password is proved, and fake accounts would need one too.
+
 ## Latency when idle
 
 At 10 logins/s, the start and finish requests together took 0.6 to 1.0 ms longer than one `fdatasync` (means of the five nodes'
