@@ -1,49 +1,103 @@
 # The size of the npm package
 
-The goal was an archive of at most 200 KB. **It is not met: the archive has 373 KB.** The guess behind the goal came from a module with
-only the cryptography (104 KB gzipped, `argon2-and-wasm-size.md`). The protocol logic and Unicode are each about as large.
+The goal is an archive of at most 200 KB. The first version had 373 KB; it now has 197 KB, and a test fails above 200,000 bytes. The
+margin is small: the last section lists what to do when the client grows.
 
-## Where the bytes are
+## Where the bytes were
 
-The first build, with `opt-level = "z"`, fat LTO and `wasm-opt -Oz`, was 810 KB, or 345 KB gzipped. Parts were gzipped separately, after
-grouping functions by name, so they are approximate.
+The guess behind the goal came from a module with only the cryptography (104 KB gzipped, `argon2-and-wasm-size.md`). The first build,
+with `opt-level = "z"`, fat LTO and `wasm-opt -Oz`, had 220 KB of code, 114 KB of data (most of it Unicode), and 26 KB of JavaScript.
 
-| Part | Gzipped |
+A first attempt gave up, on the estimate that the engine's normalization, its JSON parser and unstable flags together would leave
+245 KB. That was close for those three. What it missed is that gzip rewards repetition more than a small raw size.
+
+| First attempt, one change per row | Gzipped module |
 |---|---|
-| Code | 220 KB |
-| of which the client's flows, with the cryptography inlined into them | 51 KB |
-| of which parsing and verifying `cluster.json`, with `serde_json` and `serde` | 37 KB |
-| Unicode normalization tables | 57 KB |
-| PRECIS tables, common passwords, other strings and constants | 57 KB |
-| JavaScript, type declarations and README | 26 KB |
+| None | 344,758 |
+| `opt-level = "s"` | 373,332 |
+| No MIR inlining, shared generics and a lower inline threshold | 344,765 |
+| `-Zlocation-detail=none -Zfmt-debug=none` | 338,059 |
+| That, with the standard library rebuilt for size and `panic=immediate-abort` | 314,228 |
+| PRECIS's classes in one table | 9 KB less: NFC's iterator still links the NFKC tables |
 
-## Trials
+## The steps that were kept
 
-Each row changes one thing. Sizes are of the gzipped module.
+Sizes are of the module under `gzip -9`. Each row adds to the one before. Other work changed the client by a few KB meanwhile. A script
+attributed to each function the growth of the compressed stream, which guided the choices better than raw sizes did.
 
-| Change | Size | Kept |
+| Step | Size |
+|---|---|
+| Standard library rebuilt for size, `panic=immediate-abort` | 313,147 |
+| NFC from the engine; character classes as run lengths | 239,860 |
+| JSON from the engine; own Bidi Rule (library's table: about 8.5 KB); SIMD Argon2 (about 6 KB more) | 222,166 |
+| Code generation options (below); sorted vectors for B-trees; one `set_password`; a 512 KiB stack | 192,932 |
+| `wasm-opt` options (below) | 187,794 |
+| Front-coded common passwords (2.2 KB by itself); the saved cluster in Borsh, with no JSON writer | 183,616 |
+
+Bundling and minifying the JavaScript, and shipping only the public type declarations, took the rest of the archive from 26 to 14.5 KB.
+`sha2`'s compact back end and the erasing allocator came last and were not measured separately.
+
+## Unicode
+
+The objection to the engine's `normalize` was that a password's bytes would depend on its Unicode version. They do only for a character
+that one version lacks and another reorders, composes or decomposes: to an old engine an unknown character is inert. Between 14.0 and
+18.0 there are 126 such characters, counting the parts of new compositions. Every client now refuses them, so all accept the same strings
+and give the same bytes, and new emoji still work on an old browser. The cost is that passwords cannot use those marks, or some vowel
+signs of a few scripts encoded since 2022. The set can be widened later, but never narrowed.
+
+- One digest over all admitted characters is reproduced by Python 3.11 (Unicode 14.0), Node.js (17.0), Chromium and the native library (18.0).
+- An engine older than 14.0 fails a probe, and then only ASCII is accepted.
+- Asking the engine with `\p{Assigned}` was rejected by reasoning: clients would accept different sets, and an engine's regular expressions
+  need not share their Unicode version with its `normalize`.
+- The tables are committed, not generated in the build, so that updating a library cannot change an account's name. Tests compare them
+  with the libraries for every code point. Case mapping is the Rust standard library's on all targets, and a digest test pins it.
+
+The comparison with `precis-profiles` kept two differences, both the library's departures from the RFCs: it lowercases a final sigma
+as a medial one, which gave `ΝΙΚΟΣ` and `Νικος` two accounts, and it refuses vowel marks inside a right-to-left name.
+
+## JSON
+
+`json/engine.rs` is a Serde deserializer over `JSON.parse`, so the types and their validation stay the native ones. It calls one visitor
+method per type, which lets the linker drop the others, and needs no floating-point tables. It cannot misread the root of trust unnoticed:
+`cluster_id` is the hash of the parsed genesis, and updates are signed in their parsed form. `serde-wasm-bindgen` was not tried, because
+it looks up only known fields, which defeats `deny_unknown_fields`.
+
+## Code generation
+
+The disassembly showed inlined functions that move structures field by field, at offsets that differ at every site. Calls and
+`memory.copy` are often more bytes, but the same bytes. Each row is one change, in the first table to a base of 222,166.
+
+| Option | Size | Kept |
 |---|---|---|
-| None | 344,758 | |
-| `opt-level = "s"` | 373,332 | no |
-| No MIR inlining, shared generics and a lower inline threshold | 344,765 | no |
-| `-Zlocation-detail=none -Zfmt-debug=none` | 338,059 | no: needs unstable flags |
-| That, with `wasm-opt --converge`, or with `--flatten --rereloop --gufa` | 338,333; 337,041 | no |
-| That, with `wasm-opt --one-caller-inline-max-function-size=0` | 336,911 | only this option |
-| That, with the standard library rebuilt for size and `panic=immediate-abort` | 314,228 | no: needs unstable flags |
-| PRECIS's character classes evaluated at build time into one table | 9 KB less data | no |
+| `max-store-memcpy`, `-memmove` and `-memset` = 1 | 211,179 | yes |
+| `inline-max-stacksize` = 0; 64; 256 | 215,187; 213,485; 213,233 | 32 |
+| MIR inlining thresholds of 20 and 30 | 220,750 | yes |
+| `-Zmir-opt-level=4`; `inline-threshold=15`; no bulk memory; GVN hoisting and sinking | 224,145; 223,147; 222,454; 222,163 | no |
+| No jump threading or tail duplication | 227,881 | no |
+| `-Zvirtual-function-elimination` | the compiler crashed | no |
 
-The PRECIS table was expected to save 50 KB, by removing the only use of NFKC. It gave the library's result for every character, but
-the NFKC tables stayed: `unicode-normalization`'s NFC iterator chooses between both decompositions at run time.
+| With the store limits and `inline-max-stacksize=128` (207,299) | Size | Kept |
+|---|---|---|
+| `inline-max-stacksize=32` | 205,091 | yes |
+| No partial redundancy elimination or promotion in loops | 205,493 | yes |
+| No machine CSE, machine LICM or loop strength reduction | 205,759 | yes |
 
-Recognizing a write request by its tag instead of decoding it removed the decoder, an 11 KB function before compression.
+Raising `inline-instr-cost` instead of limiting the stack size gave 188,418 at best, against 187,794.
 
-## Options that were only reasoned about
+| `wasm-opt -Oz` without inlining of single callers (204,393) | Size | Kept |
+|---|---|---|
+| With that inlining: 7 KB smaller before compression | 220,935 | no |
+| `--reorder-functions-by-name` | 201,216 | yes |
+| Without `local-cse` | 203,495 | yes |
+| `--low-memory-unused` | 203,781 | yes |
+| Those three, without `merge-similar-functions` and `memory-packing` | 199,537 | yes |
+| `--flatten --rereloop`; `--gufa --converge` | 203,971; 204,071 | no |
 
-- **The JavaScript engine's `normalize`**, together with the PRECIS table, would save about 66 KB. But a password's bytes would then depend
-  on the engine's Unicode version, and a password set on one device could fail on another. The same answer in every client matters more.
-- **A second module for non-ASCII input**, loaded on demand, would save most users about 85 KB of download, and not shrink the archive.
-- **Parsing `cluster.json` in JavaScript** would save up to 30 KB, for a second parser of the root of trust.
+With the options, the four fastest of eight alternating Argon2id runs took 253 to 266 ms, against 246 to 255. Their other price is a compiler fixed
+at one version with `RUSTC_BOOTSTRAP`, and panics without a message. `-Zfmt-debug=none` would also empty the `{:?}` in users' error
+messages, so the build uses `shallow`.
 
-The engine's normalization, the second parser and the unstable flags together would still leave about 245 KB. Reaching 200 KB needs a smaller
-client than the one that the simulator tests, and one implementation was the stronger requirement. A page loads the module while its
-user types. A test fails if the archive grows past 385 KB.
+## When the client grows
+
+- Ordering functions by the similarity of their bytes gave 178,064 against 183,616. It needs a build step of our own, so it is not in use.
+- `parking_lot` is about 1.8 KB, and the client's `Exchange` is instantiated for several tag types (4.7 KB in all).

@@ -9,7 +9,7 @@ import { PASSWORD, SDK_DIRECTORY, TestCluster } from "../test/support/processes.
 const LOGINS_PER_PAGE = 4;
 
 /** Runs in a new page. A block is the interval between two ticks of a timer, at least 4 ms. */
-async function measurePage({ cluster, password, loginCount, shouldPreconnect }) {
+async function measurePage({ cluster, password, loginCount, shouldPreconnect, typingMs }) {
   const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
   const measure = async (run) => {
     const startTime = performance.now();
@@ -30,9 +30,9 @@ async function measurePage({ cluster, password, loginCount, shouldPreconnect }) 
   const creation = await measure(async () => {
     client = await (await import("/browser/index.js")).Client.create({ cluster });
   });
-  await sleep(100); // The user moves to the password field.
+  await sleep(typingMs / 10); // The user moves to the password field.
   const preconnection = await measure(() => shouldPreconnect && client.preconnect("alice"));
-  await sleep(1000); // The user types the password.
+  await sleep(typingMs); // The user types the password.
   const logins = [];
   while (logins.length < loginCount)
     logins.push(await measure(() => client.login("alice", password)));
@@ -55,22 +55,30 @@ const url = await serveDirectory(join(SDK_DIRECTORY, "dist"));
 cluster.runClient(["register", "alice"], PASSWORD);
 async function measureNewPage(options) {
   const page = await openPage(browser, url);
-  const input = { cluster: cluster.document, password: PASSWORD, ...options };
+  const input = {
+    cluster: cluster.document,
+    password: PASSWORD,
+    loginCount: 1,
+    typingMs: 1000,
+    ...options,
+  };
   const result = await page.evaluate(measurePage, input);
   await page.context().close();
   return result;
 }
-const [results, coldResults] = [[], []];
+const [results, unconnectedResults, immediateResults] = [[], [], []];
 while (results.length < Number(process.argv[2] ?? 10)) {
   results.push(await measureNewPage({ loginCount: LOGINS_PER_PAGE, shouldPreconnect: true }));
-  coldResults.push(await measureNewPage({ loginCount: 1, shouldPreconnect: false }));
+  unconnectedResults.push(await measureNewPage({}));
+  immediateResults.push(await measureNewPage({ typingMs: 0 }));
 }
 await Promise.all([browser.close(), cluster.stop()]);
 const phases = {
   "import and create": results.map(({ creation }) => creation),
   preconnect: results.map(({ preconnection }) => preconnection),
   "first login of a page": results.map(({ logins }) => logins[0]),
-  "first login without preconnect": coldResults.map(({ logins }) => logins[0]),
+  "first login without preconnect": unconnectedResults.map(({ logins }) => logins[0]),
+  "login immediately after create": immediateResults.map(({ logins }) => logins[0]),
   "later logins": results.flatMap(({ logins }) => logins.slice(1)),
 };
 const rows = Object.entries(phases).flatMap(([name, samples]) => [

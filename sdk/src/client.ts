@@ -48,11 +48,12 @@ export abstract class BaseClient {
     const savedCluster = await client.#loadItem(CLUSTER_ITEM);
     if (savedCluster) runtime.core.restoreCluster(savedCluster);
     client.#savedRevision = runtime.core.getClusterRevision();
+    runtime.workers.prepareWorker(runtime.core.getArgon2MemoryKib());
     return client;
   }
 
   /**
-   * Starts the Argon2 worker and opens the connections that a login of `username` will use.
+   * Keeps the Argon2 worker ready and opens the connections that a login of `username` will use.
    * Call it while the user types the password, as often as convenient. It costs no guess.
    */
   preconnect(username: string): void {

@@ -52,7 +52,7 @@ const environment: Environment = {
 };
 
 export class Client extends BaseClient {
-  /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
+  /** Verifies `cluster.json` and starts the Argon2 worker. It contacts no operator. */
   static create(options: ClientOptions): Promise<Client> {
     return BaseClient.open(
       environment,

@@ -9,7 +9,7 @@ export { createFileStorage } from "./file-storage.js";
 export * from "./verifier.js";
 
 export class Client extends BaseClient {
-  /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
+  /** Verifies `cluster.json` and starts the Argon2 worker. It contacts no operator. */
   static create(options: ClientOptions): Promise<Client> {
     return BaseClient.open(
       environment,
