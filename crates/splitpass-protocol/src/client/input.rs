@@ -21,8 +21,7 @@ const COMMON_PASSWORDS: &str = include_str!("../../data/common-passwords.txt");
 /// line before, which is below `b' '`. It makes the npm package 2 KB smaller.
 const FRONT_CODED_PASSWORDS: &[u8] = {
     const BUFFER: ([u8; COMMON_PASSWORDS.len()], usize) = encode_front(COMMON_PASSWORDS.as_bytes());
-    const EXACT: [u8; BUFFER.1] = *BUFFER.0.first_chunk().expect("the length is within the buffer");
-    &EXACT
+    &{ *BUFFER.0.first_chunk::<{ BUFFER.1 }>().expect("the length is within the buffer") }
 };
 
 /// A username in UsernameCaseMapped form.
