@@ -54,6 +54,21 @@ The middle column was a fourth fault, in the node. A proof failed under the stal
 node caught up, and it refused the start under the current tag without verifying the proof again. The standard
 scenarios now contain both biases. `login/reserve.rs` has a directed test for each cause.
 
+## Reservations at a full disk
+
+With the stricter checker and the new biases, seeds 26053 and 46528 failed at `3f4a154`. In 46528 two liars throttled, and
+an operator with a full disk granted each reservation and refused its claim. Every correct login then left an entry at
+the other two. A node now asks its store before it reserves, and also opens its share, the other lasting cause of a
+failed claim. The flag that the background position check sets would be too late: three logins lost their entries within
+160 ms of the fault.
+
+A bias toward long full disks and two such liars gave little evidence: 1 of 600 seeds failed without the check and none
+with it. The directed test in `login/lockout.rs` is the proof.
+
+Scenarios that draw only two to four kinds of fault each, at a high rate, found one more case in 15,000 seeds. A login with
+a replaced password waited for a dissenter, was evaluated again at each of two further versions, filled a limit of 6, and
+reported `throttled`. A consistent rejection now takes precedence, as it did at the timeout.
+
 ## Not changed
 
 A rebuilt node still counts the valid proofs of correct logins that an outage left at one or two operators, although

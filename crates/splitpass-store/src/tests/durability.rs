@@ -31,9 +31,11 @@ fn failed_sync_refuses_writes_and_is_repeated_with_its_data() {
     write_row(&store, b"b", Some(b"")).unwrap_err();
     assert_eq!(list_keys(&store), ["a"]);
     assert!(!store.get_statistics().is_healthy);
+    store.check_writable().unwrap_err();
 
     fixture.set_faults(Faults::default());
     wait_until(|| store.get_statistics().is_healthy);
+    store.check_writable().unwrap();
     put_durably(&store, b"c", b"").unwrap();
     drop(store);
     assert_eq!(list_keys(&fixture.open_expecting(Intact)), ["a", "c"]);
