@@ -43,8 +43,8 @@ pub fn compute_version_tag(keys: &OperatorKeys, oprf_context: &[u8], ke1: &Ke1) 
     keys.get_enumeration_key().compute_mac("splitpass/1/version-tag", &parts)
 }
 
-/// Returns this operator's share. Deriving a fake one takes about as long as
-/// decrypting a real one: see `journal/fake-credential-timing.md`.
+/// Returns this operator's share. Deriving a fake one and decrypting a real one differ by about a
+/// microsecond: see `journal/fake-credential-timing.md`.
 pub(super) fn open_credential(
     cluster: &Cluster,
     keys: &OperatorKeys,
