@@ -23,3 +23,15 @@ does neither, differs by 0.5 to 0.6 us in both versions. The dummy work bought n
 An evaluated start also waits for a disk sync, and an account allows only eight an hour. Throttled starts are
 unlimited, so a client close to the node could average out the remaining half microsecond. Delaying every
 refusal to a fixed time would hide it; that was not built.
+
+## After the change to AWS-LC
+
+The two no longer cost the same. Means of 200,000 calls in a release build, three runs each:
+
+| ChaCha20-Poly1305 | Decrypting a real share | Deriving a fake one |
+|---|---|---|
+| RustCrypto | 2.90, 2.86, 2.71 us | 2.70, 2.70, 2.28 us |
+| AWS-LC | 0.93, 0.92, 0.91 us | 2.35, 2.37, 2.35 us |
+
+A reservation now does this work too, so its samples are unlimited. The gap has the opposite sign of the record's read;
+their sum was not measured.

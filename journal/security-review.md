@@ -95,7 +95,8 @@ history checker.
 
 ### Findings
 
-"Test" means that the named test failed before the fix. The others were derived from the code.
+"Test" means that the named test failed before the fix. Findings 13, 17, 19, 20 and 21 were also run. The others were derived
+from the code.
 
 | | Who or what | Effect | Outcome |
 |---|---|---|---|
@@ -109,6 +110,9 @@ history checker.
 | 17 | The checker | Three throttled retries and one wrong password excused the throttling of a device key | Fixed. The model's test failed; `device_key_is_throttled_only_by_the_owners_attempts` now has the case. |
 | 18 | The checker | Any `conflict` passed | Fixed, except within 20 s of a login, whose refresh no history records. Test: `conflict_needs_a_competing_write` |
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |
+| 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes |
+| 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | **Open**, and stated in the threat model: see [fake-credential-timing.md](fake-credential-timing.md) |
+| 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | **Open.** A valid guess has the same effect. |
 
 ### The guess limit and the client's reactions
 
@@ -122,6 +126,7 @@ the password before three operators' answers open one envelope.
 | The start of a committed write is refused | Nothing is evaluated. |
 | An attempt confirmed at another version must reserve first | It only delays an evaluation, which still counts. |
 | `Throttled` carries the version tag | A reservation already gave the same tag for free. |
+| A start is evaluated while its entry syncs | The answer still waits for the sync, and an entry that two requests have touched is never rolled back. |
 | An entry keeps its proof's public key | A merge never turns a valid proof into an invalid one, so a source of a rebuild can only add to the count. |
 
 A correct password can still be refused in these ways, all derived from the code:
@@ -151,10 +156,22 @@ The vectors of RFC 9807 and RFC 9497 pass. Besides findings 13 and 14 and the di
 The table of password characters was checked against Python's Unicode 14.0 and Node.js's 17.0: it has every character of 14.0
 except control and private-use ones, and none of the 92 later ones that normalization affects.
 
+### Later changes to cryptography and keys
+
+| Change | Checked |
+|---|---|
+| Products in pairs of lanes | Both formulas, their limb bounds, and that only public counts select them |
+| An operator's ephemeral key from its random stream | The nonces and the key use disjoint bytes. No RFC vector covers this step now. |
+| AWS-LC's ChaCha20-Poly1305 and Ed25519 | The HChaCha20 subkey and the nonce; tests compare both with another implementation |
+| A second Argon2id library in WebAssembly | Its test's expected value equals that of `argon2-cffi` for the default profile |
+| Forked keys | Findings 15 and 16. No operator's signature is accepted unchecked unless someone held one of its keys. |
+| Accepting a data loss | A node that consented is never a source of an ordinary takeover |
+| Verifiers that ask for retirements | They continue with old keys if no operator answers, as the threat model states |
+
 ### `unsafe`
 
-No finding. The blocks are the eight entries to the SIMD back end, its intrinsics, four transmutes and one assembly block, two
-calls in its tests, `setsockopt`, the listener's registration, and opening LMDB. `FixedBaseTable` is the only vector type that
+No finding. The blocks are the eight entries to the SIMD back end, its intrinsics, four transmutes and one assembly block, four
+calls in its tests, `setsockopt`, the listener's registration, opening LMDB, and the symbol with jemalloc's options. `FixedBaseTable` is the only vector type that
 leaves the SIMD module, and none of its methods does.
 
 ### Test changes
@@ -173,5 +190,5 @@ findings 18 and 19.
 
 ### Not examined
 
-The 3HashTDH paper; the SIMD arithmetic, which the first review read; Paxos and recovery beyond the rule for lost partitions; the
-store, command line, SDK and deployment files; dependencies, among them the `unsafe` code of `argon2-rust`; and timing.
+The 3HashTDH paper; the older SIMD arithmetic, which the first review read; Paxos and recovery beyond the rule for lost partitions; the
+store, command line, SDK and deployment files; dependencies, among them the `unsafe` code of `argon2-rust`; and timing beyond finding 21.
