@@ -63,7 +63,7 @@ The machine had IFMA and a load average of 45 to 110. Figures are the worker's m
 | Change | Reused, 2,000 to 2,500/s | New connections, 800 to 1,200/s | Decision |
 |---|---|---|---|
 | Evaluate a start while its attempt syncs | 214 to 195; the log thread 48 to 51 | 554 to 533; the log thread 121 to 125 | Shipped |
-| jemalloc instead of mimalloc | 204 to 197 | 444 to 425 | Shipped |
+| jemalloc instead of mimalloc (preloaded for this trial) | 204 to 197 | 444 to 425 | Shipped |
 | glibc's allocator instead | 204 to 201 | 444 to 437 | |
 | tcmalloc instead | 204 to 194 | 444 to 422 | No: it was preloaded from the system, and 1% does not pay for a C++ dependency |
 | Huge pages for the heap | 195 to 196 | 533 to 533 | Off in nodes: see below |
@@ -76,7 +76,7 @@ The machine had IFMA and a load average of 45 to 110. Figures are the worker's m
 **Evaluating during the sync.** Batches were small because a worker that never waits evaluates each start as it arrives.
 But every start then waits for a group commit anyway. The node now records the attempt first, and evaluates when the log
 thread takes the group, or at once if that thread is idle. The starts of one commit form one batch: at 4,000/s the median
-start was in a batch of 3 to 8. The evaluation also overlaps the sync, so latency falls. The mean duration of a start
+start was in a batch of 3 to 9. The evaluation also overlaps the sync, so latency falls. The mean duration of a start
 request at 1,100/s on the portable back end, where a long batch could have cost more than it saved, fell from 3.1 to 2.2 ms.
 The price is that an invalid `KE1` now writes an entry and rolls it back. Two other designs were only reasoned about:
 
