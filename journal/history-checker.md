@@ -140,6 +140,15 @@ About 90,000 seeds at `3f4a154` had four failures, all with two malicious operat
 | 11939, 21464 | A change that had to deal again after a rotation searched all ten subsets twice, at up to 0.5 s per Argon2id run, and timed out. Its second login now starts with the subset that succeeded: 14 runs instead of 22. |
 | 26053, 46528 | A node with a full disk granted reservations and then failed their claims, so each correct login left an entry at the other two honest operators. |
 
+Seeds with malicious operators only then showed one error of the checker. A wrong password that was retried across four
+writes filled a limit of four by itself and was throttled, as the guess limit requires, but an attempt never counted
+against itself. Its entries at replaced versions now do.
+
+An operator can also fail between a reservation and its claim, which no protocol avoids. I tried counting a throttled
+login without a quorum as a failed attempt if an outage began during it. All three seeds that showed the defect with the
+full disk then passed without its fix, so the rule was dropped. No seed has needed it, or an excuse for the further
+unreserved entries that a takeover imports.
+
 A wrong guess: I expected operators that resume with an unconfirmed entry to throttle before they had asked their peers.
 The checker does not excuse that, and no seed of that run showed it.
 

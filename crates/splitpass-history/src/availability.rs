@@ -43,14 +43,13 @@ impl<'a> Obligations<'a> {
         operation.action != Action::Guess && working.iter().filter(can_serve).count() >= THRESHOLD
     }
 
-    /// Returns whether the other attempts cannot have filled the part of the limit of `operator`
+    /// Returns whether attempts cannot have filled the part of the limit of `operator`
     /// that is open to `operation`.
     fn has_room(&self, operator: OperatorIndex, operation: &Operation) -> bool {
         let count_entries = |kind| -> usize {
             (self.entries.get_or_init(|| self.list_entries()).iter())
-                .filter(|it| it.kind == kind && it.is_live(operator, operation))
-                .filter(|it| !std::ptr::eq(it.attempt, operation))
-                .map(|it| it.count)
+                .filter(|it| it.kind == kind)
+                .map(|it| it.count_against(operator, operation))
                 .sum()
         };
         let guess_limit = self.parameters.guess_limit as usize;

@@ -32,9 +32,11 @@ pub(crate) enum EntryKind {
 
 /// Equal entries that one attempt may have left.
 pub(crate) struct Entries<'a> {
-    pub(crate) attempt: &'a Operation,
+    attempt: &'a Operation,
     pub(crate) kind: EntryKind,
-    pub(crate) count: usize,
+    count: usize,
+    /// How many of them can refuse the attempt itself: those at versions that a write replaced.
+    own_count: usize,
     end_times: EndTimes,
 }
 
@@ -48,10 +50,15 @@ pub(crate) struct EntryModel<'a> {
 }
 
 impl Entries<'_> {
-    /// Returns whether `operator` may hold the entries at any time during `operation`.
-    pub(crate) fn is_live(&self, operator: OperatorIndex, operation: &Operation) -> bool {
-        self.attempt.get_call_time() <= operation.end_us
-            && self.end_times[operator.to_offset()] >= Some(operation.get_call_time())
+    /// Returns how many of the entries `operator` may count against `operation`.
+    pub(crate) fn count_against(&self, operator: OperatorIndex, operation: &Operation) -> usize {
+        let is_live = self.attempt.get_call_time() <= operation.end_us
+            && self.end_times[operator.to_offset()] >= Some(operation.get_call_time());
+        match is_live {
+            false => 0,
+            true if std::ptr::eq(self.attempt, operation) => self.own_count,
+            true => self.count,
+        }
     }
 }
 
@@ -89,17 +96,27 @@ impl<'a> EntryModel<'a> {
             }
         };
         let mut list = Vec::new();
-        let mut add_entries = |kind, count, end_times: EndTimes| {
+        let mut add_entries = |kind, count, own_count, end_times: EndTimes| {
             if count > 0 && end_times.iter().any(Option::is_some) {
-                list.push(Entries { attempt, kind, count, end_times });
+                list.push(Entries { attempt, kind, count, own_count, end_times });
             }
         };
         if count > 0 {
-            add_entries(kind, count, self.compute_expiries(attempt, attempt.operators));
+            add_entries(
+                kind,
+                count,
+                write_count,
+                self.compute_expiries(attempt, attempt.operators),
+            );
         }
-        add_entries(EntryKind::Unreserved, 1, self.compute_expiries(attempt, unreserved_holders));
+        add_entries(
+            EntryKind::Unreserved,
+            1,
+            0,
+            self.compute_expiries(attempt, unreserved_holders),
+        );
         if has_proof {
-            add_entries(kind, 1, self.compute_removal_times(attempt));
+            add_entries(kind, 1, 0, self.compute_removal_times(attempt));
         }
         list
     }

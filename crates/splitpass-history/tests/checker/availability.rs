@@ -1,6 +1,6 @@
 //! Which refusals outages and the guess limit excuse. L is 12, of which 8 are open, and W + 3C is 3690 s.
 
-use splitpass_history::Action::{Change, Guess, Reset};
+use splitpass_history::Action::{Change, Guess, Login, Reset};
 use splitpass_history::OutageKind::{
     Restart, RestartWithWrongClock, Suspension, Takeover, Unreachable,
 };
@@ -169,6 +169,18 @@ fn throttled_attempts_fill_the_owners_part_only_if_they_overlap_a_write() {
         rows.push((CHANGE, succeed(2), 12, change_end_s));
         history.operations.extend(build_history(&rows).operations);
         assert_eq!(is_excused(&history, ALL, 20, true), expected);
+    }
+}
+
+#[test]
+fn login_fills_the_limit_against_itself_only_across_writes() {
+    for (change_count, expected) in [(2, vec![]), (1, vec![Availability])] {
+        let mut rows = vec![(Guess, Rejected, 1, 2); 6];
+        rows.push((Login { password: 9 }, Throttled, 10, 15));
+        rows.extend((0..change_count).map(|id| {
+            (Reset { recovery_code: id, new_password: id + 1 }, succeed(id + 2), 11 + id, 11 + id)
+        }));
+        assert_broken(&rows, &expected);
     }
 }
 
