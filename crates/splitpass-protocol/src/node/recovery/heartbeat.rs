@@ -115,7 +115,7 @@ pub(super) async fn run_round(node: &Node) {
 }
 
 /// Returns the owners and holders, at all operators, of the partitions that this node tracks, and
-/// one random node of its own operator.
+/// one neighbor at its own operator.
 fn select_targets<'a>(node: &Node, cluster: &'a Cluster) -> BTreeMap<LinkKey, Target<'a>> {
     let mut partitions: Vec<_> = iter_partitions(cluster)
         .filter(|partition| is_tracked(node, cluster, *partition))
@@ -137,13 +137,22 @@ fn select_targets<'a>(node: &Node, cluster: &'a Cluster) -> BTreeMap<LinkKey, Ta
             }
         }
     }
-    let mut own_nodes = cluster.get_operator(node.operator).iter_nodes();
-    let draw = u32::from_le_bytes(node.environment.generate_bytes()) as usize;
-    if let Some(address) = own_nodes.nth(draw % own_nodes.len()) {
+    if let Some(address) = draw_neighbor(node, cluster) {
         targets.entry((node.operator, address.id)).or_insert(Target { address, partitions: None });
     }
     targets.remove(&(node.operator, node.id));
     targets
+}
+
+/// Draws one of three nodes of this node's operator. They form a ring and a de Bruijn graph, so an
+/// update spreads in a logarithmic number of rounds over a constant number of connections per node.
+fn draw_neighbor<'a>(node: &Node, cluster: &'a Cluster) -> Option<&'a NodeAddress> {
+    let iter_nodes = || cluster.get_operator(node.operator).iter_nodes();
+    let draw = u32::from_le_bytes(node.environment.generate_bytes()) as usize;
+    // A node that is not listed has no fixed neighbors.
+    let index = iter_nodes().position(|address| address.id == node.id).unwrap_or(draw >> 8);
+    let neighbor_index = [index + 1, 2 * index, 2 * index + 1][draw % 3];
+    iter_nodes().nth(neighbor_index % iter_nodes().len())
 }
 
 /// Returns the round trip and the clock sample, if the target answers.

@@ -345,7 +345,7 @@ fn update_of_cluster_json_with_another_operators_signature_does_not_spread() {
 
 #[test]
 fn requests_peers_and_rows_per_node_do_not_grow_with_the_cluster() {
-    // The mean number of requests per node, and the most foreign peers and metadata rows of a node.
+    // The mean number of requests per node, and the most peers and metadata rows of a node.
     let measure_costs = |node_count| {
         let simulation = &start_large_cluster(node_count);
         simulation.advance_time(5 * SECOND);
@@ -357,9 +357,7 @@ fn requests_peers_and_rows_per_node_do_not_grow_with_the_cluster() {
         });
         simulation.advance_time(MINUTE);
         let receivers = receivers.lock();
-        let peer_counts = receivers.iter().map(|(sender, receivers)| {
-            BTreeSet::from_iter(receivers.iter().filter(|it| it.operator != sender.operator)).len()
-        });
+        let peer_counts = receivers.values().map(|receivers| BTreeSet::from_iter(receivers).len());
         let row_counts =
             receivers.keys().map(|name| count_rows(simulation, *name, Table::Metadata));
         let request_count = receivers.values().map(Vec::len).sum::<usize>() / receivers.len();
