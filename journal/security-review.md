@@ -87,15 +87,15 @@ The store beyond its `unsafe` block; the command line; the WebAssembly crate, Ja
 metrics port; deployment files; dependencies; the generated machine code and any timing measurement; the numeric values of
 curve and hash constants, which the test vectors cover; and all code added after commit 414c2ef.
 
-## Second review: up to commit 83a8aee
+## Second review: up to commit 106b6b0
 
 The model read all of `node/login` and `client/login` again, compared `splitpass-crypto` with the specifications, read every
-`unsafe` block, judged five test changes, and read each later change to logins, keys, cryptography, Unicode handling and the
+`unsafe` block, judged the changes to tests, and read each later change to logins, keys, cryptography, Unicode handling and the
 history checker.
 
 ### Findings
 
-"Test" means that the named test failed before the fix. Findings 13, 17, 19, 20 and 21 were also run. The others were derived
+"Test" means that the named test failed before the fix. Findings 13, 17, 19, 20 and 21 were also reproduced. The others were derived
 from the code.
 
 | | Who or what | Effect | Outcome |
@@ -106,11 +106,11 @@ from the code.
 | 13 | The PRECIS library | `ΝΙΚΟΣ` and `Νικος` were two accounts, and right-to-left names with an inner vowel mark were refused. Found by comparison with `precis-i18n` 1.1.3. | Fixed |
 | 14 | A faulty client | Operators committed a record with an invalid client public key, which RFC 9807 forbids | Fixed |
 | 15 | A holder of three retired keys | A record under forked keys that named active epochs raised no alarm for retired keys | Fixed. Test: `a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm` |
-| 16 | One operator | Seven forked keys added seven signature checks to each of its honest certificates, permanently | Fixed for records: the listed key is tried first |
+| 16 | One operator | Seven forked keys added seven signature checks to each of its honest certificates, permanently | Fixed for records: the listed key is tried first. Claims still try forked keys first. |
 | 17 | The checker | Three throttled retries and one wrong password excused the throttling of a device key | Fixed. The model's test failed; `device_key_is_throttled_only_by_the_owners_attempts` now has the case. |
 | 18 | The checker | Any `conflict` passed | Fixed, except within 20 s of a login, whose refresh no history records. Test: `conflict_needs_a_competing_write` |
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |
-| 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes |
+| 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes. Not timed again. |
 | 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | **Open**, and stated in the threat model: see [fake-credential-timing.md](fake-credential-timing.md) |
 | 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | **Open.** A valid guess has the same effect. |
 
@@ -183,6 +183,9 @@ leaves the SIMD module, and none of its methods does.
 | `fast_liar_blocks_one_login_but_not_the_next` delays two operators by 2 s, later 4 s, instead of 0.5 s | Yes. The client now waits longer, and a new test requires a success with a shorter delay. |
 | `wrong_password_after_a_proven_lie_is_reported_with_five_answers_or_at_the_timeout` | **No.** It no longer requires `unavailable` for a correct password with two liars and one operator down. That follows a deliberate change of the client, which the threat model states. |
 | The fault harness's outdated clients lag 16 s | **No.** It hid a defect: a client did not ask other nodes when an account's owners were gone. The replacement, any version that still reaches three operators, is as strict as availability allows. |
+| `rejection_by_exactly_three_operators_waits_for_a_slow_fourth` delays one operator by 1.5 s instead of 0.4 s | Stricter: the login must succeed after a longer delay. |
+| `requests_peers_and_rows_per_node_do_not_grow_with_the_cluster` also counts peers at the node's own operator | Stricter. |
+| The checker counts a login's entries at replaced versions against that login | Looser, and sound: it excuses one entry per overlapping write, which the guess limit does count. |
 | In 40% of the seeds, owners use no wrong password and abandon nothing | A trade. Those seeds excuse fewer refusals, and test neither old passwords nor abandoned writes on purpose. |
 
 The checker's new rules on expiry, held handshakes and rejections excuse nothing beyond the threat model's limits, except for
