@@ -23,8 +23,7 @@ The test of each of findings 1 to 7 failed before its fix.
 | 8 | A thief of one operator's keys | A replacement drops the keys that the thief added. Certificates and claims under them no longer verify, so takeovers of their partitions fail | Documents keep those keys: see [cluster-json-chains.md](cluster-json-chains.md) | `cluster::tests::forks`, `writes::keys` |
 | 9 | One operator, at setup | Unequal contributions give honest operators unequal enumeration keys, so their version tags never agree | `setup finish` prints a fingerprint to compare | `unequal_contributions_give_unequal_fingerprints` |
 
-Finding 9
-adds a check that did not exist.
+Finding 9 adds a check that did not exist.
 
 #### Finding 1 is an error in the design
 
