@@ -5,7 +5,9 @@
 The targets: a login within 400 ms with the default Argon2 profile, and no block of the page longer than 50 ms.
 `sdk/scripts/measure-login.js` measures both. All times here are from Chromium on a shared 32-core Zen 5 machine.
 
-The last run, of ten pages at a load average of about 65, in ms:
+### The first version
+
+Its last run, of ten pages at a load average of about 65, in ms:
 
 | | Minimum | Median | Maximum | Longest block |
 |---|---|---|---|---|
@@ -37,6 +39,29 @@ memory, which only a cross-origin isolated page has. That was not tried.
 **The first hash in a worker is about 100 ms slower**, presumably from page faults and the baseline compiler. So `preconnect` also
 starts the worker, which hashes 1 MiB twice and touches the profile's memory. With the small hashes alone, the median first login of
 five pages went from 514 to 412 ms, but later logins also went from 416 to 357 ms, so the gain is not established.
+
+### The second version
+
+`argon2-and-wasm-size.md` has the change of kernel and of erasure. Old and new builds alternated on eight reserved cores, with a load
+average of 47 to 93 on the others. Medians of ten pages in each of three runs, in ms:
+
+| Login | Old | New |
+|---|---|---|
+| First, after `preconnect` | 454, 446, 457 | 342, 320, 343 |
+| First, without `preconnect` | 512, 536, 513 | 402, 406, 457 |
+| Later | 382, 399, 402 | 334, 316, 326 |
+
+The longest block was 26 ms in the old build's runs, and 23, 24 and 66 ms in the new one's. A timeline of nine logins showed about 35 ms
+outside Argon2id, so nothing else was worth optimizing.
+
+The second row had never been measured, and it is what an application gets by default. `Client.create` now starts the worker, which
+brought that row to 356, 359 and 345 (load average 27 to 65; slowest login 487, longest block 46). The cost is 64 MiB for a minute on a
+page that never logs in. Three runs that shared their cores with another benchmark had medians of 283 to 362 for these rows, a slowest
+login of 528 and a block of 48. `docs/performance.md` has the quietest three runs; the machine was never idle.
+
+**A login in the same instant as `Client.create` still misses the target**, at 400 to 471 ms in nine runs, with blocks of up to 60 ms. It
+waits for the worker's start and, presumably, for the page faults of 64 MiB. A password manager that submits at once can cause it, and so
+can a login after the idle worker has ended, unless the page calls `preconnect`. Only parallel lanes would close that gap.
 
 ## Cancellation
 
