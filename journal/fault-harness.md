@@ -72,6 +72,8 @@ steps. In one, a node replied that it was overloaded; in the other, two nodes ha
 CPU use of the harness and the nodes did not grow during the run. I attribute the two timeouts to that starvation. The failed run itself has no such
 measurement, so this is an inference. Neither the checker nor the workload was changed for it.
 
+The run of 1,000,000 operations at `106b6b0`, with seed 21 on all 32 cores, was made once and had no violation.
+
 ## An availability check that applies
 
 The checker excuses all refusals on an account after a few failed attempts. With a fixed set of accounts, a long
