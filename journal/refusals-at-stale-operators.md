@@ -71,6 +71,31 @@ the third, a login with a replaced password waited for a dissenter, was evaluate
 filled a limit of 6, and reported `throttled`. A consistent rejection now takes precedence, as it did at the timeout.
 7,500 further seeds of these scenarios pass.
 
+## Two liars and an outage
+
+Three of 100,052 seeds failed at `106b6b0`. Each had two malicious operators, so it needed all three honest ones, and one
+of those had an outage. Both causes were in the client, and the checker did not change.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 27780, 56252 | A login and a change were `unavailable` | The third honest operator returned with about 4.5 s left. Argon2id took 0.43 and 0.49 s, and the honest subset came late in the search. The envelope opened 1.5 and 2.3 s after the deadline, and the client reported the timeout without waiting for the replies to its `KE3`. |
+| 33035 | Throttled | Twice an operator restarted between its evaluation and the `KE3`, for 34 ms and 1.4 s. The liars throttled, so the client gave up within 50 ms. Two signatures cannot remove an entry. With a wrong password and an unreserved entry, the two filled the open part of 4. |
+
+For the search:
+
+- Try last the subsets that failed under earlier timestamps. Reasoned about only: in 27780 up to six runs would remain and end
+  after the deadline, and a subset that failed at a stale version may be the honest one.
+- Stop the timeout during every Argon2id run. Reasoned about only: liars could then prolong a wrong password's rejection.
+- **Leave at least 3 s after the envelope opens** (chosen), once per operation and only if it took more than one run. The
+  client had already spent the time and discarded the result. Nothing changes before the envelope opens, so its
+  reactions still reveal nothing about the password.
+
+For the restart, **an unreachable operator that may hold the entry of a login whose envelope has opened no longer counts
+toward `throttled`**. It admits the retry of its own entry, so the login succeeds when it returns, and the entry is removed.
+If it stays away until the timeout, the result and the entry are as before.
+
+`client/liars.rs` has the directed tests.
+
 ## Not changed
 
 A rebuilt node still counts the valid proofs of correct logins that an outage left at one or two operators, although

@@ -55,6 +55,8 @@ pub struct ClientConfig {
     /// The operators to contact. Default: all five.
     pub operators: Vec<OperatorIndex>,
     /// The longest that one operation waits for operators. Default: 10 s.
+    ///
+    /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
     pub timeout: Duration,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,

@@ -1,5 +1,7 @@
 //! The cryptography of a login: the search for three answers that open the envelope.
 
+use std::time::Duration;
+
 use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, OpenedEnvelope, OprfOutput,
     StretchedOutput, is_on_polynomial, validate_element,
@@ -16,6 +18,9 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The most Argon2id results that one login keeps: one per subset of three operators.
 const MAX_STRETCHED_COUNT: usize = 10;
+/// The least time that an operation has left after a search with several Argon2id runs succeeds. It
+/// covers one retry, because the handshakes may have expired during the search, and a commit.
+const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
 
 /// One blinded element, which every retry of the login reuses, and so does its refresh.
 #[derive(Clone)]
@@ -104,7 +109,12 @@ impl Handshake {
             if let Ok(envelope) = self.login.open_envelope(&output, &stretched, &answers) {
                 let sessions = self.finish(&envelope, candidates);
                 if sessions.iter().flatten().count() >= THRESHOLD {
-                    exchange.operation.opening_subset = Some(subset);
+                    // Liars must not use up the timeout. An operation is extended at most once.
+                    let is_first = exchange.operation.opening_subset.replace(subset).is_none();
+                    if is_first && self.stretched.len() > 1 {
+                        let minimum = exchange.get_time() + MIN_TIME_AFTER_SEARCH;
+                        exchange.operation.deadline = exchange.operation.deadline.max(minimum);
+                    }
                     return Ok(SearchResult::Opened(envelope, sessions));
                 }
             }

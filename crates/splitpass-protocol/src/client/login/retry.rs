@@ -50,7 +50,7 @@ impl Login {
         let unable = self.exchange.list_failed(|failure| {
             matches!(failure, Failure::Refused(Refusal::Throttled { .. })) || failure.is_not_sent()
         });
-        if !self.exchange.operation.has_quorum_without(unable) {
+        if !self.exchange.operation.has_quorum_without(unable - self.list_unconfirmed_holders()) {
             if let Some(error) = self.build_throttled_error() {
                 self.reserve_keys.pop();
                 if self.reserve_keys.is_empty() {
@@ -120,6 +120,16 @@ impl Login {
             return ClientError::InvalidCredentials;
         }
         self.build_throttled_error().unwrap_or_else(|| self.exchange.build_unavailable_error())
+    }
+
+    /// Returns the unreachable operators that may hold an entry of a login whose envelope has opened.
+    ///
+    /// They admit its retry, and only that removes the entry while fewer than three have signed.
+    fn list_unconfirmed_holders(&self) -> OperatorSet {
+        let unreachable = self.exchange.list_failed(Failure::is_not_sent).iter();
+        unreachable
+            .filter(|it| self.opened.is_some() && self.may_hold_room[it.to_offset()])
+            .collect()
     }
 
     /// Returns whether operators shed the current timestamp and the others are not awaited longer.

@@ -3,6 +3,7 @@
 
 mod cluster_updates;
 mod inputs;
+mod liars;
 mod lifecycle;
 mod login;
 mod shedding;
