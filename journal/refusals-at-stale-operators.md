@@ -92,9 +92,11 @@ For the search:
 
 For the restart, **an unreachable operator that may hold the entry of a login whose envelope has opened no longer counts
 toward `throttled`**. It admits the retry of its own entry, so the login succeeds when it returns, and the entry is removed.
-If it stays away until the timeout, the result and the entry are as before.
+If it stays away until the timeout, the result and the entry are as before. If it returns without its disk, it may throttle too.
 
-`client/liars.rs` has the directed tests.
+`client/liars.rs` has the directed tests. Seeds 0 to 3,299 pass, and 296 of the first 300 have the same history as before.
+Of the other four, one login succeeds instead of being throttled, two are throttled later, after an operator lost its disk,
+and one differs only in milliseconds, after a search that outlasted its deadline.
 
 ## Not changed
 
