@@ -7,6 +7,44 @@ server with new ones. [connection-cost.md](connection-cost.md) covers the handsh
 
 ## Result
 
+**Both targets are missed**: 1.77x with reused and 1.72x with new connections at 85% of a core, and 1.83x and 1.88x at 100%.
+[performance.md](../docs/performance.md) has the runs. No quiet processor with IFMA was available: even with the virtual machine
+mostly idle, the host slowed `opaque-ke` from 199 us to about 330.
+
+**The first round's 2.02x and 2.42x for new connections were an artifact of load.** A worker that other processes preempt finds
+more work when it resumes, so it sleeps less often and fills its batches. Nearly the final code gave 2.33x (337 and 787 us,
+100,000 accounts) at a load average of 55, and 1.72x (457 and 784 us) half an hour later with idle cores. Compare the two rounds
+by the equal-load trials below, and not by these ratios.
+
+A first comparison with `baseline`, at 800 and 500 logins/s beside a build, gave medians of 752 and 1,176 us against 479 and 791
+with IFMA and 680 and 1,036 without. Other runs of this round: at that load average, reused connections gave 1.44x with 2,579 failed logins, because the generator
+was starved. One login's cryptography gave 4.13x to 4.34x, then 3.95x to 4.11x on the final code with a busier host.
+
+## Roofline
+
+Shares are from `perf record` on one node with IFMA: new connections at 1,900/s on the final code, and reused ones at 3,000/s at
+commit `e6338eb`, a rate that overstates the log thread. Microseconds are those
+shares of the 190 and 457 us above, so they are estimates. The budgets are 168 and 392 us.
+
+| Component | Reused | New | Floor for reused connections, and its source |
+|---|---|---|---|
+| Cryptography of the login, and batched X25519 | 27%, 51 us | 18%, 82 us | 40 us: `compare` in batches of eight |
+| The rest of the TLS handshake | | 9%, 41 us | |
+| The worker in the kernel: TCP, `epoll`, sleeping and waking | 25%, 47 us | 28%, 128 us | 36 us with the next row: two bare HTTPS requests in [connection-cost.md](connection-cost.md) |
+| TLS records, HTTP and tokio | 10%, 20 us | 13%, 60 us | |
+| The log thread | 20%, 38 us | 14%, 63 us | 21 us: 1,000 commits of 110 us among 5,200 logins a second |
+| Protocol logic and the token's JSON | 5%, 10 us | 4%, 18 us | |
+| Store reads and writes | 4%, 8 us | 4%, 19 us | 6 us: one LMDB read |
+| Copies, allocation, other threads and the rest | 9%, 16 us | 10%, 46 us | |
+
+The floors add up to 103 us, or 3.2x, so the roofline does not exclude the target with IFMA. The missing 22 us are spread: no
+function outside the SIMD kernels and the scheduler exceeds 3%. The largest part is the cost of going idle on a virtual machine
+(`finish_task_switch` is 13% of the profile), which only waiting for more work would avoid, and waiting adds latency. The profile
+`production` should close about a quarter of the gap; it was not run through `compare --whole-node`. On the portable path the
+targets cannot be met, because [four products alone](simd-backend.md) take over half of `opaque-ke`'s time.
+
+## Result of the first round
+
 `splitpass-bench compare --whole-node --run-seconds 6`, with a million accounts and one worker thread per server. The only machine
 with IFMA was shared, at a load average of 50 to 70 on 32 cores, which slowed `opaque-ke` from 199 us to about 320. Figures are
 microseconds of CPU per login: the median, then the range.
@@ -36,7 +74,7 @@ Without IFMA, on an idle machine, with 200,000 accounts and three runs of 4 s at
 Two bare HTTPS requests cost 34 to 38 us on this machine and the log 28 us, which leaves under 100 us of a 160 us budget for
 cryptography and logic. Batches fill only close to saturation, because they never wait; that is why the ratio falls with utilization.
 
-## Changes
+## First round of changes
 
 Five variants ran as the five nodes of one cluster, under the same load. "Idle machine" had no IFMA.
 
@@ -67,7 +105,7 @@ The machine had IFMA and a load average of 45 to 110. Figures are the worker's m
 | glibc's allocator instead | 204 to 201 | 444 to 437 | |
 | tcmalloc instead | 204 to 194 | 444 to 422 | No: it was preloaded from the system, and 1% does not pay for a C++ dependency |
 | Huge pages for the heap | 195 to 196 | 533 to 533 | Off in nodes: see below |
-| Fat LTO with one code generation unit | 204 to 197, and 214 to 206 | 444 to 426 | The profile `production`: it makes a build three times as long |
+| Fat LTO with one code generation unit | 204 to 197, and 214 to 206 | 444 to 426 | The profile `production`: its builds took 4 to 6 minutes on the loaded machine |
 | One code generation unit with thin LTO | 212 to 207, and 214 to 213 | | No |
 | AWS-LC's ChaCha20-Poly1305, and a faster single login | 4 us, and 8 us for a batch of one, in [microbenchmarks](simd-backend.md) | | Shipped |
 | `O_DIRECT` with `O_DSYNC` for the log | A microbenchmark: 164, 160, 144 us per commit against 184, 170, 163 | | Not built: 1% of a login |
@@ -105,3 +143,11 @@ create a token's signature before the password is proved, and fake accounts woul
 At 10 logins/s, the start and finish requests together took 0.6 to 1.0 ms longer than one `fdatasync` (means of the five nodes'
 metrics, on the shared machine). While a preload ran beside them it was 2.6 to 3.3 ms. On the idle machine without IFMA it was
 0.89 ms: 1.33 ms for start and 0.12 ms for finish, against 0.56 ms per commit (one node, 100 logins).
+
+On the final code, three runs of 60 logins gave 0.87, 0.83 and 0.88 ms, with 0.92 to 0.95 ms per commit.
+
+## Other paths
+
+[performance.md](../docs/performance.md) has the figures. A password change is the most expensive, at 1.6 to 2.0 ms per node,
+but 500 a second take one core per operator, and its profile is as flat as a login's: context switches 14%, SHA-512 5%. It was left
+alone. The one fix was memory: the overlay kept each row in its encoder's buffer of 512 bytes, and now keeps only the row.

@@ -81,7 +81,8 @@ SHA-512 18% and exponentiation 12%. These changes followed, timed on a shared Ze
 | `compare` no longer derives a fake credential for a real account. This corrects the benchmark: nodes had stopped doing so. | 2.1 us |
 | AWS-LC's SHA-512 and HMAC | None: 2.6 us against 2.4 for eight blocks, and 1.7 against 1.3 for an HMAC. Dropped. |
 
-The second and fourth changes gave 3.65x and 3.87x, and all four 4.13x to 4.34x.
+The second and fourth changes gave 3.65x and 3.87x, and all four 4.13x to 4.34x. The final measurement, on a busier
+host, gave 3.95x, 3.98x and 4.11x, so the target is within the noise and not safely met.
 
 One login has five variable-base products and only four pairs of lanes, so the evaluation's two terms share an
 accumulator and every window has two additions. That is why the pass gains a quarter and not a half. Other uses of the
