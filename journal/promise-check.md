@@ -1,0 +1,130 @@
+# Promise check
+
+This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It recorded what
+clients sent and got back while real processes failed under load, and judged the records against the
+[threat model's](../docs/threat-model.md) promises.
+
+All runs used release builds of `106b6b0`, except that scenario run 3 used the `splitpass` program of `02bb79d`, which changes only the
+client. Nodes and clients shared eight cores of an AMD EPYC with IFMA, on loopback, with the minimal Argon2 profile. Other jobs used
+the same cores during the `chaos` run and scenario runs 1 and 2.
+
+## Results
+
+| Promise | Result | Evidence from the `chaos` run; from the command line in three scenario runs |
+|---|---|---|
+| Durability | No violation | 40,406; 5,366 acknowledged writes. None of 145,990; 21,934 uses of a certainly current password was rejected. |
+| Revocation | No violation | None of 4,996; 4,883 uses of a revoked password succeeded, nor of 3,007; 289 uses of a revoked recovery code. |
+| Guess limit | No violation | At most 31 of 50; 13 of 13 for an outsider and for an unknown name, and 19 of 20 with a stolen device key. |
+| Availability | [Violated in the background load of two runs](#timeouts-in-the-background-load), with a saturated generator | 11 [throttled operations](#throttling-on-contended-accounts) within a stated limit; no refusal in 28,374 operations with three operators up. The attacked account's owner logged in 440 of 440 times. |
+| Secrecy | No leak found | [Search and breach audit](#secrecy-and-augmentation) |
+| Augmentation | Consistent | Three operators needed one Argon2id run per guess. |
+| Latency | Met at 3% of the promised rate | [p99 33 to 53 ms](#latency) |
+
+## Method
+
+**A second checker**, in Python, shares no code with `splitpass-history`. For each account it requires that:
+
+- versions are unique and follow real time, and each password has one generation;
+- no password or recovery code succeeds after a later version was acknowledged or seen by a login;
+- no password succeeds unless a write that may have taken effect set it;
+- a password is not rejected unless a write may have replaced it, and never between two of its successes;
+- an operation is served if three of its operators had no outage during it, unless earlier failures fill the open part of the limit;
+- no sliding window holds more than floor(5L/3) rejections.
+
+As a control, it was given edited histories, with 20 results changed for each of durability, revocation and availability. It found 16
+to 20 of each in the command-line histories, and one guess too many. It does not search for a linearization. This checker and the
+scenario were temporary scripts and are not in the repository.
+
+**The `chaos` run** was `splitpass-bench chaos --operations 150000 --rate 700 --seed 20270108`: 207,987 operations and 118 faults of
+all twelve kinds. The project's checker found no violation.
+
+**The scenario** ran for six minutes on five nodes, with L = 12, a 60 s window and trace logs. Eight threads ran the `splitpass` program
+to register, log in, change, reset and delete on 200 accounts, 30% of the time through three operators only. They tried the old
+password after each write, and passed each session to `splitpass verify`. Three guessers ran throughout. In the background,
+`splitpass-bench load --threads 2` sent 200 logins and 5 changes a second to 20,000 accounts. The faults, in order:
+
+1. `SIGKILL` of one node, a pause of two, and `SIGKILL` of all five.
+2. Operators 1 to 3 acknowledge writes while 4 and 5 are down. Then 2 and 3 are killed, and 4 and 5 start. Operators 1, 4 and 5
+   accepted every new password and no old one.
+3. The same writes, but 2 and 3 pause, and operator 1 returns with no data, a restored backup, or an old copy of its directory. No
+   running node has the writes. All logins were `unavailable` until 2 and 3 resumed; then only the new passwords worked.
+4. Two operators lose their disks, and one is killed again 1.5 s after its start.
+5. Two operators rotate and retire their keys while a third is paused. Then another rotates.
+6. One node is killed and another paused, about every 10 s.
+7. All five are killed. Every live account then logged in on all ten subsets, and no previous password worked.
+
+## Timeouts in the background load
+
+| Run | Machine's load average | Availability violations: project's checker | Second checker | Command line: both checkers |
+|---|---|---|---|---|
+| 1 | 50 to 65 | 7,478 of 70,721 operations | 5,288 | 0 of 10,929 |
+| 2 | About 30 | 41 of 70,727 | 4 | 0 of 11,349 |
+| 3 | About 11 | 0 of 70,724 | 0 | 0 of 13,726 |
+
+The workload and faults were the same in all three. The second checker's violations all followed step 3, in which no quorum exists
+for about 6 s. In run 1 the generator then took 90 s to clear its backlog, with a scheduling lag of up to 5.5 s. Of 514 command-line
+logins to the same nodes in that period all succeeded, with a median of 92 ms. A separate run repeated the fault seven times at 40
+logins a second with four threads, and all 6,000 logins succeeded.
+
+So the generator was the bottleneck; it was not profiled. Two effects matter beyond it:
+
+- A process that holds many clients on few cores can stay saturated after an outage.
+- In run 1, 47 correct logins to the busiest account were throttled, after many of its logins had timed out. That fits the limit that
+  a client which stops between the rounds uses an attempt.
+
+`max_generator_utilization` was only 0.4 in run 1, so it does not reveal a generator that competes for its cores. `scheduling_lag` does.
+
+## Throttling on contended accounts
+
+The second checker flagged 11 operations of the `chaos` run. They were throttled after 8 to 19 failed attempts, although the open part
+is 20. Each of those accounts had failed attempts that overlapped writes, and an attempt counts once per version. With one entry for
+each overlap, each account has at least 23. That is a stated limit of the [guess limit](../docs/guess-limit.md#limits). The explanation
+is an upper bound from the record; the nodes' entries were not read.
+
+## Secrecy and augmentation
+
+After each scenario run, a script searched the operators' directories, backups, trace and audit logs, and the clients' state: 2.4 GiB
+in all. It looked for 5,078 passwords and their SHA-2 hashes, 2,399 recovery codes, 18,863 session keys, one signature of each token, and the
+usernames, as raw bytes, hexadecimal, base64 and decimal lists. It found none, and found all in the control file.
+
+`splitpass-bench audit` ran on one account of run 1, after the rotations. No pair confirmed the password, with at least 3,004 candidate
+keys each. Every three confirmed it, with ten Argon2id runs for ten guesses.
+
+## Latency
+
+`load --workload workloads/peak.toml --scale 0.03 --accounts 100000 --duration 40` sends 900 logins and 15 changes a second and the
+botnet, on new connections. One operator was paused for 20 s. All 36,000 logins and 600 changes of each run succeeded.
+
+| Seed | p50 | p99 | p99 of the worst 5 s |
+|---|---|---|---|
+| 1 | 16 ms | 53 ms | 71 ms |
+| 2 | 11 ms | 39 ms | 51 ms |
+| 3 | 9 ms | 33 ms | 55 ms |
+
+## Other findings
+
+The README's `demo`, `cargo install`, `dev`, `register` and `login`, the client commands, and the runbook's setup, settings, approvals
+and rotation were run as documented. These are the differences at `02bb79d`:
+
+| Finding | Reproduction |
+|---|---|
+| A raised `min_password_length` does not apply to the first command of a device with an older `cluster.json`. | Raise it to 12. `register` with 11 characters succeeds once for each new `--state-dir`. The client checks the length before it learns of the update. |
+| A crash of three or more operators can be reported as overload, without a retry. | `SIGKILL` of all nodes resets the TLS handshakes in progress. Those logins end at once with "the node is overloaded or limits this address", although the nodes are ready 0.3 s later. |
+| A paused node raises the retired-key warning; the documents name only a node that was down. | Step 5 logged it 19, 0 and 361 times, only at the paused node. |
+| The README's `splitpass dev &` races with the next line when both run from a script. | `register` failed three of three times with "cluster.json: No such file or directory". |
+| `--operators 1,2` gives `unavailable` with "operator 1: not contacted", which does not name the cause. | `splitpass login alice --operators 1,2` |
+
+`operator rotate prepare` had once failed with "tls handshake eof" on a starved machine. Delaying the command's second write to the peer
+port by 3.3 s gives that message, because the node closes a handshake after 3 s; a delay of 2.5 s does not. The command exits with
+status 1 and asks for a repeat, and logins continue. The repeat announces the same keys, and `activate` and `retire` then succeed. Delays
+at three other writes behaved alike.
+
+## Not checked
+
+- Power loss, clock steps and malicious operators. A killed process loses no written bytes.
+- Partitions, resharding and handshakes held open, except as `chaos` produces them.
+- Latency at 30,000 logins/s and 40 million accounts, or over a network.
+- Memory, traffic, side channels and precomputation. A record cannot prove secrecy or augmentation.
+- The guess bound over a full hour.
+- `scripts/test`, `sdk/scripts/build`, the integration guide, and the systemd and container instructions. `demo --web` served its page
+  with a package that was already built; no browser opened it.
