@@ -101,13 +101,19 @@ impl PasswordPolicy {
     /// Normalizes `text` and checks it against the policy.
     pub fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
         let password = Password::parse(text)?;
-        if password.0.chars().count() < self.minimum_length {
-            return Err(InputError::PasswordTooShort { minimum_length: self.minimum_length });
-        }
+        self.check_length(&password)?;
         if self.reject_common && is_common_password(&password.0) {
             return Err(InputError::CommonPassword);
         }
         Ok(password)
+    }
+
+    /// Checks `password` against `minimum_length`.
+    pub(super) fn check_length(&self, password: &Password) -> Result<(), InputError> {
+        if password.0.chars().count() < self.minimum_length {
+            return Err(InputError::PasswordTooShort { minimum_length: self.minimum_length });
+        }
+        Ok(())
     }
 }
 

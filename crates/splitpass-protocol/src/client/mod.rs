@@ -370,12 +370,17 @@ impl Client {
     }
 
     fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
+        self.get_password_policy().parse_new_password(text)
+    }
+
+    /// Returns the configured policy with the `min_password_length` of the latest `cluster.json`.
+    fn get_password_policy(&self) -> PasswordPolicy {
         let mut policy = self.config.password_policy;
         if policy != PasswordPolicy::UNRESTRICTED {
             let cluster_minimum = self.get_cluster().get_settings().min_password_length;
             policy.minimum_length = policy.minimum_length.max(cluster_minimum as usize);
         }
-        policy.parse_new_password(text)
+        policy
     }
 
     fn prepare_password<'a>(

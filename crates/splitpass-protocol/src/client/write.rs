@@ -77,6 +77,10 @@ impl Client {
             };
             let authorization = write.authorize(operation, device.as_deref_mut()).await?;
             wait_for_cluster_update(operation).await?;
+            // The update may have raised `min_password_length`. A refresh keeps the old password.
+            if !matches!(authority, Authority::Refresh(..)) {
+                self.get_password_policy().check_length(password)?;
+            }
             let profile = cluster.get_settings().current_argon2_profile;
             if !is_outdated(&operation.cluster, profile, &cluster.get_key_epochs()) {
                 return write.commit(operation, authorization, device).await;

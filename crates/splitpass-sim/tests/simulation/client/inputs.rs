@@ -1,6 +1,7 @@
 //! Usernames and passwords that other login systems have mishandled.
 
 use splitpass_protocol::client::{InputError, PasswordPolicy};
+use splitpass_protocol::cluster::{Settings, SignedUpdate};
 
 use super::*;
 
@@ -50,6 +51,56 @@ fn clusters_minimum_length_overrides_a_lower_one() {
     let client = fixture.client.with_config(ClientConfig::default());
     let result = fixture.block_on(client.register("bob", NEW_PASSWORD, None, None));
     assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
+}
+
+/// Publishes a settings update that the fixture's client has not seen.
+fn publish_minimum_length(fixture: &Fixture, min_password_length: u16) {
+    let cluster = fixture.get_cluster();
+    let settings = Settings { min_password_length, ..cluster.get_settings().clone() };
+    let update = cluster.propose_settings(settings);
+    let sign_update = |operator| fixture.get_keys(operator).sign(&cluster, &update);
+    let signatures = OperatorIndex::ALL.into_iter().take(3).map(sign_update).collect();
+    let updated = cluster.append_settings_update(SignedUpdate { update, signatures });
+    fixture.publish_cluster(updated.unwrap());
+}
+
+#[test]
+fn raised_minimum_length_applies_to_the_first_write_of_an_outdated_client() {
+    for command in ["register", "change", "reset"] {
+        let fixture = Fixture::new(4);
+        let receipt = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None));
+        let recovery_code = receipt.unwrap().recovery_code.unwrap();
+        fixture.block_on(fixture.client.wait_until_idle());
+        publish_minimum_length(&fixture, 12);
+        let client = fixture.client.with_config(ClientConfig::default());
+        let set_password = |password| match command {
+            "register" => fixture.block_on(client.register("carol", password, None, None)),
+            "change" => fixture.block_on(client.change_password("bob", PASSWORD, password, None)),
+            _ => fixture.block_on(client.reset("bob", &recovery_code, password, None)),
+        };
+        assert_eq!(client.get_cluster().get_settings().min_password_length, 8);
+        fixture.requests.lock().clear();
+
+        let expected = Err(InputError::PasswordTooShort { minimum_length: 12 }.into());
+        assert_eq!(set_password("eleven-char"), expected, "{command}");
+        let receivers = fixture.list_receivers(|request| matches!(request, Request::Write(_)));
+        assert!(receivers.is_empty(), "{command} sent a write to {receivers:?}");
+        set_password("twelve-chars").unwrap();
+    }
+}
+
+#[test]
+fn raised_minimum_length_does_not_prevent_the_refresh_of_a_shorter_password() {
+    let fixture = Fixture::new(5);
+    publish_minimum_length(&fixture, 20);
+    fixture.rotate_keys();
+    let client = fixture.client.with_config(ClientConfig::default());
+    fixture.block_on(client.update_cluster());
+    for expected_version in [1, 2] {
+        let session = fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+        assert_eq!(session.certified.statement.version, expected_version);
+        fixture.block_on(client.wait_until_idle());
+    }
 }
 
 #[test]
