@@ -93,7 +93,8 @@ pub enum ChannelError {
     NotSent(String),
     /// As [`Self::NotSent`], because the node reset the TLS handshake: it is persistently overloaded
     /// or limits this address. Once three operators do so, a retry would only add to their load.
-    #[error("the node is overloaded or limits this address")]
+    /// The client cannot distinguish this from a crash during the handshake.
+    #[error("the node reset the TLS handshake: it is overloaded, limits this address or crashed")]
     Shed,
     /// The node may have processed the request.
     #[error("{0}")]

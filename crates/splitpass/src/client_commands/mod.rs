@@ -6,13 +6,14 @@ mod output;
 mod state;
 mod verify;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use splitpass_client::{Client, ClientConfig, create_client};
-use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
 pub use self::input::SecretReader;
@@ -114,11 +115,16 @@ impl ClientCommand {
 impl CommonOptions {
     fn build_config(&self) -> anyhow::Result<ClientConfig> {
         let parse_operator = |text: &str| Ok(OperatorIndex::try_from(text.trim().parse::<u8>()?)?);
-        let operators = (self.operators.split(',').map(parse_operator))
+        let operators: Vec<_> = (self.operators.split(',').map(parse_operator))
             .collect::<anyhow::Result<_>>()
             .with_context(|| {
                 format!("--operators {:?} is not a list like 1,2,3", self.operators)
             })?;
+        ensure!(
+            BTreeSet::from_iter(&operators).len() >= THRESHOLD,
+            "--operators {:?} names fewer than {THRESHOLD} distinct operators",
+            self.operators
+        );
         let seconds = self.timeout.parse().unwrap_or(f64::NAN);
         ensure!(
             seconds > 0.0 && seconds <= 86_400.0,

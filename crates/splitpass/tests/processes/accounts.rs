@@ -273,11 +273,13 @@ fn line_endings_a_byte_order_mark_and_a_corrupt_device_file_change_no_result() {
 fn invalid_input_is_named_without_contacting_an_operator() {
     let cluster = TestCluster::create(ClusterOptions::default());
     let oversized = "x".repeat(1 << 20);
-    let cases: [(&[&str], &[&str], &str); 9] = [
+    let cases: [(&[&str], &[&str], &str); 11] = [
         (&["login", "alice"], &[""], "the password is empty"),
         (&["login", "alice"], &[&oversized], "more than 4096 bytes"),
         (&["login", "a\tb"], &[OLD_PASSWORD], "the username contains"),
         (&["login", "alice", "--operators", "1,2,6"], &[OLD_PASSWORD], "operator index 6"),
+        (&["login", "alice", "--operators", "1,2"], &[OLD_PASSWORD], "fewer than 3 distinct"),
+        (&["login", "alice", "--operators", "1,2,2"], &[OLD_PASSWORD], "fewer than 3 distinct"),
         (&["login", "alice", "--timeout", "-1"], &[OLD_PASSWORD], "--timeout"),
         (&["register", "alice"], &["short"], "fewer than 8 characters"),
         (&["register", "alice"], &["Password1"], "commonly used"),
