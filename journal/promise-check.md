@@ -114,6 +114,14 @@ and rotation were run as documented. These are the differences at `02bb79d`:
 | The README's `splitpass dev &` races with the next line when both run from a script. | `register` failed three of three times with "cluster.json: No such file or directory". |
 | `--operators 1,2` gives `unavailable` with "operator 1: not contacted", which does not name the cause. | `splitpass login alice --operators 1,2` |
 
+The first finding is fixed. A registration, change or reset checks the length again after its authorization, when the client has merged
+the operators' `cluster.json`, and before it sends the write. A refresh is exempt, because it keeps the existing password.
+`raised_minimum_length_applies_to_the_first_write_of_an_outdated_client` fails without that check. The check adds no request, timer or
+random draw: the simulator's verbose output for seeds 0 to 47 is byte-identical before and after.
+
+The message for a reset handshake now names a crash too; the client still does not retry. The documents now name a paused or cut-off node
+as a cause of the retired-key warning, and `--operators 1,2` is refused as invalid input.
+
 `operator rotate prepare` had once failed with "tls handshake eof" on a starved machine. Delaying the command's second write to the peer
 port by 3.3 s gives that message, because the node closes a handshake after 3 s; a delay of 2.5 s does not. The command exits with
 status 1 and asks for a repeat, and logins continue. The repeat announces the same keys, and `activate` and `retire` then succeed. Delays

@@ -34,7 +34,7 @@ groups:
         expr: increase(splitpass_retired_key_writes_total[1h]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "A new write was signed with retired keys. Unless the node was down during a rotation, it may be forged: see the audit log."
+          summary: "A new write was signed with retired keys. Unless the node was down, paused or cut off during a rotation, it may be forged: see the audit log."
       - alert: SplitpassChainForked
         expr: delta(splitpass_forked_keys[1d]) > 0
         labels: { severity: critical }
