@@ -98,6 +98,21 @@ If it stays away until the timeout, the result and the entry are as before. If i
 Of the other four, one login succeeds instead of being throttled, two are throttled later, after an operator lost its disk,
 and one differs only in milliseconds, after a search that outlasted its deadline.
 
+### A second login after the extension
+
+Seed 74225 then failed, the only one of 100,000 at `3521c5b`. A change with two liars opened its envelope late and got its
+3 s. The account's version had changed during the search, apparently by another login's refresh, so it retried and searched
+again, which took 1.8 s. It had also learned of a key rotation, so it dealt a new credential and logged in a second time.
+That envelope opened 90 ms after the deadline, and the client discarded the result. Before the extension existed, the
+change ended early enough for a partition to excuse it.
+
+- Extend after every search with several runs, at most three times. It passed the seed, but also changed the histories of
+  seeds with a single liar.
+- **Extend again only an operation that its first search extended**, at most three times in all (chosen). Seeds 0 to 599 have
+  the same histories as before. The limit keeps repeated aborts or rotations from prolonging a write forever.
+
+A write whose first search ends more than 3 s before the timeout still gets no extension for its second login.
+
 ## Not changed
 
 A rebuilt node still counts the valid proofs of correct logins that an outage left at one or two operators, although

@@ -57,6 +57,7 @@ pub struct ClientConfig {
     /// The longest that one operation waits for operators. Default: 10 s.
     ///
     /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
+    /// An operation is extended at most three times.
     pub timeout: Duration,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,

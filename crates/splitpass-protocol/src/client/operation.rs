@@ -17,6 +17,9 @@ use crate::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timesta
 const AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(3);
 /// An expiry that is closer than this is replaced before a retry.
 const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
+/// One each for the first search, its repetition after a concurrent refresh, and the second login of
+/// a write. Without a limit, repeated aborts or key rotations could prolong a write forever.
+const MAX_EXTENSION_COUNT: usize = 3;
 
 /// Why a request has no usable [`Response`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +49,8 @@ pub(super) struct Operation {
     /// The three operators whose answers last opened the envelope. A write that logs in again tries
     /// them first, because each other subset costs an Argon2id run.
     pub opening_subset: Option<OperatorSet>,
+    /// How often [`Self::extend_deadline`] has moved `deadline`.
+    pub extension_count: usize,
     id: u32,
     /// The operators that had reported epochs at the last selection, and the selections since.
     epoch_reporters: OperatorSet,
@@ -75,6 +80,7 @@ impl Operation {
             epochs: None,
             sync: false,
             opening_subset: None,
+            extension_count: 0,
             id: u32::from_le_bytes(platform.generate_bytes()),
             epoch_reporters: OperatorSet::default(),
             epoch_selection_count: 0,
@@ -86,6 +92,15 @@ impl Operation {
 
     pub fn get_platform(&self) -> &dyn Platform {
         &*self.client.shared.platform
+    }
+
+    /// Postpones the deadline so that `remaining` is left, at most [`MAX_EXTENSION_COUNT`] times.
+    pub fn extend_deadline(&mut self, remaining: Duration) {
+        let deadline = self.get_platform().get_monotonic_time() + remaining;
+        if deadline > self.deadline && self.extension_count < MAX_EXTENSION_COUNT {
+            self.deadline = deadline;
+            self.extension_count += 1;
+        }
     }
 
     /// Returns the operators that the client may contact.

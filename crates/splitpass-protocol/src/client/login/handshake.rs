@@ -109,11 +109,11 @@ impl Handshake {
             if let Ok(envelope) = self.login.open_envelope(&output, &stretched, &answers) {
                 let sessions = self.finish(&envelope, candidates);
                 if sessions.iter().flatten().count() >= THRESHOLD {
-                    // Liars must not use up the timeout. An operation is extended at most once.
+                    // Liars must not use up the timeout, nor the remainder of an extension.
                     let is_first = exchange.operation.opening_subset.replace(subset).is_none();
-                    if is_first && self.stretched.len() > 1 {
-                        let minimum = exchange.get_time() + MIN_TIME_AFTER_SEARCH;
-                        exchange.operation.deadline = exchange.operation.deadline.max(minimum);
+                    let is_extended = exchange.operation.extension_count > 0;
+                    if (is_first || is_extended) && self.stretched.len() > 1 {
+                        exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
                     }
                     return Ok(SearchResult::Opened(envelope, sessions));
                 }

@@ -10,7 +10,7 @@ use super::*;
 
 const STRETCH_DURATION: Duration = Duration::from_millis(450);
 
-struct SlowStretch;
+struct SlowStretch(Duration);
 
 impl PlatformHooks for SlowStretch {
     fn stretch(
@@ -20,12 +20,17 @@ impl PlatformHooks for SlowStretch {
         profile: Argon2Profile,
     ) -> StretchFuture {
         let output = inner.stretch(oprf_output, profile);
-        inner.sleep(STRETCH_DURATION).then(|()| output).boxed()
+        inner.sleep(self.0).then(|()| output).boxed()
     }
 }
 
 fn create_slow_client(fixture: &Fixture, timeout: Duration) -> Client {
-    let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks: SlowStretch };
+    create_client_with_stretch(fixture, timeout, STRETCH_DURATION)
+}
+
+fn create_client_with_stretch(fixture: &Fixture, timeout: Duration, duration: Duration) -> Client {
+    let hooks = SlowStretch(duration);
+    let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks };
     let config = ClientConfig { timeout, ..Simulation::build_client_config(&OperatorIndex::ALL) };
     Client::new(fixture.get_cluster(), Arc::new(platform), config)
 }
@@ -54,6 +59,26 @@ fn change_completes_after_a_subset_search_that_outlasts_the_timeout() {
     let client = create_slow_client(&fixture, TIMEOUT);
     let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
     assert_eq!(run_with_late_honest_quorum(&fixture, change).unwrap().version, 2);
+}
+
+/// Installs two liars whose evaluations arrive first, so that every search takes several Argon2id runs.
+fn install_fast_liars(fixture: &Fixture) {
+    Coalition::new(fixture, &OperatorIndex::ALL[..2], Behavior::WrongEvaluation).install();
+    for operator in 3..=5 {
+        let latency = Duration::from_millis(3 * u64::from(operator));
+        fixture.get_disk(get_name(operator)).set_sync_latency(latency);
+    }
+}
+
+#[test]
+fn change_that_deals_again_completes_after_a_second_search_that_outlasts_the_timeout() {
+    let fixture = Fixture::new(4);
+    // The second credential and the second login's two runs take 3.3 s, more than one extension.
+    let client = create_client_with_stretch(&fixture, TIMEOUT, Duration::from_millis(1100));
+    fixture.rotate_keys();
+    install_fast_liars(&fixture);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    assert_eq!(fixture.block_on(change).unwrap().version, 2);
 }
 
 #[test]
