@@ -2,7 +2,7 @@
 export type ErrorCode =
   /** A wrong password, recovery code or grant, an unknown username, or a rejected token. */
   | "invalid_credentials"
-  /** An argument was rejected before any request. */
+  /** An argument was rejected, and nothing was written. */
   | "invalid_input"
   /** The account is at its guess limit. See `retryAfterSeconds`. */
   | "throttled"

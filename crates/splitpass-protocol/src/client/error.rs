@@ -17,7 +17,7 @@ pub enum ClientError {
     /// Sign-up is closed and the grant is missing, expired or for another username.
     #[error("registration requires a valid grant for this username")]
     InvalidGrant,
-    /// An argument was rejected before any request.
+    /// An argument was rejected. Only the cluster's `min_password_length` is checked after requests.
     #[error(transparent)]
     InvalidInput(#[from] InputError),
     /// The account is at its guess limit.

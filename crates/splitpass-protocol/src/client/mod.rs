@@ -370,8 +370,13 @@ impl Client {
         }
     }
 
+    /// Applies the configured policy. The pinned `min_password_length` may be outdated, so it only
+    /// refines the error here, and [`Self::set_password`] applies the current one.
+    ///
+    /// Fetching `cluster.json` for short passwords only would show operators that they are short.
     fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
-        self.get_password_policy().parse_new_password(text)
+        (self.config.password_policy.parse_new_password(text))
+            .or_else(|_| self.get_password_policy().parse_new_password(text))
     }
 
     /// Returns the configured policy with the `min_password_length` of the latest `cluster.json`.

@@ -77,7 +77,7 @@ impl Client {
             };
             let authorization = write.authorize(operation, device.as_deref_mut()).await?;
             wait_for_cluster_update(operation).await?;
-            // The update may have raised `min_password_length`. A refresh keeps the old password.
+            // Only now is `min_password_length` current. A refresh keeps the old password.
             if !matches!(authority, Authority::Refresh(..)) {
                 self.get_password_policy().check_length(password)?;
             }

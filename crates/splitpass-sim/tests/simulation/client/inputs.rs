@@ -51,6 +51,8 @@ fn clusters_minimum_length_overrides_a_lower_one() {
     let client = fixture.client.with_config(ClientConfig::default());
     let result = fixture.block_on(client.register("bob", NEW_PASSWORD, None, None));
     assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
+    let result = fixture.block_on(client.register("bob", "short", None, None));
+    assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
 }
 
 /// Publishes a settings update that the fixture's client has not seen.
@@ -87,6 +89,22 @@ fn raised_minimum_length_applies_to_the_first_write_of_an_outdated_client() {
         assert!(receivers.is_empty(), "{command} sent a write to {receivers:?}");
         set_password("twelve-chars").unwrap();
     }
+}
+
+#[test]
+fn lowered_minimum_length_applies_to_the_first_write_and_no_request_reveals_the_length() {
+    let record_registration = |password| {
+        let mut config = SimulationConfig::default();
+        config.settings.min_password_length = 15;
+        let fixture = Fixture::with_config(6, config);
+        publish_minimum_length(&fixture, 10);
+        let client = fixture.client.with_config(ClientConfig::default());
+        assert_eq!(client.get_cluster().get_settings().min_password_length, 15);
+        fixture.block_on(client.register("bob", password, None, None)).unwrap();
+        let requests = fixture.requests.lock();
+        requests.iter().map(|(name, it)| (*name, std::mem::discriminant(it))).collect::<Vec<_>>()
+    };
+    assert_eq!(record_registration("eleven-char"), record_registration("seventeen-letters"));
 }
 
 #[test]
