@@ -111,7 +111,8 @@ change ended early enough for a partition to excuse it.
 - **Extend again only an operation that its first search extended**, at most three times in all (chosen). Seeds 0 to 599 have
   the same histories as before. The limit keeps repeated aborts or rotations from prolonging a write forever.
 
-A write whose first search ends more than 3 s before the timeout still gets no extension for its second login.
+A write whose first search ends more than 3 s before the timeout still got no extension for its second login. A
+[review](security-review.md#third-review-commits-3521c5b-f9c52cb-and-a74c8e4) therefore replaced this rule by the first option.
 
 ## Not changed
 

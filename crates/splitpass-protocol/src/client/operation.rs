@@ -50,7 +50,7 @@ pub(super) struct Operation {
     /// them first, because each other subset costs an Argon2id run.
     pub opening_subset: Option<OperatorSet>,
     /// How often [`Self::extend_deadline`] has moved `deadline`.
-    pub extension_count: usize,
+    extension_count: usize,
     id: u32,
     /// The operators that had reported epochs at the last selection, and the selections since.
     epoch_reporters: OperatorSet,

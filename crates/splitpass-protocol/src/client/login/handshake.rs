@@ -109,10 +109,9 @@ impl Handshake {
             if let Ok(envelope) = self.login.open_envelope(&output, &stretched, &answers) {
                 let sessions = self.finish(&envelope, candidates);
                 if sessions.iter().flatten().count() >= THRESHOLD {
-                    // Liars must not use up the timeout, nor the remainder of an extension.
-                    let is_first = exchange.operation.opening_subset.replace(subset).is_none();
-                    let is_extended = exchange.operation.extension_count > 0;
-                    if (is_first || is_extended) && self.stretched.len() > 1 {
+                    exchange.operation.opening_subset = Some(subset);
+                    // The additional runs that liars cause must not use up the timeout.
+                    if self.stretched.len() > 1 {
                         exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
                     }
                     return Ok(SearchResult::Opened(envelope, sessions));

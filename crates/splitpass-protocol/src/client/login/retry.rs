@@ -50,10 +50,12 @@ impl Login {
         let unable = self.exchange.list_failed(|failure| {
             matches!(failure, Failure::Refused(Refusal::Throttled { .. })) || failure.is_not_sent()
         });
-        if !self.exchange.operation.has_quorum_without(unable - self.list_unconfirmed_holders()) {
+        let operation = &self.exchange.operation;
+        if !operation.has_quorum_without(unable) {
             if let Some(error) = self.build_throttled_error() {
-                self.reserve_keys.pop();
-                if self.reserve_keys.is_empty() {
+                if self.reserve_keys.len() > 1 {
+                    self.reserve_keys.pop();
+                } else if !operation.has_quorum_without(unable - self.list_unconfirmed_holders()) {
                     // The login's own retries at newer versions may have filled the limit.
                     let is_rejected = self.rejection.is_some_and(|it| it.is_consistent);
                     return Err(if is_rejected { ClientError::InvalidCredentials } else { error });

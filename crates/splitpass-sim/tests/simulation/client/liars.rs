@@ -1,8 +1,12 @@
 //! Operations that two malicious operators and an outage of a third must not fail.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use futures::future::join;
-use splitpass_crypto::{Argon2Profile, OprfOutput};
+use splitpass_crypto::{Argon2Profile, OprfOutput, SigningKey};
+use splitpass_protocol::Epochs;
 use splitpass_protocol::client::Platform;
+use splitpass_protocol::message::WriteOutcome;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
 
@@ -82,6 +86,65 @@ fn change_that_deals_again_completes_after_a_second_search_that_outlasts_the_tim
 }
 
 #[test]
+fn second_search_extends_the_timeout_although_the_first_did_not() {
+    let fixture = Fixture::new(5);
+    let client = create_slow_client(&fixture, TIMEOUT);
+    fixture.rotate_keys();
+    let scheduler = Arc::clone(&fixture.scheduler);
+    // The timeout begins after the first credential's Argon2id run, so this precedes the deadline.
+    let arrival_time = scheduler.get_elapsed_time() + TIMEOUT + STRETCH_DURATION / 2;
+    let has_finished = AtomicBool::new(false);
+    let get_delay = move |operator, request: &Request| {
+        let is_second_login = has_finished.fetch_or(is_finish(request), Ordering::Relaxed)
+            && matches!(request, Request::Start(_));
+        let delay = arrival_time.saturating_sub(scheduler.get_elapsed_time());
+        delay_if(is_second_login && operator == 5, delay)
+    };
+    fixture.intercept(get_delay, corrupt_evaluations(2));
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let (result, duration) = fixture.measure(change);
+    assert_eq!(result.unwrap().version, 2);
+    assert!(duration > TIMEOUT + STRETCH_DURATION, "{duration:?}");
+}
+
+#[test]
+fn repeated_aborts_extend_the_timeout_at_most_three_times() {
+    let fixture = Fixture::new(6);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    // Every write is aborted after 2 s until then. Without a limit the change would succeed.
+    let recovery_time = scheduler.get_elapsed_time() + 3 * TIMEOUT;
+    fixture.network.set_interceptor(move |network, mut call| {
+        if call.source != Host::Client {
+            return network.transmit(call);
+        }
+        let operator = call.destination.operator.get();
+        let is_aborted = matches!(decode(&call.request), Ok(Request::Write(_)))
+            && scheduler.get_elapsed_time() < recovery_time;
+        if is_aborted {
+            call.request = encode(&Request::GetCluster);
+        }
+        // The liar is among the first three answers, so each login takes several Argon2id runs.
+        let delay = delay_if(is_aborted, 2 * SECOND) + delay_if(operator >= 4, ROUND_TRIP);
+        let response = join(network.transmit(call), scheduler.sleep(delay + 2 * ROUND_TRIP));
+        let edit_reply = move |bytes: Vec<u8>| {
+            let mut reply = decode(&bytes).unwrap();
+            corrupt_evaluations(1)(operator, &mut reply);
+            if is_aborted {
+                let (outcome, epochs) = (WriteOutcome::Aborted, Epochs::default());
+                reply.result = Ok(Response::Write { outcome, epochs });
+            }
+            encode(&reply)
+        };
+        response.map(move |(result, ())| result.map(edit_reply)).boxed()
+    });
+    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let (result, duration) = fixture.measure(change);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    // The logins at about 8.7, 10.9 and 13 s each leave 3 s. The one at 15.2 s does not.
+    assert!((15 * SECOND..17 * SECOND).contains(&duration), "{duration:?}");
+}
+
+#[test]
 fn single_argon2_run_does_not_extend_the_timeout() {
     let fixture = Fixture::new(2);
     let client = create_slow_client(&fixture, SECOND);
@@ -108,4 +171,24 @@ fn restart_between_the_rounds_leaves_no_entry_while_two_operators_throttle() {
         fixture.block_on(join(client.login(USERNAME, PASSWORD, &request, None), restart));
     assert_eq!(result.unwrap().get_operators().map(u8::from), [3, 4, 5]);
     assert_eq!(fixture.count_attempts(5), 0);
+}
+
+#[test]
+fn crash_between_the_rounds_does_not_keep_a_throttled_login_from_trying_its_next_key() {
+    let (fixture, mut device) = (Fixture::new(7), DeviceState::default());
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+    // The state after a write with an unknown outcome that took effect.
+    device.pending_device_key = device.device_key.replace(SigningKey::from_seed(&[1; 32]));
+    // Fills the open part of the guess limit at operators 1 and 2 only.
+    for third_operator in (3..=5).cycle().take(8) {
+        let guesser = fixture.create_client_through(&[1, 2, third_operator]);
+        let (result, _) = fixture.log_in_with(&guesser, "wrong", None);
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    }
+    fixture.advance_time(TIMEOUT);
+
+    let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
+    let crash = fixture.sleep(STRETCH_DURATION / 2).map(|()| fixture.crash(get_name(5)));
+    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    fixture.block_on(join(login, crash)).0.unwrap();
 }

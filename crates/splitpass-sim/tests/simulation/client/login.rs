@@ -12,15 +12,6 @@ use super::*;
 /// Two round trips and the operators' disk syncs.
 const LOGIN_TIME: Duration = Duration::from_millis(60);
 
-/// Replaces the first `liar_count` operators' evaluations by the key shares in their `KE2`.
-fn corrupt_evaluations(liar_count: u8) -> impl Fn(u8, &mut Reply) {
-    move |operator, reply| {
-        if let Some(evaluation) = get_evaluation(reply).filter(|_| operator <= liar_count) {
-            evaluation.ke2.0.copy_within(224..256, 0);
-        }
-    }
-}
-
 #[test]
 fn login_takes_two_round_trips_with_any_two_operators_paused() {
     for paused in (1..=5).combinations(2) {

@@ -169,3 +169,12 @@ fn get_evaluation(reply: &mut Reply) -> Option<&mut Evaluation> {
         _ => None,
     }
 }
+
+/// Replaces the first `liar_count` operators' evaluations by the key shares in their `KE2`.
+fn corrupt_evaluations(liar_count: u8) -> impl Fn(u8, &mut Reply) {
+    move |operator, reply| {
+        if let Some(evaluation) = get_evaluation(reply).filter(|_| operator <= liar_count) {
+            evaluation.ke2.0.copy_within(224..256, 0);
+        }
+    }
+}
