@@ -175,20 +175,18 @@ impl Login {
         // four consistent answers and a sync make that unlikely enough to end the login early.
         let is_conclusive = self.exchange.operation.sync && is_corroborated;
         let may_be_stale = !(dissenters.is_empty() || is_conclusive);
-        let may_answer_later = self.exchange.list_failed(|failure| {
-            failure.is_overload()
-                || matches!(
-                    failure,
-                    Failure::Refused(Refusal::Busy)
-                        | Failure::Channel(ChannelError::Interrupted(_))
-                )
+        let busy = self.exchange.list_failed(|failure| {
+            failure.is_overload() || *failure == Failure::Refused(Refusal::Busy)
         });
+        // A browser cannot tell a refused connection from an interrupted request.
+        let interrupted = self.exchange.list_failed(|failure| {
+            matches!(failure, Failure::Channel(ChannelError::Interrupted(_)))
+        });
+        let mut silent = self.exchange.list_outstanding().iter().chain(interrupted.iter());
         let is_silence_final = !self.requires_all_answers
             && self.exchange.get_time() >= rejection.first_time + FOURTH_ANSWER_TIMEOUT;
         let is_awaited = |it: OperatorIndex| self.has_replied[it.to_offset()] || !is_silence_final;
-        !may_be_stale
-            && may_answer_later.is_empty()
-            && !self.exchange.list_outstanding().iter().any(is_awaited)
+        !may_be_stale && busy.is_empty() && !silent.any(is_awaited)
     }
 
     /// Returns an error if three operators have replied and fewer than three of them have room.

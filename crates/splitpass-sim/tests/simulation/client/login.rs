@@ -154,6 +154,35 @@ fn wrong_password_with_two_silent_operators_is_reported_before_the_timeout() {
 }
 
 #[test]
+fn wrong_password_with_two_refused_connections_is_reported_at_once() {
+    let fixture = Fixture::new(27);
+    [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(duration < LOGIN_TIME, "{duration:?}");
+}
+
+/// A browser reports a refused connection as an interrupted request.
+#[test]
+fn wrong_password_with_two_interrupted_operators_waits_as_for_silent_ones() {
+    let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
+    fixture.network.set_interceptor(|network, call| {
+        match call.source == Host::Client && call.destination.operator.get() >= 4 {
+            true => futures::future::err(NetworkError("Failed to fetch".to_owned())).boxed(),
+            false => network.transmit(call),
+        }
+    });
+    let mut measure_failure = || {
+        let (result, duration) = fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        duration
+    };
+    let duration = measure_failure();
+    assert!((2 * SECOND..3 * SECOND).contains(&duration), "{duration:?}");
+    assert_eq!(measure_failure(), TIMEOUT, "the previous login had three answers");
+}
+
+#[test]
 fn wrong_password_whose_retry_is_throttled_is_reported_as_wrong() {
     let fixture = Fixture::new(26);
     let scheduler = Arc::clone(&fixture.scheduler);
