@@ -38,6 +38,46 @@ same period, so the seed counts are not the effect of these fixes alone.
 What remains: a liar among exactly three answers, or two colluding liars among four, make a correct password look wrong.
 Only a verifiable OPRF would detect that. A device that remembers the failure waits for all five the next time.
 
+## A wrong password while two operators are down
+
+A report said that the rejection takes 5 to 8 s when two operators refuse connections. The command line does not: 18 rejected
+logins took 16 to 63 ms each, with a release build, five local nodes, the minimal Argon2 profile and two nodes killed. That
+range was not reproduced in any client.
+
+A browser had a longer wait. `fetch` does not say whether a request was sent, so a refused connection counts as interrupted, and a
+rejection by three operators waited for an interrupted one until the timeout: 10.0 s in each of five logins in Chromium. A silent
+operator gets only 2 s, and an interrupted one is no more likely to answer.
+
+- Treat every `fetch` error as a refused connection. Reasoned about only: a write that was delivered could be reported as `unavailable`.
+- **Wait for an interrupted operator as for a silent one** (chosen): 2 s, or until the timeout if it has replied in this login or the
+  device's previous login failed without all answers. Five logins in Chromium then took 2.1 to 2.9 s. The remaining wait is the defense
+  against a fast liar among three answers.
+
+## Resets during a crash
+
+A crash of three or more nodes resets the TLS handshakes in progress. Those logins end at once as `unavailable`, because a
+persistently overloaded node [sheds by reset](overload-control.md). One jittered retry was considered and not built.
+
+The overload trial had a goodput of 0.876 at 2.8 times capacity. If refusals explain the whole loss, `g + n c (2.8 - g) = 1` gives
+`n c` = 0.064. One retry doubles `n`, and the computed goodput falls to 73%, below the required 80%. From the 81% at three
+times capacity on separate machines, it falls to 58%. No retry was measured. Jitter spreads the retries but removes none,
+and one within the same 2 s bucket is shed again. A budget per client does not help, because
+each real client makes one login. Without the retry no promise is broken: three operators were unreachable when the login failed.
+
+The cause is that two events share one signal. A node that sent a TLS alert instead of a reset would let the client retry after
+resets only. That adds a `write` to each refusal, so it needs a new overload measurement.
+
+## A changed minimum password length
+
+The client refused a password below the pinned `min_password_length` without a request, so it never learned of a lower value.
+
+- Fetch `cluster.json` before that refusal. Reasoned about only: a fetch followed by a write tells operators that the new password is
+  shorter than the old minimum.
+- Fetch it before every write. Reasoned about only: one more round trip, or 100 ms with a silent operator.
+- **Check the cluster's minimum only after the authorization** (chosen), where a raised value was already checked. The requests of an accepted
+  password do not depend on its length. The price: that refusal takes Argon2id and the authorization, and needs three operators. The
+  client's own policy, 8 characters by default, is still checked first.
+
 ## Passwords
 
 `precis-profiles` implements RFC 8265 over Unicode 6.3, and the profile itself disallows variation selectors and most

@@ -1,6 +1,6 @@
 # Security review
 
-These are two reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are three reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -194,3 +194,31 @@ findings 18 and 19.
 
 The 3HashTDH paper; the older SIMD arithmetic, which the first review read; Paxos and recovery beyond the rule for lost partitions; the
 store, command line, SDK and deployment files; dependencies, among them the `unsafe` code of `argon2-rust`; and timing beyond finding 21.
+
+## Third review: commits 3521c5b, f9c52cb and a74c8e4
+
+A language model read the three commits and the client's login and write code. It then wrote the fixes below, which no other review has
+read. Each named test failed before its fix.
+
+| | Commit | Effect | Fix | Test |
+|---|---|---|---|---|
+| 23 | `3521c5b` | Availability, a regression. While the client waited for an operator that had crashed between the rounds, it did not try its next device key or its recovery code. It reported `throttled` although four operators would have admitted that key. | It tries every key, and waits only with the last | `crash_between_the_rounds_does_not_keep_a_throttled_login_from_trying_its_next_key` |
+| 24 | `a74c8e4` | Availability. A write's second search extended the timeout only if its first had, so two liars could still make the client discard an opened envelope. The condition served only to keep other seeds' histories unchanged. | One rule: an envelope that opens after several Argon2id runs leaves 3 s, at most three times per operation | `second_search_extends_the_timeout_although_the_first_did_not` |
+| 25 | `f9c52cb` | A lowered `min_password_length` never reached a client that refused locally. The documents also still said that `invalid_input` precedes every request. | See [client-retries.md](client-retries.md#a-changed-minimum-password-length) | `lowered_minimum_length_applies_to_the_first_write_and_no_request_reveals_the_length` |
+
+The limit of three extensions had no test. `repeated_aborts_extend_the_timeout_at_most_three_times` fails with a limit of 2, 4 or 1,000,000.
+
+Two other rules for the timeout were only reasoned about. Extending after every opened envelope would override a short timeout
+without any liar. Stopping the timeout during additional runs would also prolong the rejection of a wrong password, and need a limit too.
+
+| Promise | Why the commits do not weaken it |
+|---|---|
+| Secrecy | The extension and the wait for an unreachable operator begin only after three operators' MACs verify under one envelope. |
+| Guess limit | Retries reuse `KE1`, and no node code changed. |
+| Revocation, durability | Operators enforce the expiry of contexts and authorizations. The length check precedes the write, and an unused authorization starts no Paxos instance. |
+| Latency | A login with one Argon2id run keeps its timeout. |
+
+The commits only add tests, and `a74c8e4` gives a test helper a parameter without changing its callers' values. No assertion, limit or
+seed changed, so the tests are as strict as before.
+
+Findings 19, 21 and 22 remain as listed: they lie in the checker and the node, and no change to the client affects them.
