@@ -74,6 +74,10 @@ Three faults of the chosen rule were found while writing and reviewing it:
 A replacement used to take the next key epoch, which a superseded branch may also have used. A credential sealed to the
 thief's key would then have looked current and never been refreshed, so the epoch now jumps.
 
+`setup rejoin --old-keys` first took over only the HPKE keys that the chain lists. When a replacement superseded the operator's
+own rotation, it silently lost its share of every account that had been refreshed since. It now recognizes the old key file by
+the operator's index and the enumeration key. Matching against `forked_keys` would have missed all but eight rotations.
+
 With forked keys ignored, 6 of the 11 tests in `cluster::tests::forks` and `writes::keys` fail. With the proposer's own head as
 the predecessor, `three_operators_replace_one_whose_fork_splits_them_two_against_two` fails.
 

@@ -125,15 +125,21 @@ impl OperatorKeys {
         Ok(keys)
     }
 
-    /// Takes over the sealing keys of the retired epochs that `old_keys` holds. Returns their number.
+    /// Takes over the sealing keys of the retired epochs that `old_keys` holds. Returns their number,
+    /// which is 0 if `old_keys` are another operator's or another cluster's.
+    ///
+    /// `cluster` need not list them: a replacement may have superseded the updates that added them.
     pub fn adopt_sealing_keys(&mut self, old_keys: &Self, cluster: &Cluster) -> usize {
-        let entry = cluster.get_operator(self.operator);
-        let find_key = |key_epoch| {
-            let listed_key = entry.get_keys(key_epoch, KeyPolicy::Listed).ok()?.sealing_key;
-            let key = old_keys.get_sealing_key(key_epoch)?;
-            (key.get_public_key() == listed_key).then(|| (key_epoch, key.clone()))
-        };
-        let keys: Vec<_> = (0..entry.get_oldest_active_epoch()).filter_map(find_key).collect();
+        if old_keys.operator != self.operator || old_keys.enumeration_key != self.enumeration_key {
+            return 0;
+        }
+        let oldest_epoch = cluster.get_operator(self.operator).get_oldest_active_epoch();
+        let keys: Vec<_> = (old_keys.epochs.keys().chain(old_keys.retired_sealing_keys.keys()))
+            .filter(|key_epoch| **key_epoch < oldest_epoch)
+            .filter_map(|&key_epoch| {
+                Some((key_epoch, old_keys.get_sealing_key(key_epoch)?.clone()))
+            })
+            .collect();
         let key_count = keys.len();
         self.retired_sealing_keys.extend(keys);
         key_count

@@ -4,7 +4,9 @@ use splitpass_protocol::cluster::{EpochKeys, OperatorChange};
 use splitpass_setup::files::write_cluster;
 use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, wait_until};
 
-use crate::operations::{NEW_PASSWORD, PASSWORD, administer, run_with_crashes, sign_and_apply};
+use crate::operations::{
+    NEW_PASSWORD, PASSWORD, administer, fetch_node_status, run_with_crashes, sign_and_apply,
+};
 use crate::raw_http::read_metric;
 
 fn run_program(cluster: &TestCluster, arguments: &[&str]) -> CommandOutput {
@@ -123,26 +125,47 @@ fn an_operator_that_is_replaced_after_a_breach_keeps_serving_dormant_accounts() 
 #[test]
 fn three_operators_replace_one_whose_fork_splits_them_two_against_two() {
     let cluster = replace_fifth_operator(true, |cluster| {
-        let directory = cluster.open_operator(5);
-        let tls_root = &directory.get_entry().get_current_keys().tls_root;
         cluster.kill_all();
-        for operators in [[1, 2], [3, 4]] {
-            let keys = EpochKeys::generate(&mut rand::rng()).build_public_keys(tls_root.clone());
-            let change = OperatorChange::AddKeys(keys);
-            let branch = directory.get_cluster().change_own_entry(directory.get_keys(), change);
-            for operator in operators {
-                let own_path = cluster.get_operator_path(operator).join("cluster.json");
-                for path in [own_path, cluster.read_config(operator, 1).files.cluster] {
-                    write_cluster(&path, branch.as_ref().unwrap()).unwrap();
-                }
-            }
-        }
+        install_fork(cluster, &[1, 2]);
+        install_fork(cluster, &[3, 4]);
         cluster.start_operators(&[1, 2, 3, 4]);
     });
     cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
     wait_until("both keys are reported", || {
         read_metric(&cluster, r#"splitpass_forked_keys{owner="5"}"#) == 2.0
     });
+}
+
+#[test]
+fn an_operator_whose_rotation_a_replacement_supersedes_keeps_serving_dormant_accounts() {
+    let cluster = replace_fifth_operator(true, |cluster| {
+        cluster.kill_operator(4);
+        install_fork(cluster, &[4]);
+        for step in ["prepare", "activate"] {
+            administer(cluster, 5, &["rotate", step]);
+        }
+        wait_until("a login has refreshed the credential", || {
+            cluster.login("alice", PASSWORD).assert_result("ok");
+            fetch_node_status(cluster, 5)["account_counts_by_key_epoch"]["1"] == 1
+        });
+        cluster.start_operators(&[4]);
+    });
+    cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
+}
+
+/// Gives the stopped `operators` a `cluster.json` in which the fifth operator has added random keys.
+fn install_fork(cluster: &TestCluster, operators: &[u8]) {
+    let directory = cluster.open_operator(5);
+    let tls_root = directory.get_entry().get_current_keys().tls_root.clone();
+    let keys = EpochKeys::generate(&mut rand::rng()).build_public_keys(tls_root);
+    let change = OperatorChange::AddKeys(keys);
+    let branch = directory.get_cluster().change_own_entry(directory.get_keys(), change).unwrap();
+    for &operator in operators {
+        let own_path = cluster.get_operator_path(operator).join("cluster.json");
+        for path in [own_path, cluster.read_config(operator, 1).files.cluster] {
+            write_cluster(&path, &branch).unwrap();
+        }
+    }
 }
 
 /// `prepare` runs before the fifth operator stops.

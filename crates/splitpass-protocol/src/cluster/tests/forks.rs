@@ -72,6 +72,24 @@ fn a_replacement_follows_the_last_link_that_all_branches_share() {
 }
 
 #[test]
+fn a_replaced_operator_adopts_the_sealing_keys_of_its_superseded_rotations() {
+    let mut fixture = Fixture::new(26);
+    let (genesis, last_epoch) = (fixture.genesis.clone(), MAX_FORKED_KEY_COUNT as u32 + 1);
+    let mut keys = fixture.keys[4].clone();
+    let rotated = (0..last_epoch).fold(genesis, |cluster, _| fixture.rotate_keys(&cluster, 4));
+    let replaced = fixture.replace_entry(&rotated);
+
+    assert_eq!(keys.adopt_sealing_keys(&fixture.keys[3], &replaced), 0);
+    assert_eq!(keys.adopt_sealing_keys(&Fixture::new(27).keys[4], &replaced), 0);
+    keys.adopt_sealing_keys(&fixture.keys[4], &replaced);
+    for key_epoch in 0..=last_epoch {
+        let expected = rotated.operators[4].get_keys(key_epoch, KeyPolicy::Listed).unwrap();
+        let actual = keys.get_sealing_key(key_epoch).map(|key| key.get_public_key());
+        assert_eq!(actual, Some(expected.sealing_key), "key epoch {key_epoch}");
+    }
+}
+
+#[test]
 fn other_operators_cannot_add_a_forked_key() {
     let mut fixture = Fixture::new(22);
     let keys = EpochKeys::generate(&mut fixture.rng).build_public_keys(vec![9]);
