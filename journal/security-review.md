@@ -105,7 +105,7 @@ from the code.
 | 13 | The PRECIS library | `ΝΙΚΟΣ` and `Νικος` were two accounts, and right-to-left names with an inner vowel mark were refused. Found by comparison with `precis-i18n` 1.1.3. | Fixed |
 | 14 | A faulty client | Operators committed a record with an invalid client public key, which RFC 9807 forbids | Fixed |
 | 15 | A holder of three retired keys | A record under forked keys that named active epochs raised no alarm for retired keys | Fixed. Test: `a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm` |
-| 16 | One operator | Seven forked keys added seven signature checks to each of its honest certificates, permanently | Fixed for records: the listed key is tried first. Claims still try forked keys first. |
+| 16 | One operator | Seven forked keys added seven signature checks to each of its honest certificates, permanently | Fixed: the listed key is tried first. |
 | 17 | The checker | Three throttled retries and one wrong password excused the throttling of a device key | Fixed. The model's test failed; `device_key_is_throttled_only_by_the_owners_attempts` now has the case. |
 | 18 | The checker | Any `conflict` passed | Fixed, except within 20 s of a login, whose refresh no history records. Test: `conflict_needs_a_competing_write` |
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |

@@ -175,17 +175,21 @@ impl Cluster {
                 return Err(SignatureError::DuplicateSigner(*operator));
             }
             let message = statement.build_signing_input(&self.id, *operator, *key_epoch);
-            if !self.is_forked_signature(&message, signature, policy) {
-                inputs.push((self.get_verifying_key(signature, policy)?, message, signature));
+            match self.get_verifying_key(signature, policy) {
+                Ok(key) => inputs.push((key, message, signature)),
+                Err(_) if self.is_forked_signature(&message, signature, policy) => {}
+                Err(error) => return Err(error),
             }
         }
         let jobs: Vec<_> = (inputs.iter())
             .map(|(key, message, signed)| VerifyJob { key, message, signature: &signed.signature })
             .collect();
-        match std::iter::zip(verify_batch(&jobs), &inputs).find(|(is_valid, _)| !is_valid) {
-            Some((_, (.., signature))) => Err(SignatureError::Invalid(signature.operator)),
-            None => Ok(()),
+        for (is_valid, (_, message, signature)) in std::iter::zip(verify_batch(&jobs), &inputs) {
+            if !is_valid && !self.is_forked_signature(message, signature, policy) {
+                return Err(SignatureError::Invalid(signature.operator));
+            }
         }
+        Ok(())
     }
 
     /// Returns whether `policy` accepts `signature` over `message` under a key of a forked chain.
