@@ -45,7 +45,7 @@ pub(crate) struct EntryModel<'a> {
     outages: &'a Outages,
     writes: &'a Writes,
     context_lifetime_us: u64,
-    /// W + 3C.
+    /// W + 3C. It does not come from `Settings::get_attempt_lifetime`, which it checks.
     attempt_lifetime_us: u64,
 }
 

@@ -81,6 +81,11 @@ impl Settings {
         Duration::from_secs(30).min(self.get_guess_window() / 12)
     }
 
+    /// Returns how long an attempt counts against the guess limit after its latest answer.
+    pub fn get_attempt_lifetime(&self) -> Duration {
+        self.get_guess_window() + 3 * self.get_context_lifetime()
+    }
+
     /// Returns the validity period of a session token.
     pub fn get_token_lifetime(&self) -> Duration {
         Duration::from_secs(self.token_lifetime_s.into())

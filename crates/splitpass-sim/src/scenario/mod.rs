@@ -94,9 +94,7 @@ impl Scenario {
         });
         let mut active_duration = GUESSING_DURATION;
         if scheduler.draw_bool(LONG_SCENARIO_PROBABILITY) {
-            active_duration += config.settings.get_guess_window()
-                + 3 * config.settings.get_context_lifetime()
-                + POST_EXPIRY_DURATION;
+            active_duration += config.settings.get_attempt_lifetime() + POST_EXPIRY_DURATION;
         }
         let mut events = vec![format!(
             "L = {}, window = {} s, node_counts = {:?}, active_duration = {active_duration:?}",

@@ -62,13 +62,12 @@ pub(super) struct AttemptLog(Vec<Entry>);
 impl Limits {
     pub(super) fn new(settings: &Settings) -> Self {
         let total = settings.guess_limit as usize;
-        let context_lifetime = settings.get_context_lifetime();
         Self {
             total,
             open: total - total / 3,
             immediate: (total / 4).max(1),
-            attempt_lifetime: settings.get_guess_window() + 3 * context_lifetime,
-            context_lifetime,
+            attempt_lifetime: settings.get_attempt_lifetime(),
+            context_lifetime: settings.get_context_lifetime(),
         }
     }
 

@@ -97,9 +97,7 @@ impl Clock {
         let has_stepped_back = time + (STEP_THRESHOLD_MS as i64) < row.time;
         // Downtime beyond an attempt's lifetime frees nothing more. The bound limits how long a
         // wrong wall clock prolongs the attempts that are stamped before the peers answer.
-        let max_downtime = settings.get_guess_window()
-            + 3 * settings.get_context_lifetime()
-            + 2 * CLOCK_STORE_INTERVAL;
+        let max_downtime = settings.get_attempt_lifetime() + 2 * CLOCK_STORE_INTERVAL;
         let downtime = row.anchor.map_or(0, |anchor| {
             (anchor.aging_time + (time - anchor.time) - row.aging_time)
                 .clamp(0, convert_duration(max_downtime))
