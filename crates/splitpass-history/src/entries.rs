@@ -78,51 +78,41 @@ impl<'a> EntryModel<'a> {
             if attempt.action == Action::Guess { EntryKind::Guess } else { EntryKind::Owner };
         // An attempt leaves one entry for each version at which it is evaluated.
         let write_count = self.writes.count_overlapping(attempt);
-        let (mut unreserved_holders, mut has_proof) = (self.writes.list_divergent(attempt), false);
-        let count = match attempt.outcome {
-            _ if attempt.action == Action::Guess => 1 + write_count,
-            Outcome::Rejected | Outcome::Abandoned => 1 + write_count,
-            Outcome::Unavailable if self.outages.list_participants(attempt).count() < THRESHOLD => {
-                1 + write_count
-            }
+        let has_failed = attempt.action == Action::Guess
+            || matches!(attempt.outcome, Outcome::Rejected | Outcome::Abandoned)
+            || attempt.outcome == Outcome::Unavailable
+                && self.outages.list_participants(attempt).count() < THRESHOLD;
+        let build_entries = |kind, count, own_count, end_times| Entries {
+            attempt,
+            kind,
+            count,
+            own_count,
+            end_times,
+        };
+        let compute_expiries = |holders| self.compute_expiries(attempt, holders);
+        let (entries, unreserved_holders) = if has_failed {
+            let expiries = compute_expiries(attempt.operators);
+            let entries = build_entries(kind, 1 + write_count, write_count, expiries);
+            (entries, self.writes.list_divergent(attempt))
+        } else if matches!(attempt.outcome, Outcome::Throttled | Outcome::Unavailable) {
             // Its password may have been wrong for the version before a write.
-            Outcome::Throttled | Outcome::Unavailable => {
-                unreserved_holders = attempt.operators;
-                write_count
-            }
-            _ => {
-                has_proof = true;
-                0
-            }
+            let expiries = compute_expiries(attempt.operators);
+            (build_entries(kind, write_count, write_count, expiries), attempt.operators)
+        } else {
+            let entries = build_entries(kind, 1, 0, self.compute_removal_times(attempt));
+            (entries, self.writes.list_divergent(attempt))
         };
-        let mut list = Vec::new();
-        let mut add_entries = |kind, count, own_count, end_times: EndTimes| {
-            if count > 0 && end_times.iter().any(Option::is_some) {
-                list.push(Entries { attempt, kind, count, own_count, end_times });
-            }
-        };
-        if count > 0 {
-            add_entries(
-                kind,
-                count,
-                write_count,
-                self.compute_expiries(attempt, attempt.operators),
-            );
-        }
-        add_entries(
-            EntryKind::Unreserved,
-            1,
-            0,
-            self.compute_expiries(attempt, unreserved_holders),
-        );
-        if has_proof {
-            add_entries(kind, 1, 0, self.compute_removal_times(attempt));
-        }
-        list
+        let unreserved =
+            build_entries(EntryKind::Unreserved, 1, 0, compute_expiries(unreserved_holders));
+        let may_exist = |it: &Entries<'_>| it.count > 0 && it.end_times.iter().any(Option::is_some);
+        [entries, unreserved].into_iter().filter(may_exist).collect()
     }
 
     /// Returns when an entry of `attempt` expires at `holders`, and at operators that import it.
     fn compute_expiries(&self, attempt: &Operation, holders: OperatorSet) -> EndTimes {
+        if holders == OperatorSet::EMPTY {
+            return EndTimes::default();
+        }
         let answer_us = attempt.end_us.saturating_add(ANSWER_DELAY_US);
         // A fault can delay a start for as long as its timestamp, up to C ahead, is fresh.
         let delayed_answer_us = attempt.end_us.saturating_add(2 * self.context_lifetime_us);
@@ -131,9 +121,6 @@ impl<'a> EntryModel<'a> {
             let answer_us = if working.contains(operator) { answer_us } else { delayed_answer_us };
             holders.contains(operator).then(|| answer_us.saturating_add(self.attempt_lifetime_us))
         });
-        if holders == OperatorSet::EMPTY {
-            return expiries;
-        }
         for outage in self.outages.iter_overlapping(attempt.get_call_time(), u64::MAX) {
             let offset = outage.operator.to_offset();
             let is_live = |expiry_us: &u64| outage.start_us <= *expiry_us;
