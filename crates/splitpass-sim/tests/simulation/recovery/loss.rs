@@ -4,11 +4,6 @@ use splitpass_protocol::node::recovery::LOSS_CONSENT_LIFETIME;
 
 use super::*;
 
-fn wipe_nodes(simulation: &Simulation, operators: &[u8]) {
-    operators.iter().for_each(|&operator| simulation.wipe(get_name(operator)));
-    start_nodes(simulation, operators);
-}
-
 fn accept_loss(simulation: &Simulation, operators: &[u8]) {
     for &operator in operators {
         assert_eq!(simulation.get_node(get_name(operator)).accept_data_loss(), 4);
@@ -102,25 +97,10 @@ fn consent_expires_and_does_not_apply_to_a_later_loss() {
 
         // Operator 1 is fenced without a restart, and then lacks the partitions again.
         simulation.sleep(5 * SECOND).await;
-        let cluster = simulation.get_cluster();
-        let operator = get_name(1).operator;
-        let claim = recovery::Claim {
-            operator,
-            node: NodeId(1),
-            partitions: recovery::PartitionRange {
-                first: splitpass_protocol::Partition(0),
-                last: splitpass_protocol::Partition(3),
-            },
-            epoch: 1000,
-            nonce: [0; 16],
-        };
-        let signature = simulation.get_keys(operator).sign(&cluster, &claim);
-        let request =
-            recovery::PeerRequest::AnnounceClaim(recovery::SignedClaim { claim, signature });
         wipe_nodes(simulation, &[2, 3]);
         accept_loss(simulation, &[2, 3]);
-        let request = splitpass_protocol::encoding::encode(&PeerRequest::Recovery(request));
-        simulation.get_node(get_name(1)).handle_peer_request(operator, &request).await;
+        let request = recovery::PeerRequest::AnnounceClaim(sign_claim(simulation, 1, 1000));
+        send_request(simulation, (1, 1), request).await.expect("the claim is valid");
         assert_no_rebuild(simulation).await;
     });
 }

@@ -15,10 +15,11 @@ use futures::FutureExt;
 use futures::future::pending;
 use splitpass_protocol::client::{Client, ClientError, SessionRequest};
 use splitpass_protocol::cluster::{NodeAddress, OperatorChange};
-use splitpass_protocol::encoding::decode;
+use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Refusal, StartResponse};
+use splitpass_protocol::node::recovery::{Claim, PartitionRange, PeerResponse, SignedClaim};
 use splitpass_protocol::node::{PeerRequest, StoreOrigin, Table, recovery};
-use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 use splitpass_sim::guesser::{Guess, Guesser};
 use splitpass_sim::{Call, Host, NodeName, Simulation, SimulationConfig};
 
@@ -32,12 +33,20 @@ const NEW_PASSWORD: &str = "new password";
 const PUBLIC_ATTEMPT_COUNT: usize = 8;
 const MINUTE: Duration = Duration::from_secs(60);
 
+type RecoveryResult = Result<PeerResponse, Refusal>;
+
 fn crash_nodes(simulation: &Simulation, operators: &[u8]) {
     operators.iter().for_each(|&operator| simulation.crash(get_name(operator)));
 }
 
 fn start_nodes(simulation: &Simulation, operators: &[u8]) {
     operators.iter().for_each(|&operator| simulation.start(get_name(operator)));
+}
+
+/// Restarts the first node of each of `operators` with an empty disk.
+fn wipe_nodes(simulation: &Simulation, operators: &[u8]) {
+    operators.iter().for_each(|&operator| simulation.wipe(get_name(operator)));
+    start_nodes(simulation, operators);
 }
 
 /// Starts a cluster in which all five operators hold [`USERNAME`] with [`OLD_PASSWORD`].
@@ -99,6 +108,26 @@ fn count_rows(simulation: &Simulation, name: NodeName, table: Table) -> usize {
 
 fn get_statistics(simulation: &Simulation, name: NodeName) -> recovery::RecoveryStatistics {
     simulation.get_node(name).get_recovery_statistics()
+}
+
+/// Returns a claim in the name of operator 1, signed with the keys of `signer`.
+fn sign_claim(simulation: &Simulation, signer: u8, epoch: u32) -> SignedClaim {
+    let NodeName { operator, id } = get_name(1);
+    let partitions = PartitionRange { first: Partition(0), last: Partition(3) };
+    let claim = Claim { operator, node: id, partitions, epoch, nonce: [0; 16] };
+    let signature =
+        simulation.get_keys(get_name(signer).operator).sign(&simulation.get_cluster(), &claim);
+    SignedClaim { claim, signature }
+}
+
+async fn send_request(
+    simulation: &Simulation,
+    (sender, receiver): (u8, u8),
+    request: recovery::PeerRequest,
+) -> RecoveryResult {
+    let bytes = encode(&PeerRequest::Recovery(request));
+    let node = simulation.get_node(get_name(receiver));
+    decode(&node.handle_peer_request(get_name(sender).operator, &bytes).await).expect("it is valid")
 }
 
 /// Signs `change` to the entry of `operator`. Only nodes and clients that start later know it.

@@ -3,17 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use splitpass_protocol::encoding::encode;
 use splitpass_protocol::node::LogPosition;
 use splitpass_protocol::node::login::ExportedAttempts;
-use splitpass_protocol::node::recovery::{
-    Claim, HeartbeatResponse, PartitionRange, PeerResponse, SignedClaim,
-};
-use splitpass_protocol::{AccountId, Epochs, Partition};
+use splitpass_protocol::node::recovery::HeartbeatResponse;
+use splitpass_protocol::{AccountId, Epochs};
 
 use super::*;
-
-type RecoveryResult = Result<PeerResponse, Refusal>;
 
 /// Lets `tamper` change every recovery response of operators 4 and 5.
 fn tamper_with_responses(
@@ -46,26 +41,6 @@ fn tamper_with_heartbeats(
             tamper(heartbeat);
         }
     });
-}
-
-/// Returns a claim in the name of operator 1, signed with the keys of `signer`.
-fn sign_claim(simulation: &Simulation, signer: u8, epoch: u32) -> SignedClaim {
-    let NodeName { operator, id } = get_name(1);
-    let partitions = PartitionRange { first: Partition(0), last: Partition(3) };
-    let claim = Claim { operator, node: id, partitions, epoch, nonce: [0; 16] };
-    let signature =
-        simulation.get_keys(get_name(signer).operator).sign(&simulation.get_cluster(), &claim);
-    SignedClaim { claim, signature }
-}
-
-async fn send_request(
-    simulation: &Simulation,
-    (sender, receiver): (u8, u8),
-    request: recovery::PeerRequest,
-) -> RecoveryResult {
-    let bytes = encode(&PeerRequest::Recovery(request));
-    let node = simulation.get_node(get_name(receiver));
-    decode(&node.handle_peer_request(get_name(sender).operator, &bytes).await).expect("it is valid")
 }
 
 /// Requires that operator 1 has served without interruption, under the first epochs.
@@ -211,8 +186,7 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
         _ => network.transmit(call),
     });
     simulation.block_on(async {
-        simulation.wipe(get_name(1));
-        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[1]);
         simulation.wait_until_ready().await;
         simulation.sleep(MINUTE).await;
         let result = send_guess(&mut prepare_guess(simulation), 1).await;
@@ -235,8 +209,7 @@ fn position_from_before_a_rebuild_forces_no_second_one() {
     });
     simulation.block_on(async {
         assert!(simulation.wait_until(MINUTE, || old_position.lock().is_some()).await);
-        simulation.wipe(get_name(1));
-        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[1]);
         simulation.sleep(MINUTE).await;
         let statistics = get_statistics(simulation, get_name(1));
         assert_eq!((statistics.rollback_count, statistics.takeover_count), (0, 4));
@@ -275,8 +248,7 @@ fn rebuild_completes_although_one_source_stalls_at_any_request() {
         drop_peer_requests(simulation, move |_, to, request| {
             to == get_name(2) && is_stalled(request)
         });
-        simulation.wipe(get_name(1));
-        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[1]);
         let is_ready = || simulation.get_node(get_name(1)).is_ready();
         assert!(simulation.block_on(simulation.wait_until(10 * SECOND, is_ready)));
         assert_eq!(simulation.block_on(log_in(simulation, &[1, 3, 4], OLD_PASSWORD)), "ok");
@@ -293,8 +265,7 @@ fn sources_that_report_forged_claims_do_not_count() {
         }
     });
     simulation.block_on(async {
-        simulation.wipe(get_name(1));
-        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[1]);
         simulation.sleep(4 * SECOND).await;
         assert!(is_refusing(simulation, 1).await);
         simulation.network.clear_interceptor();

@@ -158,15 +158,11 @@ fn operator_rebuilds_after_losing_the_disks_of_all_its_nodes() {
 fn two_operators_rebuild_at_once_but_three_cannot() {
     for seed in 0..10 {
         let simulation = &start_with_account(seed);
-        let wipe_all = |operators: &[u8]| {
-            operators.iter().for_each(|operator| simulation.wipe(get_name(*operator)));
-            start_nodes(simulation, operators);
-        };
         simulation.block_on(async {
-            wipe_all(&[1, 2]);
+            wipe_nodes(simulation, &[1, 2]);
             simulation.wait_until_ready().await;
             assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
-            wipe_all(&[3, 4, 5]);
+            wipe_nodes(simulation, &[3, 4, 5]);
             simulation.sleep(2 * MINUTE).await;
             for operator in 3..=5 {
                 assert!(is_refusing(simulation, operator).await);
@@ -187,8 +183,7 @@ fn attempts_survive_a_rebuild_and_expire_on_time() {
         exhaust_guesses(simulation, &[1, 2, 3]).await;
         simulation.sleep(30 * MINUTE).await;
         simulation.crash(get_name(2));
-        simulation.wipe(get_name(1));
-        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[1]);
         simulation.wait_until_ready().await;
         assert!(is_throttled().await);
         simulation.sleep(29 * MINUTE).await;
