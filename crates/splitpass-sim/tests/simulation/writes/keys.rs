@@ -8,26 +8,26 @@ use splitpass_protocol::node::write::{self, AcceptedDigest, Promise, Record, Sig
 
 use super::fixture::*;
 
-/// Returns a branch on which operator 5 uses a new key, and its keys.
-fn build_branch(fixture: &Fixture) -> (Cluster, OperatorKeys) {
+/// Returns a branch of `genesis` on which the holder of `keys` uses a new key, and its keys.
+fn build_branch(
+    fixture: &Fixture,
+    genesis: &Cluster,
+    keys: &OperatorKeys,
+) -> (Cluster, OperatorKeys) {
     let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
     let addition = OperatorChange::AddKeys(epoch_keys.build_public_keys(vec![5]));
-    let keys = fixture.get_keys(get_operator(5)).with_epoch(1, epoch_keys);
-    let branch =
-        fixture.get_cluster().change_own_entry(&keys, addition).expect("the update is valid");
-    (
-        branch
-            .change_own_entry(&keys, OperatorChange::ActivateKeys(1))
-            .expect("the update is valid"),
-        keys,
-    )
+    let keys = keys.with_epoch(1, epoch_keys);
+    let branch = (genesis.change_own_entry(&keys, addition))
+        .and_then(|branch| branch.change_own_entry(&keys, OperatorChange::ActivateKeys(1)));
+    (branch.expect("the updates are valid"), keys)
 }
 
 /// Operators 1 and 2 commit a change with the vote of operator 5 on their branch. Operators 3 and 4
 /// follow another branch, and operator 5 is gone.
 fn commit_under_forked_key(fixture: &Fixture) -> Record {
     fixture.crash(get_name(5));
-    let branches = [build_branch(fixture), build_branch(fixture)];
+    let (genesis, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
+    let branches = [(); 2].map(|()| build_branch(fixture, &genesis, &keys));
     for operator in 1..=4 {
         let (branch, _) = &branches[usize::from(operator > 2)];
         fixture
@@ -137,11 +137,7 @@ fn a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm() {
         (fixture.read_record(4), WriteValue::Change(fixture.deal_credential(OTHER_PASSWORD)));
     let (vote, state) = held.build_vote(fixture.build_ballot(1), Some(&value)).unwrap();
     let signatures = retired_keys.map(|keys| {
-        let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
-        let addition = OperatorChange::AddKeys(epoch_keys.build_public_keys(vec![5]));
-        let keys = keys.with_epoch(1, epoch_keys);
-        let branch = genesis.change_own_entry(&keys, addition).unwrap();
-        let branch = branch.change_own_entry(&keys, OperatorChange::ActivateKeys(1)).unwrap();
+        let (branch, keys) = build_branch(&fixture, &genesis, &keys);
         fixture.get_node(get_name(4)).update_cluster(branch.get_document()).unwrap();
         keys.sign(&branch, &vote)
     });
