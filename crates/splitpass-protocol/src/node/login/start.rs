@@ -1,4 +1,4 @@
-//! The first round of a login: admit, evaluate, record durably, answer.
+//! The first round of a login: admit, record, evaluate while the record syncs, answer.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

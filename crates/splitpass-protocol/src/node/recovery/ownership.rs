@@ -263,7 +263,7 @@ impl PartitionGuard<'_> {
     }
 
     /// Returns whether `signed` is the only claim for its epoch that this operator ever granted.
-    /// After a loss that is unknown, and the other three sources decide.
+    /// A node that has accepted a loss cannot know that, so the other three sources decide.
     pub(super) fn is_granted(&self, signed: &SignedClaim) -> bool {
         let offset = signed.claim.operator.to_offset();
         (self.state.is_first_claim[offset] || self.is_loss_accepted())

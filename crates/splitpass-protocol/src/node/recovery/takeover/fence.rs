@@ -1,4 +1,4 @@
-//! The second half of a takeover: fencing the previous owner and taking three peers' state.
+//! The second half of a takeover: fencing the previous owner and taking the sources' state.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

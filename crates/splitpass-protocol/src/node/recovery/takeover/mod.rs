@@ -4,6 +4,8 @@
 //! then signs a claim, has three peers record it, and takes their remaining state ([`fence`]).
 //! Only the last step stores anything that permits serving, and every step may be repeated, so a
 //! crash at any point costs only the time to compare what was already copied.
+//!
+//! After an accepted loss, all four peers take the place of the three: see [`SourceRule`].
 
 mod fence;
 mod precopy;

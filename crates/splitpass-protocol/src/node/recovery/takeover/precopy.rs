@@ -21,7 +21,7 @@ const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Ends a copy that two failed peers prolong, so that the next pass can use a recovered one.
 const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Copies the records of `partition` from three peers that serve it and accept this node as its
+/// Copies the records of `partition` from enough sources that accept this node as its
 /// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
 pub(super) async fn copy_partition(
     node: Arc<Node>,
