@@ -13,7 +13,13 @@ use crate::operations::{
     NEW_PASSWORD, PASSWORD, administer, fetch_node_status, iter_crash_delays, run_until_killed,
     run_with_crashes, wait_for_records,
 };
-use crate::raw_http::{RawConnection, build_start, read_metric};
+use crate::raw_http::{RawConnection, build_start, parse_metric, read_metric};
+
+fn start_four_operators() -> TestCluster {
+    let cluster = TestCluster::create(ClusterOptions::default());
+    cluster.start_operators(&[1, 2, 3, 4]);
+    cluster
+}
 
 /// Starts operators 1 to 4 with `alice`, and enough filler rows at operator 1 to prolong a backup.
 fn start_with_large_store() -> TestCluster {
@@ -109,8 +115,7 @@ fn an_interrupted_restore_can_be_repeated_and_revives_no_password() {
 
 #[test]
 fn a_killed_client_command_takes_effect_entirely_or_not_at_all() {
-    let cluster = TestCluster::create(ClusterOptions::default());
-    cluster.start_operators(&[1, 2, 3, 4]);
+    let cluster = start_four_operators();
     let state_directory = cluster.build_path("device");
     for name in ["register", "passwd", "reset", "delete"] {
         let (old_password, new_password) =
@@ -133,9 +138,8 @@ fn a_killed_client_command_takes_effect_entirely_or_not_at_all() {
 
         wait_until("the abandoned writes are decided", || {
             let is_idle = |operator| {
-                cluster.with_node(operator, 1, |node| {
-                    Ok(node.fetch_page("/metrics")?.contains("splitpass_undecided_writes 0"))
-                })
+                let page = cluster.with_node(operator, 1, |node| node.fetch_page("/metrics"));
+                parse_metric(&page, "splitpass_undecided_writes") == Some(0.0)
             };
             (1..=4).all(is_idle)
         });
@@ -167,8 +171,7 @@ fn a_killed_client_command_takes_effect_entirely_or_not_at_all() {
 
 #[test]
 fn an_interrupted_renewal_leaves_files_that_reload_and_start() {
-    let cluster = TestCluster::create(ClusterOptions::default());
-    cluster.start_operators(&[1, 2, 3, 4]);
+    let cluster = start_four_operators();
     let get_certificate = || RawConnection::open(&cluster).unwrap().get_certificate();
     let old_certificate = get_certificate();
     let is_killed = |delay: &_| {
@@ -189,8 +192,7 @@ fn an_interrupted_renewal_leaves_files_that_reload_and_start() {
 
 #[test]
 fn interrupted_approvals_and_erasures_can_be_repeated() {
-    let cluster = TestCluster::create(ClusterOptions::default());
-    cluster.start_operators(&[1, 2, 3, 4]);
+    let cluster = start_four_operators();
     cluster.register("alice", PASSWORD).assert_result("ok");
     for step in ["prepare", "activate", "retire"] {
         administer(&cluster, 1, &["rotate", step]);

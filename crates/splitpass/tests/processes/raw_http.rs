@@ -157,6 +157,11 @@ pub fn build_start() -> StartRequest {
 /// Returns the value of `series` at node 1 of operator 1, or 0 if it has no sample.
 pub fn read_metric(cluster: &TestCluster, series: &str) -> f64 {
     let page = cluster.with_node(1, 1, |node| node.fetch_page("/metrics"));
-    let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
-    value.map_or(0.0, |value| value.parse().unwrap())
+    parse_metric(&page, series).unwrap_or(0.0)
+}
+
+/// Returns the value of `series` on the metrics `page`.
+pub fn parse_metric(page: &str, series: &str) -> Option<f64> {
+    let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '))?;
+    Some(value.parse().unwrap())
 }

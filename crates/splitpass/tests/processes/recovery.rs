@@ -50,9 +50,7 @@ fn read_metric(cluster: &TestCluster, name: &str) -> Option<u64> {
     let page = cluster.with_node(1, 1, |process| {
         process.ensure_running().map(|()| process.fetch_page("/metrics").ok())
     })?;
-    let prefix = format!("splitpass_{name} ");
-    let value = page.lines().find_map(|line| line.strip_prefix(&prefix))?;
-    Some(value.parse::<f64>().unwrap() as u64)
+    crate::raw_http::parse_metric(&page, &format!("splitpass_{name}")).map(|value| value as u64)
 }
 
 /// Copies `source` to `destination`. Files that exist there keep their inodes.
