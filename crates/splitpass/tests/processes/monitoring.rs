@@ -8,7 +8,7 @@ use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use serde_json::Value;
 use splitpass_testkit::{ClusterOptions, TestCluster, wait_until};
 
-use crate::raw_http::{RawConnection, build_start, read_metric, start_single_node};
+use crate::raw_http::{RawConnection, build_start, parse_metric, read_metric, start_single_node};
 
 const PASSWORD: &str = "correct horse battery";
 
@@ -46,7 +46,12 @@ fn metrics_count_requests_and_match_the_dashboard_alerts_and_manual() {
         wait_until(series, || read_metric(&cluster, series) == expected_value);
     }
 
-    let page = cluster.with_node(1, 1, |node| node.fetch_page("/metrics"));
+    let fetch_page = || cluster.with_node(1, 1, |node| node.fetch_page("/metrics"));
+    // This series has no sample until the followers start, up to 250 ms after the node is ready.
+    wait_until("the node follows a peer's feed", || {
+        parse_metric(&fetch_page(), r#"splitpass_peer_lag_seconds{peer="2"}"#).is_some()
+    });
+    let page = fetch_page();
     let samples = page.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
     let existing_names = list_metric_names(&samples);
     let dashboard = read_repository_file("deploy/monitoring/dashboard.json");
