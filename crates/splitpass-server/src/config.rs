@@ -98,6 +98,8 @@ pub struct LimitConfig {
     pub idle_timeout_ms: NonZeroU32,
     /// The sustained queueing delay above which the node sheds load.
     pub target_queueing_delay_ms: NonZeroU32,
+    /// The least time between two wake-ups of a worker that is over half busy.
+    pub busy_poll_interval_us: u16,
     /// How long after its last start request a stopping node waits for the finish request.
     pub shutdown_grace_period_ms: u32,
 }
@@ -128,7 +130,7 @@ pub struct RateLimitConfig {
 pub struct StorageConfig {
     /// The bound on writes that are held in memory until a checkpoint.
     pub memory_budget_mib: NonZeroU32,
-    /// The least time between the starts of two group commits.
+    /// The time between the starts of two group commits under sustained load.
     pub commit_interval_us: u32,
 }
 
@@ -240,6 +242,10 @@ impl LimitConfig {
         Duration::from_millis(self.idle_timeout_ms.get().into())
     }
 
+    pub(crate) fn get_busy_poll_interval(&self) -> Duration {
+        Duration::from_micros(self.busy_poll_interval_us.into())
+    }
+
     pub(crate) fn get_shutdown_grace_period(&self) -> Duration {
         Duration::from_millis(self.shutdown_grace_period_ms.into())
     }
@@ -257,7 +263,7 @@ impl StorageConfig {
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { memory_budget_mib: require_nonzero::<512>(), commit_interval_us: 1000 }
+        Self { memory_budget_mib: require_nonzero::<512>(), commit_interval_us: 3000 }
     }
 }
 
@@ -268,6 +274,7 @@ impl Default for LimitConfig {
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
             target_queueing_delay_ms: require_nonzero::<20>(),
+            busy_poll_interval_us: 1000,
             shutdown_grace_period_ms: 1_000,
         }
     }

@@ -14,6 +14,7 @@ mod files;
 pub mod fuzzing;
 mod https;
 mod logging;
+mod moderation;
 mod monitoring;
 mod overload;
 mod peer;

@@ -4,9 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
+
+use crate::moderation::PollModerator;
 
 /// One single-threaded runtime per worker, and one shared runtime for everything else.
 ///
@@ -32,14 +36,16 @@ struct Worker {
 }
 
 impl Runtimes {
-    pub(crate) fn start(worker_count: usize) -> io::Result<Self> {
+    pub(crate) fn start(worker_count: usize, poll_interval: Duration) -> io::Result<Self> {
         // With two threads, one computation cannot delay the heartbeats.
         let background = Builder::new_multi_thread()
             .worker_threads(worker_count.clamp(2, 16))
             .thread_name("background")
             .enable_all()
             .build()?;
-        let workers = (0..worker_count).map(Worker::start).collect::<io::Result<_>>()?;
+        let workers = (0..worker_count)
+            .map(|index| Worker::start(index, poll_interval))
+            .collect::<io::Result<_>>()?;
         Ok(Self { workers, background })
     }
 
@@ -57,7 +63,7 @@ impl Runtimes {
             drop(worker.stop_sender);
             let _ = worker.thread.join();
         }
-        self.background.shutdown_timeout(std::time::Duration::from_secs(2));
+        self.background.shutdown_timeout(Duration::from_secs(2));
     }
 }
 
@@ -79,11 +85,19 @@ impl Executors {
 }
 
 impl Worker {
-    fn start(index: usize) -> io::Result<Self> {
+    fn start(index: usize, poll_interval: Duration) -> io::Result<Self> {
         // The log thread wakes tasks through the global queue. By default a busy worker serves that
         // queue once in 31 polls, so durable replies would wait behind new connections, unmeasured.
-        let runtime =
-            Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
+        let mut builder = Builder::new_current_thread();
+        builder.global_queue_interval(1).enable_all();
+        let moderator = Arc::new(Mutex::new(PollModerator::new(poll_interval, Instant::now())));
+        let wake_moderator = Arc::clone(&moderator);
+        builder.on_thread_unpark(move || wake_moderator.lock().record_wake(Instant::now()));
+        builder.on_thread_park(move || {
+            let delay = moderator.lock().record_idle(Instant::now());
+            std::thread::sleep(delay);
+        });
+        let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread =

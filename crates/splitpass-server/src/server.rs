@@ -49,7 +49,8 @@ pub fn run(config: NodeConfig) -> Result<(), ServerError> {
     let _log_guards = crate::logging::install_subscriber(&config)?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
+    let runtimes = Runtimes::start(worker_count, config.limits.get_busy_poll_interval())
+        .map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
     runtimes.stop();
     result

@@ -17,8 +17,8 @@ pub struct StoreOptions {
     pub guard_path: PathBuf,
     /// The bound on writes that are held in memory until a checkpoint.
     pub memory_budget_bytes: usize,
-    /// The least time between the starts of two group commits. A longer interval adds latency under
-    /// load and saves system calls.
+    /// The time between the starts of two group commits under sustained load. A longer interval
+    /// adds latency and saves system calls.
     pub commit_interval: Duration,
     /// How long a checkpoint lets open handshakes finish and delete their rows before it writes.
     pub checkpoint_grace_period: Duration,
@@ -35,7 +35,7 @@ impl StoreOptions {
             guard_path: directory.with_added_extension("guard"),
             directory,
             memory_budget_bytes: Self::DEFAULT_MEMORY_BUDGET_BYTES,
-            commit_interval: Duration::from_millis(1),
+            commit_interval: Duration::from_millis(3),
             checkpoint_grace_period: Duration::from_secs(1),
         }
     }

@@ -1,6 +1,7 @@
 //! The write-ahead log.
 
 pub mod format;
+mod pacer;
 pub(crate) mod queue;
 pub(crate) mod segments;
 pub(crate) mod writer;

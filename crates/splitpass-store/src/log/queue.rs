@@ -12,8 +12,8 @@ use splitpass_protocol::node::{StoreError, WriteBatch};
 
 use super::format::GroupBuilder;
 
-/// How long a batch that nobody waits for stays in memory only. A crash within this time of a login
-/// restores its attempt.
+/// How long an idle writer leaves a batch that nobody waits for in memory only. A crash before the
+/// commit restores a login's attempt.
 const UNREQUESTED_COMMIT_DELAY: Duration = Duration::from_millis(2);
 
 /// The size at which a group is committed without a request, and bulk writers wait.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use splitpass_protocol::node::StoreError;
 
+use super::pacer::CommitPacer;
 use super::segments::Segment;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
 
@@ -25,6 +26,7 @@ impl LogWriter {
     /// Commits groups until the store closes.
     pub(crate) fn commit_groups(mut self, engine: &Engine) {
         let mut buffer = Vec::new();
+        let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
         while let Some((group, last_position)) = engine.log.take_group(buffer) {
             let start_time = Instant::now();
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
@@ -47,7 +49,7 @@ impl LogWriter {
             if buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
                 buffer = Vec::new();
             }
-            thread::sleep(engine.options.commit_interval.saturating_sub(duration));
+            thread::sleep(pacer.record_commit(start_time, Instant::now()));
         }
     }
 
