@@ -22,7 +22,7 @@ does neither, differs by 0.5 to 0.6 us in both versions. The dummy work bought n
 
 An evaluated start also waits for a disk sync, and an account allows only eight an hour. Throttled starts are
 unlimited, so a client close to the node could average out the remaining half microsecond. Delaying every
-refusal to a fixed time would hide it; that was not built.
+refusal to a fixed time would hide it; the last section does that.
 
 ## After the change to AWS-LC
 
@@ -35,3 +35,22 @@ The two no longer cost the same. Means of 200,000 calls in a release build, thre
 
 A reservation now does this work too, so its samples are unlimited. The gap has the opposite sign of the record's read;
 their sum was not measured.
+
+## A fixed reply time
+
+The leak was measurable from outside. One connection on loopback sent starts for 40 real and 40 unknown accounts in random order
+for 40 s. To test each mechanism beyond the noise, a second build spun for 50 us after reading a real record. Cells give the
+difference of the medians in microseconds, real minus unknown, with its standard error.
+
+| Option | Throttled | Reserved | Throttled, 50 us added | Reserved, 50 us added |
+|---|---|---|---|---|
+| No delay | 0.64 (0.06) | -0.99 (0.07) | 53.7 (0.1) | 52.2 (0.1) |
+| `tokio::time::sleep_until` 1 ms after the request | 1.1 (1.4) | -3.7 (1.7) | 48.5 (1.6) | 45.2 (1.7) |
+| **A blocking thread sleeps until then** (chosen) | -0.8 (0.8) | -0.1 (1.1) | 0.7 (1.0) | 0.8 (1.1) |
+
+The obvious fix hides nothing. An idle tokio worker passes a whole number of milliseconds to `epoll_wait`, counted from the end of
+the work, so the work's duration survives. Without the added 50 us, its noise would have looked like success.
+
+Every refusal of a start or an authorization is delayed, except shedding, and so is every reservation. An evaluation is not,
+because the guess limit bounds its samples. Equalizing the work was rejected by reasoning: it costs every login 2.4 us, and leaves
+the record's read. Random delays only raise the number of samples.

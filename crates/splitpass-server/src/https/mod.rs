@@ -2,6 +2,7 @@
 
 mod connection;
 mod handshake;
+mod reply_delay;
 pub(crate) mod request;
 mod response;
 

@@ -5,12 +5,13 @@ use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use splitpass_crypto::{Ke1, Ke3};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{FinishRequest, Request, Response, StartRequest};
-use splitpass_protocol::{HandshakeId, Timestamp};
+use splitpass_protocol::{AttemptId, HandshakeId, Timestamp};
 use splitpass_testkit::{TestCluster, wait_until};
 
 use crate::raw_http::{
@@ -73,6 +74,31 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
     let Ok(Response::Start(response)) = result else { panic!("{result:?}") };
     let finish = FinishRequest { handshake: response.evaluation.unwrap().handshake, ..finish };
     connection.post_request(&Request::Finish(finish)).assert_refusal(403, "proof");
+}
+
+#[test]
+fn starts_without_an_evaluation_take_at_least_a_millisecond() {
+    let cluster = start_single_node(|_| {});
+    let mut connection = RawConnection::open(&cluster).unwrap();
+    let account = build_start().account;
+    let (mut reservation_count, mut refusal_count) = (0, 0);
+    for claim_reservation in [false, true].into_iter().cycle().take(200) {
+        let start = StartRequest { account, claim_reservation, ..build_start() };
+        let attempt = AttemptId::derive(
+            cluster.read_cluster().get_id(),
+            &account,
+            &start.ke1.get_blinded_element(),
+        );
+        let start_time = Instant::now();
+        match connection.post_request(&Request::Start(start)).decode_result() {
+            Ok(Response::Start(response)) if response.evaluation.is_some() => continue,
+            Ok(_) => reservation_count += 1,
+            Err(_) => refusal_count += 1,
+        }
+        assert!(start_time.elapsed() >= Duration::from_millis(1));
+        connection.post_request(&Request::Release { account, attempt });
+    }
+    assert!(reservation_count > 0 && refusal_count > 0, "{reservation_count} {refusal_count}");
 }
 
 #[test]
