@@ -1,6 +1,6 @@
 # Security review
 
-These are three reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are four reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -222,3 +222,26 @@ The commits only add tests, and `a74c8e4` gives a test helper a parameter withou
 seed changed, so the tests are as strict as before.
 
 Findings 19, 21 and 22 remain as listed: they lie in the checker and the node, and no change to the client affects them.
+
+## Fourth review: the changes after commit 61e7dd5
+
+A language model that wrote none of them read the fixes of findings 16 and 23 to 25, the wait for an interrupted operator, the key
+handling of `setup rejoin --old-keys`, the commit pacer, the poll moderator and the minimum reply time. It ran only the client's
+simulator tests, and measured no timing.
+
+| | Change | Effect | Outcome |
+|---|---|---|---|
+| 26 | The fix of finding 23 | Availability, a regression. While it waits for a crashed operator, a login discards its valid device key for a pending one whose write never took effect. With two operators at L, the open part full, and one operator restarting between the rounds, a correct password got `throttled` for 3,568 s and left an entry. Reproduced; the earlier code succeeds. | **Open** at `4390782`. Rotating the keys during that wait passed the scenario and the client's simulator tests. |
+| 27 | The minimum reply time | It narrows finding 21 but does not close it. A repeated `KE1` renews its entry, so evaluations are unlimited too, and they are not delayed. A start with `sync`, or a forwarded one, can use up the millisecond before the record is read. Derived from the code. | **Open.** The disk's and the network's noise remain on those paths. |
+| 28 | The fix of finding 25 | An authorization without a write suggests to operators that the refused password was below the cluster's minimum. A client that knows the minimum used to send nothing. Derived from the code. | **Open.** Only a refused password is affected. |
+
+| Change | Why there is no finding |
+|---|---|
+| The timeout extension | It follows three valid MACs under one envelope, which two operators cannot forge, and is limited to three. |
+| Interrupted operators | The wait does not depend on the password. One liar and two honest operators that are unreachable for 2 s now give `invalid_credentials`, as with silent ones. |
+| `--old-keys` | It takes only HPKE keys of retired epochs, from a file with the same operator index and enumeration key. |
+| Listed keys before forked keys | The accepted signatures and the errors are the same. |
+| The commit pacer and the poll moderator | Each adds at most one interval. A reply still waits for its sync, and neither depends on the account. |
+
+No changed test is weaker. The checker's `list_entries` builds the same entries, and the monitoring test only waits for a series
+before its unchanged assertions.
