@@ -53,9 +53,13 @@ impl Login {
         let operation = &self.exchange.operation;
         if !operation.has_quorum_without(unable) {
             if let Some(error) = self.build_throttled_error() {
-                if self.reserve_keys.len() > 1 {
+                let is_waiting =
+                    operation.has_quorum_without(unable - self.list_unconfirmed_holders());
+                if self.reserve_keys.len() > 1 && is_waiting {
+                    self.reserve_keys.rotate_right(1);
+                } else if self.reserve_keys.len() > 1 {
                     self.reserve_keys.pop();
-                } else if !operation.has_quorum_without(unable - self.list_unconfirmed_holders()) {
+                } else if !is_waiting {
                     // The login's own retries at newer versions may have filled the limit.
                     let is_rejected = self.rejection.is_some_and(|it| it.is_consistent);
                     return Err(if is_rejected { ClientError::InvalidCredentials } else { error });

@@ -192,3 +192,34 @@ fn crash_between_the_rounds_does_not_keep_a_throttled_login_from_trying_its_next
     let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
     fixture.block_on(join(login, crash)).0.unwrap();
 }
+
+#[test]
+fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
+    let (fixture, mut device) = (Fixture::new(7), DeviceState::default());
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+    // Fills the open part of the guess limit everywhere, and the reserve at operators 1 and 2.
+    for _ in 0..8 {
+        fixture.log_in("wrong").0.unwrap_err();
+        fixture.advance_time(TIMEOUT);
+    }
+    for third_operator in [3, 4, 3, 4] {
+        let client = fixture.create_client_through(&[1, 2, third_operator]);
+        let (result, _) = fixture.log_in_with(&client, "wrong", Some(&mut device.clone()));
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        fixture.advance_time(TIMEOUT);
+    }
+    // The state after a write with an unknown outcome that had no effect.
+    device.pending_device_key = Some(SigningKey::from_seed(&[1; 32]));
+    let previous_count = fixture.count_attempts(5);
+
+    let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
+    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let restart = async {
+        fixture.sleep(STRETCH_DURATION / 2).await;
+        fixture.crash(get_name(5));
+        fixture.sleep(2 * SECOND).await;
+        fixture.start(get_name(5));
+    };
+    fixture.block_on(join(login, restart)).0.unwrap();
+    assert_eq!(fixture.count_attempts(5), previous_count);
+}
