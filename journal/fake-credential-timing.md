@@ -51,6 +51,8 @@ difference of the medians in microseconds, real minus unknown, with its standard
 The obvious fix hides nothing. An idle tokio worker passes a whole number of milliseconds to `epoll_wait`, counted from the end of
 the work, so the work's duration survives. Without the added 50 us, its noise would have looked like success.
 
-Every refusal of a start or an authorization is delayed, except shedding, and so is every reservation. An evaluation is not,
-because the guess limit bounds its samples. Equalizing the work was rejected by reasoning: it costs every login 2.4 us, and leaves
+The first version (`f4b13ed`, which the table measures) delayed replies in the HTTP layer, and assumed that the guess limit bounds
+the samples of evaluations. A review showed that a repeated `KE1` is evaluated without limit, and that forwarding could use up the
+millisecond. The owning node now pads the work itself: before it records a repeated attempt, and before it returns a reservation, a
+refusal of a start, or a refusal of a reset. A first evaluation is not padded. Equalizing the work was rejected by reasoning: it costs every login 2.4 us, and leaves
 the record's read. Random delays only raise the number of samples.

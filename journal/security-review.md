@@ -110,7 +110,7 @@ from the code.
 | 18 | The checker | Any `conflict` passed | Fixed, except within 20 s of a login, whose refresh no history records. Test: `conflict_needs_a_competing_write` |
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |
 | 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes. Not timed again. |
-| 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | **Open**, and stated in the threat model: see [fake-credential-timing.md](fake-credential-timing.md) |
+| 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | Narrowed by padding, as finding 27 says: see [fake-credential-timing.md](fake-credential-timing.md) |
 | 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | **Open.** A valid guess has the same effect. |
 
 ### The guess limit and the client's reactions
@@ -231,8 +231,8 @@ simulator tests, and measured no timing.
 
 | | Change | Effect | Outcome |
 |---|---|---|---|
-| 26 | The fix of finding 23 | Availability, a regression. While it waits for a crashed operator, a login discards its valid device key for a pending one whose write never took effect. With two operators at L, the open part full, and one operator restarting between the rounds, a correct password got `throttled` for 3,568 s and left an entry. Reproduced; the earlier code succeeds. | **Open** at `4390782`. Rotating the keys during that wait passed the scenario and the client's simulator tests. |
-| 27 | The minimum reply time | It narrows finding 21 but does not close it. A repeated `KE1` renews its entry, so evaluations are unlimited too, and they are not delayed. A start with `sync`, or a forwarded one, can use up the millisecond before the record is read. Derived from the code. | **Open.** The disk's and the network's noise remain on those paths. |
+| 26 | The fix of finding 23 | Availability, a regression. While it waits for a crashed operator, a login discards its valid device key for a pending one whose write never took effect. With two operators at L, the open part full, and one operator restarting between the rounds, a correct password got `throttled` for 3,568 s and left an entry. Reproduced; the earlier code succeeds. | Fixed as the review proposed: the keys rotate during that wait. Test: `login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator`. |
+| 27 | The minimum reply time | It narrows finding 21 but does not close it. A repeated `KE1` renews its entry, so evaluations are unlimited too, and they are not delayed. A start with `sync`, or a forwarded one, can use up the millisecond before the record is read. Derived from the code. | Fixed for repeated and forwarded starts, and for the node's own work after a `sync`. **Open** for the peers' reads during a `sync`, and stated in the threat model. |
 | 28 | The fix of finding 25 | An authorization without a write suggests to operators that the refused password was below the cluster's minimum. A client that knows the minimum used to send nothing. Derived from the code. | **Open.** Only a refused password is affected. |
 
 | Change | Why there is no finding |

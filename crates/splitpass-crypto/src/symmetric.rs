@@ -26,9 +26,6 @@ redact_debug!(SymmetricKey);
 impl SymmetricKey {
     /// Length of an XChaCha20-Poly1305 nonce.
     pub const NONCE_LENGTH: usize = 24;
-    /// Length of a Poly1305 tag, which [`Self::encrypt_with_nonce`] appends.
-    pub const TAG_LENGTH: usize = 16;
-
     /// Draws a new key.
     pub fn generate(rng: &mut (impl CryptoRng + ?Sized)) -> Self {
         Self::from_bytes(&draw_bytes(rng))

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::Rng;
 use splitpass_crypto::{
@@ -13,6 +14,9 @@ use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::PeerClient;
 use crate::batch::Batcher;
+
+/// Exceeds the time to read a record from a solid-state disk. See `journal/fake-credential-timing.md`.
+const PADDED_DURATION: Duration = Duration::from_millis(1);
 
 thread_local! {
     static EVALUATIONS: Batcher<StartJob, Result<StartOutput, CryptoError>> =
@@ -47,6 +51,13 @@ impl Environment for SystemEnvironment {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(duration))
+    }
+
+    /// A tokio timer sleeps for whole milliseconds, which would preserve the work's duration.
+    fn pad_duration(&self, start_time: Duration) -> BoxFuture<'static, ()> {
+        let deadline = self.start_time + start_time + PADDED_DURATION;
+        let sleep = move || std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        tokio::task::spawn_blocking(sleep).map(drop).boxed()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -27,6 +27,12 @@ pub trait Environment: Send + Sync + 'static {
     /// Completes after `duration` on the monotonic clock.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
+    /// Completes a fixed time after the monotonic `start_time`, to hide how long the work since then
+    /// took. A driver in which work takes time overrides this.
+    fn pad_duration(&self, _start_time: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// Runs `task` in the background until it completes or the node stops.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 

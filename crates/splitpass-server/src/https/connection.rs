@@ -14,7 +14,6 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
-use super::reply_delay::delay_repeatable_reply;
 use super::request::{Head, Headers, HttpError, MAX_HEAD_BYTES, parse_head};
 use super::response::{ResponseHead, find_allowed_origin, select_status};
 use crate::monitoring::RequestKind;
@@ -180,19 +179,14 @@ impl<'a> Connection<'a> {
             server.overload.record_start(!std::mem::replace(&mut self.has_served_start, true));
         }
         let _in_flight = server.shutdown.track_request();
-        let start_time = Instant::now();
-        let reply = tokio::select! {
+        tokio::select! {
             biased;
             error = self.wait_for_close(), if !kind.outlives_client() => {
                 server.metrics.record_abandoned_request(kind);
-                return Err(error);
+                Err(error)
             }
-            reply = server.node.handle_request(request) => reply,
-        };
-        if kind.is_first_round() {
-            delay_repeatable_reply(&reply, start_time.into_std()).await;
+            reply = server.node.handle_request(request) => Ok(reply),
         }
-        Ok(reply)
     }
 
     async fn wait_for_close(&mut self) -> io::Error {

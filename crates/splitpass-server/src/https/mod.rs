@@ -2,7 +2,6 @@
 
 mod connection;
 mod handshake;
-mod reply_delay;
 pub(crate) mod request;
 mod response;
 

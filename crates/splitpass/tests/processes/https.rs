@@ -77,7 +77,7 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
 }
 
 #[test]
-fn starts_without_an_evaluation_take_at_least_a_millisecond() {
+fn starts_that_cost_no_guess_take_at_least_a_millisecond() {
     let cluster = start_single_node(|_| {});
     let mut connection = RawConnection::open(&cluster).unwrap();
     let account = build_start().account;
@@ -89,9 +89,12 @@ fn starts_without_an_evaluation_take_at_least_a_millisecond() {
             &account,
             &start.ke1.get_blinded_element(),
         );
-        let start_time = Instant::now();
-        match connection.post_request(&Request::Start(start)).decode_result() {
-            Ok(Response::Start(response)) if response.evaluation.is_some() => continue,
+        let (request, mut start_time) = (Request::Start(start), Instant::now());
+        match connection.post_request(&request).decode_result() {
+            Ok(Response::Start(response)) if response.evaluation.is_some() => {
+                start_time = Instant::now();
+                assert_eq!(connection.post_request(&request).status, 200);
+            }
             Ok(_) => reservation_count += 1,
             Err(_) => refusal_count += 1,
         }

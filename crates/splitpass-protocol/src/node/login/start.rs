@@ -56,6 +56,9 @@ struct Start<'a> {
     account: AccountId,
     attempt: AttemptId,
     progress: Progress,
+    /// When the node began to read the account's record. Real and fake credentials take different
+    /// times, and a client could average out the noise over results that cost no guess.
+    read_time: Duration,
 }
 
 enum Progress {
@@ -68,6 +71,8 @@ enum Progress {
 struct Snapshot {
     record: LoginRecord,
     epochs: Epochs,
+    /// Whether the attempt is in the log already, so that an evaluation costs no further guess.
+    has_entry: bool,
 }
 
 /// The class that a request's reserve proof grants under the keys of one version.
@@ -93,8 +98,8 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
     let account = request.account;
     let blinded_element = request.ke1.get_blinded_element();
     let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
-    let (keys, progress) = (node.get_keys(), Progress::NothingToUndo);
-    let mut start = Start { node, cluster, keys, limits, account, attempt, progress };
+    let (keys, progress, read_time) = (node.get_keys(), Progress::NothingToUndo, Duration::ZERO);
+    let mut start = Start { node, cluster, keys, limits, account, attempt, progress, read_time };
     if start.should_shed(&request) {
         return Err(Refusal::Overloaded);
     }
@@ -102,21 +107,13 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
         repair::sync_account(node, account).await;
     }
 
-    let (snapshot, admission) = start.admit(&request).await?;
-    let (oprf_context, version_tag) = start.build_context(&request, &snapshot);
-    let evaluation = match admission {
-        Admission::Evaluate(class) => {
-            Some(start.evaluate(request, &snapshot, class, oprf_context).await?)
-        }
-        Admission::Reserve => {
-            // If its claim failed here, the client's other claims would be entries without a quorum.
-            node.store.check_writable()?;
-            credential::open_credential(&start.cluster, &start.keys, &account, &snapshot.record)?;
-            None
-        }
-    };
-    start.progress = Progress::NothingToUndo;
-    Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
+    let result = start.build_response(request).await;
+    let read_time = start.read_time;
+    drop(start);
+    if !result.as_ref().is_ok_and(|response| response.evaluation.is_some()) {
+        node.environment.pad_duration(read_time).await;
+    }
+    result
 }
 
 fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
@@ -133,6 +130,33 @@ fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
 }
 
 impl Start<'_> {
+    async fn build_response(&mut self, request: StartRequest) -> Result<StartResponse, Refusal> {
+        let (snapshot, admission) = self.admit(&request).await?;
+        let (oprf_context, version_tag) = self.build_context(&request, &snapshot);
+        // If a reservation's claim failed here, the client's other claims would be entries without
+        // a quorum. So a reservation needs a writable store and a share that opens.
+        if matches!(admission, Admission::Reserve) {
+            self.node.store.check_writable()?;
+        }
+        let input = credential::open_credential(
+            &self.cluster,
+            &self.keys,
+            &self.account,
+            &snapshot.record,
+        )?;
+        let evaluation = match admission {
+            Admission::Evaluate(class) => {
+                if snapshot.has_entry {
+                    self.node.environment.pad_duration(self.read_time).await;
+                }
+                Some(self.evaluate(request, &snapshot, input, class, oprf_context).await?)
+            }
+            Admission::Reserve => None,
+        };
+        self.progress = Progress::NothingToUndo;
+        Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
+    }
+
     fn should_shed(&self, request: &StartRequest) -> bool {
         let state = &self.node.login;
         let threshold = state.shed_threshold.load(Ordering::Relaxed);
@@ -150,7 +174,7 @@ impl Start<'_> {
 
     /// Returns the OPRF context and its version tag.
     fn build_context(&self, request: &StartRequest, snapshot: &Snapshot) -> (Vec<u8>, Digest) {
-        let Snapshot { record, epochs } = snapshot;
+        let Snapshot { record, epochs, .. } = snapshot;
         let context = credential::build_evaluation_context(&self.cluster, request, record, epochs);
         let version_tag = credential::compute_version_tag(&self.keys, &context, &request.ke1);
         (context, version_tag)
@@ -188,6 +212,7 @@ impl Start<'_> {
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
         let mut verification = None;
         let mut may_wait = true;
+        self.read_time = self.node.environment.get_monotonic_time();
         loop {
             let (snapshot, decision) = self.decide(request, verification, may_wait)?;
             match decision {
@@ -200,6 +225,7 @@ impl Start<'_> {
                 Decision::Wait(receiver) => {
                     may_wait = false;
                     self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
+                    self.read_time = self.node.environment.get_monotonic_time();
                 }
                 Decision::Throttle { retry_after_s } => {
                     let (_, version_tag) = self.build_context(request, &snapshot);
@@ -230,7 +256,7 @@ impl Start<'_> {
             // The attempt proved another version's password, so its client may have finished.
             needs_reservation: confirmed_version.is_some(),
         };
-        let snapshot = Snapshot { record, epochs };
+        let mut snapshot = Snapshot { record, epochs, has_entry: false };
         let entry = applicant.key.to_confirmation(*account);
         if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
@@ -240,6 +266,7 @@ impl Start<'_> {
         }
 
         let mut log = self.load_log(applicant.key)?;
+        snapshot.has_entry = log.find_entry(&applicant.key).is_some();
         if applicant.class == Class::Owner && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
@@ -272,13 +299,13 @@ impl Start<'_> {
         &mut self,
         request: StartRequest,
         snapshot: &Snapshot,
+        input: credential::EvaluationInput,
         class: Class,
         oprf_context: Vec<u8>,
     ) -> Result<Evaluation, Refusal> {
         let proof = Proof::new(&request, &snapshot.record);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
-        let (Snapshot { record, epochs }, environment) = (snapshot, &self.node.environment);
-        let input = credential::open_credential(&self.cluster, &self.keys, &account, record)?;
+        let (Snapshot { record, epochs, .. }, environment) = (snapshot, &self.node.environment);
         let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
         let operator = self.node.operator;
         let job = StartJob {

@@ -68,6 +68,7 @@ pub(in crate::node) async fn authorize(
         repair::sync_account(node, account).await;
     }
 
+    let start_time = node.environment.get_monotonic_time();
     let (epochs, record, approval) = {
         let guard = node.lock_account(&account);
         let epochs = guard.check_epochs(request.epochs)?;
@@ -88,6 +89,7 @@ pub(in crate::node) async fn authorize(
                 is_signed_by(&key.unwrap_or(PLACEHOLDER_KEY), &message, proof) && key.is_some()
             });
             if !results.contains(&true) {
+                node.environment.pad_duration(start_time).await;
                 return Err(Refusal::InvalidProof);
             }
             let is_approved = !results[0];
