@@ -40,9 +40,25 @@ generators shared those nodes, yet their own p99 ranged from 36 to 112 ms, so mo
 
 ## Decision
 
-Twenty nodes of 4 vCPUs per operator and 58 generators of 6 vCPUs: 748 vCPUs. By the table, 30 ms needs at most 750 logins/s
-per node and 125 per 4 generator vCPUs, about 1,760 vCPUs in all. That run was not made. On a physical network the tunnel's half
-of the cost should disappear, but that is not measured either.
+Twenty nodes of 4 vCPUs per operator and 58 generators of 6 vCPUs: 748 vCPUs. The table suggested that 750 logins/s per node
+and 125 per 4 generator vCPUs would reach 30 ms, which is about 1,760 vCPUs in all. A later small run at those rates with a pause had
+a p99 of 29 ms, but 34 ms in its worst 5 s, so even that size would miss. On a physical network the tunnel's half of the cost should
+disappear, but that is not measured.
+
+## The peak on a smaller cluster
+
+The peak was repeated at `f83f20e`, after [the commit and wake-up limits](node-cpu.md), on 576 vCPUs because no more were available.
+Size and code both changed, so the difference cannot be assigned to either.
+
+| Commit | Nodes per operator; generators | Logins/s per node | p50 | p99 | p99.9 | Worst 5 s p99 | Change p99 |
+|---|---|---|---|---|---|---|---|
+| `106b6b0` | 20; 58 | 1,500 | 22 | 78 | 114 | 116 | 142 |
+| `f83f20e` | 15; 46 | 2,000 | 30 | 105 | 183 | 262 | 202 |
+
+Two sampled nodes used 102 to 124% of a core in their three workers, 7 to 10% in the log thread, and 138 to 159% in the tunnel and the
+kernel's workers. They made 334 commits a second and answered 99% of starts within 10 to 20 ms. The generators' own p99 ranged
+from about 50 to 215 ms, and their worst intervals fell at different times, so the spikes again arise on single machines. The worst 5 s were
+at the end of the run, not during the pause.
 
 ## A thousand machines
 
