@@ -56,3 +56,7 @@ the samples of evaluations. A review showed that a repeated `KE1` is evaluated w
 millisecond. The owning node now pads the work itself: before it records a repeated attempt, and before it returns a reservation, a
 refusal of a start, or a refusal of a reset. A first evaluation is not padded. Equalizing the work was rejected by reasoning: it costs every login 2.4 us, and leaves
 the record's read. Random delays only raise the number of samples.
+
+The final placement was not measured again; `starts_that_cost_no_guess_take_at_least_a_millisecond` fails without it. Some paths
+remain unpadded, and the threat model lists them. Padding before a wait for room would be one line, but gains nothing while a start
+with `sync` offers the same samples through its peers' reads.
