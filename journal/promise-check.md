@@ -1,4 +1,66 @@
-# Promise check
+# Promise checks
+
+## Second check, at `f83f20e`
+
+This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It reused the
+[first check's](#method) Python checker and scenario after reading them, with the workload and faults unchanged, and added controls.
+Every run is reported. All used release builds, loopback and the minimal Argon2 profile, on 14 cores of an AMD EPYC with IFMA;
+scenario run 2 used eight of them. Other jobs used the machine's other cores.
+
+| Run | Operations | Refusal not excusable | Violations: project's checker | Second checker |
+|---|---|---|---|---|
+| `chaos` | 1,387,334 | 1,100,267 | 0 | 65 throttled operations, explained below |
+| Scenario 1, command line | 13,507 | 10,847 | 0 | 0 |
+| Scenario 1, background load | 70,722 | 66,607 | 0 | 0 |
+| Scenario 2, command line | 13,706 | 10,976 | 0 | 0 |
+| Scenario 2, background load | 70,722 | 66,721 | 0 | 0 |
+
+The first row is `TMPDIR=/dev/shm splitpass-bench chaos --operations 1000000 --rate 2500 --seed 22 --history FILE`: 11 minutes, 40,000
+accounts and 258 faults, 21 or 22 of each of the twelve kinds.
+
+| Promise | Evidence from the `chaos` run; from the command line in both scenario runs |
+|---|---|
+| Durability | 244,921; 3,948 acknowledged writes. None of 910,022; 17,032 uses of a certainly current password was rejected. |
+| Revocation | None of 29,001; 3,559 uses of a revoked password succeeded, nor of 16,899; 207 uses of a revoked recovery code. |
+| Guess limit | At most 37 of 50; 13 of 13 for an outsider, and 20 of 20 with a stolen device key. |
+| Availability | Of 1,240,977 operations with three operators up, 1,370 were refused on accounts whose failures could fill the limit, and 65 more were throttled; none of 21,871 was refused. The attacked account's owner logged in 304 of 304 times. |
+| Secrecy | The scenarios' 1.6 GiB of data and trace logs held none of 3,704 passwords, 1,738 recovery codes, 14,752 session keys and tokens, or 464 usernames; the control file held all. In a breach audit after scenario 1, no pair confirmed the password. |
+| Augmentation | In that audit, every three confirmed it with ten Argon2id runs for ten guesses. |
+| Latency | [As before](#latency), at 3% of the promised rate with one operator paused: p99 11, 11 and 10 ms, and at most 13 ms in any 5 s. All 36,000 logins and 600 changes of each run succeeded. |
+
+**The 65 throttled operations** were on 27 accounts, without a device key, after 6 to 19 failed attempts; the open part is 20. With one
+more entry for each write that a failed attempt overlapped, each had at least 21. That is the
+[same stated limit](#throttling-on-contended-accounts) as before, and again an upper bound: the nodes' entries were not read. On the
+account with 6 failed attempts, five rejected logins had each overlapped four writes.
+
+**The background load's timeouts did not recur.** Its 13 and 7 `unavailable` logins each overlapped an outage of all five operators.
+The two generator threads still lagged by up to 1.1 and 1.3 s.
+
+**Controls.** Each edit was applied to one login per account, where one fitted, in 400 accounts of the `chaos` history.
+Each edit that the checker accepted may be legal:
+
+| Edit of a login | Detected | Accepted, because |
+|---|---|---|
+| Success to rejection | 382 | 18 overlap a write |
+| Rejection to success | 248 | 137 overlap a write; 1 follows a write with no result |
+| Success to `unavailable` | 373 | 27 had fewer than three operators up |
+
+It also detected 120 of 120 rejected resets edited to succeed, 120 of 120 invalid sessions, and one guess over the bound in 12 of 12 accounts.
+
+**Reading `3b34f5f` and `f83f20e`** found no violation of a promise. After the new wait, `record_attempt` checks the epochs, freshness,
+confirmation and room again. The documents' links, flags and metric and test names match the product, as did the client commands that
+were tried. These findings are derived from the code, not measured:
+
+| Finding | Outcome |
+|---|---|
+| A start that waits for room reads its record before a tokio timer, outside the padding, and `Busy` costs no guess. The peers' reads for a reset with `sync` are not padded either. | **Open**, and now stated in the threat model |
+| The test's case of a repeated `KE1` includes an `fdatasync`, so it may pass without that path's padding. The simulator's `pad_duration` does not wait. | **Open** |
+| `guess-limit.md` omitted the padding, and `protocol.md` said that no refusal uses a guess, against the security review's finding 22. | Corrected in `8d60d63` |
+
+**Not checked:** everything in the [first check's list](#not-checked), the two commits' own tests, and the documents' measured figures.
+The second checker searches for no linearization, so only the project's checker judges the order of overlapping operations.
+
+## First check, at `106b6b0`
 
 This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It recorded what
 clients sent and got back while real processes failed under load, and judged the records against the
@@ -8,7 +70,7 @@ All runs used release builds of `106b6b0`, except that scenario run 3 used the `
 client. Nodes and clients shared eight cores of an AMD EPYC with IFMA, on loopback, with the minimal Argon2 profile. Other jobs used
 the same cores during the `chaos` run and scenario runs 1 and 2.
 
-## Results
+### Results
 
 | Promise | Result | Evidence from the `chaos` run; from the command line in three scenario runs |
 |---|---|---|
@@ -20,7 +82,7 @@ the same cores during the `chaos` run and scenario runs 1 and 2.
 | Augmentation | Consistent | Three operators needed one Argon2id run per guess. |
 | Latency | Met at 3% of the promised rate | [p99 33 to 53 ms](#latency) |
 
-## Method
+### Method
 
 **A second checker**, in Python, shares no code with `splitpass-history`. For each account it requires that:
 
@@ -53,7 +115,7 @@ password after each write, and passed each session to `splitpass verify`. Three 
 6. One node is killed and another paused, about every 10 s.
 7. All five are killed. Every live account then logged in on all ten subsets, and no previous password worked.
 
-## Timeouts in the background load
+### Timeouts in the background load
 
 | Run | Machine's load average | Availability violations: project's checker | Second checker | Command line: both checkers |
 |---|---|---|---|---|
@@ -74,14 +136,14 @@ So the generator was the bottleneck; it was not profiled. Two effects matter bey
 
 `max_generator_utilization` was only 0.4 in run 1, so it does not reveal a generator that competes for its cores. `scheduling_lag` does.
 
-## Throttling on contended accounts
+### Throttling on contended accounts
 
 The second checker flagged 11 operations of the `chaos` run. They were throttled after 8 to 19 failed attempts, although the open part
 is 20. Each of those accounts had failed attempts that overlapped writes, and an attempt counts once per version. With one entry for
 each overlap, each account has at least 23. That is a stated limit of the [guess limit](../docs/guess-limit.md#limits). The explanation
 is an upper bound from the record; the nodes' entries were not read.
 
-## Secrecy and augmentation
+### Secrecy and augmentation
 
 After each scenario run, a script searched the operators' directories, backups, trace and audit logs, and the clients' state: 2.4 GiB
 in all. It looked for 5,078 passwords and their SHA-2 hashes, 2,399 recovery codes, 18,863 session keys, one signature of each token, and the
@@ -90,7 +152,7 @@ usernames, as raw bytes, hexadecimal, base64 and decimal lists. It found none, a
 `splitpass-bench audit` ran on one account of run 1, after the rotations. No pair confirmed the password, with at least 3,004 candidate
 keys each. Every three confirmed it, with ten Argon2id runs for ten guesses.
 
-## Latency
+### Latency
 
 `load --workload workloads/peak.toml --scale 0.03 --accounts 100000 --duration 40` sends 900 logins and 15 changes a second and the
 botnet, on new connections. One operator was paused for 20 s. All 36,000 logins and 600 changes of each run succeeded.
@@ -101,7 +163,7 @@ botnet, on new connections. One operator was paused for 20 s. All 36,000 logins 
 | 2 | 11 ms | 39 ms | 51 ms |
 | 3 | 9 ms | 33 ms | 55 ms |
 
-## Other findings
+### Other findings
 
 The README's `demo`, `cargo install`, `dev`, `register` and `login`, the client commands, and the runbook's setup, settings, approvals
 and rotation were run as documented. These are the differences at `02bb79d`:
@@ -127,7 +189,7 @@ port by 3.3 s gives that message, because the node closes a handshake after 3 s;
 status 1 and asks for a repeat, and logins continue. The repeat announces the same keys, and `activate` and `retire` then succeed. Delays
 at three other writes behaved alike.
 
-## Not checked
+### Not checked
 
 - Power loss, clock steps and malicious operators. A killed process loses no written bytes.
 - Partitions, resharding and handshakes held open, except as `chaos` produces them.
