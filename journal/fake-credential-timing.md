@@ -60,3 +60,7 @@ the record's read. Random delays only raise the number of samples.
 The final placement was not measured again; `starts_that_cost_no_guess_take_at_least_a_millisecond` fails without it. Some paths
 remain unpadded, and the threat model lists them. Padding before a wait for room would be one line, but gains nothing while a start
 with `sync` offers the same samples through its peers' reads.
+
+The padding is not free. At 1,800 throttled starts a second, a node spent 217, 199 and 221 us on each, against 126, 78 and 70 without
+it. That is still below a start for an unknown name, which an attacker can choose instead. One timer thread for all paddings
+should cost less, and was not built.

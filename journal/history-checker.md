@@ -154,3 +154,8 @@ The checker does not excuse that, and no seed of that run showed it.
 
 Not built: an outage that says "this operator certainly served nothing". Without it, correct logins that time out during an
 outage count as failed attempts.
+
+## The full range of seeds
+
+At `3521c5b`, seed 74225 of 0 to 99,999 failed: a change timed out under two malicious operators. Two reviews of the client's
+fixes then found two regressions that no seed had shown ([findings 23 and 26](security-review.md)). At `f83f20e` all 100,000 pass.

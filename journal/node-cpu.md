@@ -7,8 +7,14 @@ server with new ones. [connection-cost.md](connection-cost.md) covers the handsh
 
 ## Result
 
-**Both targets are missed**: 1.77x with reused and 1.72x with new connections at 85% of a core, and 1.83x and 1.88x at 100%.
-[performance.md](../docs/performance.md) has the runs. No quiet processor with IFMA was available: even with the virtual machine
+With IFMA, new connections meet the target (2.67x) and reused ones reach it without a margin (2.03x).
+[performance.md](../docs/performance.md) has the runs. The [third round](#third-round-of-changes) made the difference. The roofline
+below was drawn after the second, at `106b6b0`.
+
+## Result of the second round
+
+Both targets were missed: 1.77x with reused and 1.72x with new connections at 85% of a core (190 against 336 us, and 457 against 784), and
+1.83x and 1.88x at 100%. No quiet processor with IFMA was available: even with the virtual machine
 mostly idle, the host slowed `opaque-ke` from 199 us to about 330.
 
 **The first round's 2.02x and 2.42x for new connections were an artifact of load.** A worker that other processes preempt finds
@@ -22,7 +28,7 @@ was starved. One login's cryptography gave 4.13x to 4.34x, then 3.95x to 4.11x o
 
 ## Roofline
 
-Shares are from `perf record` on one node with IFMA: new connections at 1,900/s on the final code, and reused ones at 3,000/s at
+Shares are from `perf record` on one node with IFMA: new connections at 1,900/s at `106b6b0`, and reused ones at 3,000/s at
 commit `e6338eb`, a rate that overstates the log thread. Microseconds are those
 shares of the 190 and 457 us above, so they are estimates. The budgets are 168 and 392 us.
 
@@ -138,13 +144,56 @@ most 1,000 commits a second make that 11% of a core, whatever the load. Fewer co
 Not built: signing the statement with the start's batch would save about 5 us, because finishes arrive one by one. It would
 create a token's signature before the password is proved, and fake accounts would need one too.
 
+## Third round of changes
+
+The profile was still flat, so the remaining costs were those paid per event: about 780 commits a second at three context
+switches each, and a worker's wake-up for most packets. Five variants rotated over five nodes, with 300,000 accounts and five runs
+of 4 s. Figures are the process's microseconds per login.
+
+| Commit interval | Poll interval | New connections, 1,900/s | Reused, 4,200/s | Worker's wake-ups per new login |
+|---|---|---|---|---|
+| 1 ms | None | 440 | 184 | 0.66 |
+| 3 ms | None | 383 | 156 | 0.69 |
+| **3 ms** | **1 ms** (shipped) | 348 | 148 | 0.38 |
+| 3 ms | 2 ms | 332 | 145 | 0.32 |
+| 2 ms | 2 ms | 347 | 153 | 0.31 |
+
+An earlier trial with a poll interval of 1 ms alone went from 428 to 398. Latency needs all five nodes alike, so each variant also ran
+alone, three times in turn. Cells give the median CPU, then each run's p50 and p99 in ms.
+
+| Intervals | New, 1,700/s | Reused, 4,000/s | New, 100/s: p50 |
+|---|---|---|---|
+| 1 ms, none | 448; 5.1, 5.4, 6.2; 11, 11, 16 | 192; 3.5, 3.7, 3.9; 9, 13, 85 | 4.1, 4.4, 6.5 |
+| 3 ms, none | 400; 5.7, 6.0, 6.3; 11, 12, 16 | 167; 4.5, 4.7, 5.4; 10, 11, 16 | 3.8, 4.3, 4.7 |
+| 3 ms, 1 ms | 374; 8.0, 8.2, 8.7; 13, 49, 15 | 160; 6.0, 6.2, 10.6; 11, 10, 23 | 3.9, 4.3, 4.3 |
+| 3 ms, 2 ms | 359; 8.9, 8.9, 11.0; 15, 35, 18 | 155; 6.6, 7.0, 14.8; 11, 15, 40 | 4.0, 4.3, 4.8 |
+
+**The commit interval** halves the log thread and triples the starts in a batch, for under 1 ms. It is a token bucket with a burst of
+eight, so the commits of one password change on an idle node do not wait. At 300 changes a second, a change's p50 rose from 7.6 to
+12 ms, while registrations went from about 1,450 to 1,600 a second. The first round's "within noise" for this very setting was wrong, and
+led the second round to look elsewhere.
+
+**The poll interval** is the first round's dropped idea, now applied only while a worker is over half busy. It costs about 2 ms for 5 to
+7%. By reasoning it adds no capacity, because a saturated worker never sleeps; it returns CPU to the kernel and to other threads. 2 ms
+gains too little more. `busy_poll_interval_us = 0` turns it off.
+
+`compare` gains more than these rows, because a cheaper node gets a higher rate at equal utilization, and so fuller batches.
+
+**What remains** with reused connections at 6,500/s: cryptography about 28%, the two socket writes 18% (loopback charges the client's
+wake-up to them), store reads 7%, the log thread 8%, and memory copies 4%. Boxing the rare requests' futures was dropped unbuilt: a
+start's own future is two thirds of the 7 KB that are copied.
+
+**The reused ratio is noisy.** Five comparisons gave 1.95, 2.13, 2.16, 1.76 (at 100%) and 2.01, in that order. The peer's loop runs on an
+otherwise idle machine, and the node beside four others and their generator, which may favor the peer; that was not measured.
+
 ## Latency when idle
 
 At 10 logins/s, the start and finish requests together took 0.6 to 1.0 ms longer than one `fdatasync` (means of the five nodes'
 metrics, on the shared machine). While a preload ran beside them it was 2.6 to 3.3 ms. On the idle machine without IFMA it was
 0.89 ms: 1.33 ms for start and 0.12 ms for finish, against 0.56 ms per commit (one node, 100 logins).
 
-On the final code, three runs of 60 logins gave 0.87, 0.83 and 0.88 ms, with 0.92 to 0.95 ms per commit.
+At `106b6b0`, three runs of 60 logins gave 0.87, 0.83 and 0.88 ms, with 0.92 to 0.95 ms per commit. At `f83f20e` they gave 0.74, 0.63
+and 0.62 ms, with 0.62 to 0.66 ms per commit.
 
 ## Other paths
 
