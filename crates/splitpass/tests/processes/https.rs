@@ -80,15 +80,11 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
 fn starts_that_cost_no_guess_take_at_least_a_millisecond() {
     let cluster = start_single_node(|_| {});
     let mut connection = RawConnection::open(&cluster).unwrap();
-    let account = build_start().account;
+    let (cluster_id, account) = (*cluster.read_cluster().get_id(), build_start().account);
     let (mut reservation_count, mut refusal_count) = (0, 0);
     for claim_reservation in [false, true].into_iter().cycle().take(200) {
         let start = StartRequest { account, claim_reservation, ..build_start() };
-        let attempt = AttemptId::derive(
-            cluster.read_cluster().get_id(),
-            &account,
-            &start.ke1.get_blinded_element(),
-        );
+        let attempt = AttemptId::derive(&cluster_id, &account, &start.ke1.get_blinded_element());
         let (request, mut start_time) = (Request::Start(start), Instant::now());
         match connection.post_request(&request).decode_result() {
             Ok(Response::Start(response)) if response.evaluation.is_some() => {

@@ -154,18 +154,21 @@ fn single_argon2_run_does_not_extend_the_timeout() {
     assert_eq!(duration, SECOND);
 }
 
+/// Restarts operator 5 during a slow client's Argon2id run, when it must hold `expected_count` attempts.
+async fn restart_between_rounds(fixture: &Fixture, expected_count: usize) {
+    fixture.sleep(STRETCH_DURATION / 2).await;
+    assert_eq!(fixture.count_attempts(5), expected_count);
+    fixture.crash(get_name(5));
+    fixture.sleep(2 * SECOND).await;
+    fixture.start(get_name(5));
+}
+
 #[test]
 fn restart_between_the_rounds_leaves_no_entry_while_two_operators_throttle() {
     let fixture = Fixture::new(3);
     let client = create_slow_client(&fixture, TIMEOUT);
     Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::FalseThrottling).install();
-    let restart = async {
-        fixture.sleep(STRETCH_DURATION / 2).await;
-        assert_eq!(fixture.count_attempts(5), 1);
-        fixture.crash(get_name(5));
-        fixture.sleep(2 * SECOND).await;
-        fixture.start(get_name(5));
-    };
+    let restart = restart_between_rounds(&fixture, 1);
     let request = SessionRequest::default();
     let (result, ()) =
         fixture.block_on(join(client.login(USERNAME, PASSWORD, &request, None), restart));
@@ -214,12 +217,7 @@ fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
 
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
     let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
-    let restart = async {
-        fixture.sleep(STRETCH_DURATION / 2).await;
-        fixture.crash(get_name(5));
-        fixture.sleep(2 * SECOND).await;
-        fixture.start(get_name(5));
-    };
+    let restart = restart_between_rounds(&fixture, previous_count + 1);
     fixture.block_on(join(login, restart)).0.unwrap();
     assert_eq!(fixture.count_attempts(5), previous_count);
 }
