@@ -26,6 +26,7 @@ redact_debug!(SymmetricKey);
 impl SymmetricKey {
     /// Length of an XChaCha20-Poly1305 nonce.
     pub const NONCE_LENGTH: usize = 24;
+
     /// Draws a new key.
     pub fn generate(rng: &mut (impl CryptoRng + ?Sized)) -> Self {
         Self::from_bytes(&draw_bytes(rng))

@@ -263,7 +263,10 @@ impl StorageConfig {
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { memory_budget_mib: require_nonzero::<512>(), commit_interval_us: 3000 }
+        Self {
+            memory_budget_mib: require_nonzero::<512>(),
+            commit_interval_us: splitpass_store::StoreOptions::DEFAULT_COMMIT_INTERVAL_US,
+        }
     }
 }
 

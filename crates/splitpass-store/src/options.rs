@@ -27,6 +27,8 @@ pub struct StoreOptions {
 impl StoreOptions {
     /// The default of [`StoreOptions::memory_budget_bytes`].
     pub const DEFAULT_MEMORY_BUDGET_BYTES: usize = 512 << 20;
+    /// The default of [`StoreOptions::commit_interval`], in microseconds.
+    pub const DEFAULT_COMMIT_INTERVAL_US: u32 = 3000;
 
     /// Returns the defaults for `directory`, with the guard file `<directory>.guard` beside it.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
@@ -35,7 +37,7 @@ impl StoreOptions {
             guard_path: directory.with_added_extension("guard"),
             directory,
             memory_budget_bytes: Self::DEFAULT_MEMORY_BUDGET_BYTES,
-            commit_interval: Duration::from_millis(3),
+            commit_interval: Duration::from_micros(Self::DEFAULT_COMMIT_INTERVAL_US.into()),
             checkpoint_grace_period: Duration::from_secs(1),
         }
     }
