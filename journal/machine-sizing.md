@@ -47,8 +47,8 @@ disappear, but that is not measured.
 
 ## The peak on a smaller cluster
 
-The peak was repeated at `f83f20e`, after [the commit and wake-up limits](node-cpu.md), on 576 vCPUs because no more were available.
-Size and code both changed, so the difference cannot be assigned to either.
+The peak was repeated at `f83f20e`, after [the commit and wake-up limits](node-cpu.md), on 576 vCPUs because the budget allowed no more.
+Size, code and build profile (`production`) all changed, so the difference cannot be assigned to one of them.
 
 | Commit | Nodes per operator; generators | Logins/s per node | p50 | p99 | p99.9 | Worst 5 s p99 | Change p99 |
 |---|---|---|---|---|---|---|---|
@@ -56,8 +56,8 @@ Size and code both changed, so the difference cannot be assigned to either.
 | `f83f20e` | 15; 46 | 2,000 | 30 | 105 | 183 | 262 | 202 |
 
 Two sampled nodes used 102 to 124% of a core in their three workers, 7 to 10% in the log thread, and 138 to 159% in the tunnel and the
-kernel's workers. They made 334 commits a second and answered 99% of starts within 10 to 20 ms. The generators' own p99 ranged
-from about 50 to 215 ms, and their worst intervals fell at different times, so the spikes again arise on single machines. The worst 5 s were
+kernel's workers. They made 334 commits a second and answered 99% of starts within 10 to 20 ms. Among 14 sampled generators, p99 ranged
+from 53 to 215 ms, and their worst intervals fell at different times, so the spikes again arise on single machines. The worst 5 s were
 at the end of the run, not during the pause.
 
 ## A thousand machines

@@ -173,8 +173,8 @@ eight, so the commits of one password change on an idle node do not wait. At 300
 12 ms, while registrations went from about 1,450 to 1,600 a second. The first round's "within noise" for this very setting was wrong, and
 led the second round to look elsewhere.
 
-**The poll interval** is the first round's dropped idea, now applied only while a worker is over half busy. It costs about 2 ms for 5 to
-7%. By reasoning it adds no capacity, because a saturated worker never sleeps; it returns CPU to the kernel and to other threads. 2 ms
+**The poll interval** is the first round's dropped idea, now applied only while a worker is over half busy. It costs about 2 ms for 4 to
+9%. By reasoning it adds no capacity, because a saturated worker never sleeps; it returns CPU to the kernel and to other threads. 2 ms
 gains too little more. `busy_poll_interval_us = 0` turns it off.
 
 `compare` gains more than these rows, because a cheaper node gets a higher rate at equal utilization, and so fuller batches.
