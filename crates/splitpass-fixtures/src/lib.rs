@@ -1,7 +1,8 @@
 //! Committed samples of every stored and transmitted format, which fail a test if one changes.
 //!
-//! A released format must stay readable: give a change a new format version. Until then,
-//! `SPLITPASS_UPDATE_FIXTURES=1 cargo nextest run --workspace fixture` writes the samples again.
+//! Each format version has a directory. A released version's samples are never written again: a
+//! changed format gets samples in the next version's directory, which
+//! `SPLITPASS_UPDATE_FIXTURES=1 cargo nextest run --workspace fixture` writes.
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -12,6 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng, RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 
+/// The only directory whose fixtures may be written.
+const UNRELEASED_DIRECTORY: &str = "version-2/";
 /// How many random values an update examines for variants that the file still lacks.
 const CANDIDATE_COUNT: usize = 3000;
 /// The bound on attempts to repair one random encoding.
@@ -30,9 +33,10 @@ pub fn get_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures").join(name)
 }
 
-/// Returns whether tests write their fixtures before they check them.
-pub fn is_updating() -> bool {
-    std::env::var_os("SPLITPASS_UPDATE_FIXTURES").is_some()
+/// Returns whether a test writes the fixture `name` before it checks it.
+pub fn is_updating(name: &str) -> bool {
+    name.starts_with(UNRELEASED_DIRECTORY)
+        && std::env::var_os("SPLITPASS_UPDATE_FIXTURES").is_some()
 }
 
 /// Asserts that each sample in `NAME.txt` decodes to the value written next to it, and back.
@@ -41,7 +45,7 @@ pub fn is_updating() -> bool {
 #[track_caller]
 pub fn check_encoding<T: BorshSerialize + BorshDeserialize + Debug>(name: &str) {
     let path = get_path(&format!("{name}.txt"));
-    if is_updating() {
+    if is_updating(name) {
         std::fs::write(&path, build_samples::<T>()).expect("the fixture can be written");
     }
     let text = std::fs::read_to_string(path).expect("the fixture exists");

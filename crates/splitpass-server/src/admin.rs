@@ -186,7 +186,7 @@ mod tests {
 
     #[test]
     fn message_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<AdminRequest>("admin-request");
-        splitpass_fixtures::check_encoding::<AdminResponse>("admin-response");
+        splitpass_fixtures::check_encoding::<AdminRequest>("version-2/admin-request");
+        splitpass_fixtures::check_encoding::<AdminResponse>("version-2/admin-response");
     }
 }

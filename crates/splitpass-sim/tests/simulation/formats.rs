@@ -19,26 +19,26 @@ use splitpass_sim::guesser::SUBSETS;
 use splitpass_sim::{Disk, DiskImage, Simulation};
 use splitpass_store::{DiskStore, StoreOptions};
 
-const ARCHIVE: &str = "cluster.tar.gz";
+const ARCHIVE: &str = "version-1/cluster.tar.gz";
 const PASSWORD: &str = "tulip anchor nine";
 
 #[test]
 fn message_fixtures_are_unchanged() {
-    check_encoding::<Request>("request");
-    check_encoding::<Reply>("reply");
-    check_encoding::<FinishPayload>("finish-payload");
-    check_encoding::<PeerRequest>("peer-request");
-    check_encoding::<login::PeerResponse>("peer-response-login");
-    check_encoding::<write::PeerResponse>("peer-response-write");
-    check_encoding::<repair::PeerResponse>("peer-response-repair");
-    check_encoding::<recovery::PeerResponse>("peer-response-recovery");
-    check_encoding::<WriteBatch>("log-batch");
+    check_encoding::<Request>("version-2/request");
+    check_encoding::<Reply>("version-2/reply");
+    check_encoding::<FinishPayload>("version-2/finish-payload");
+    check_encoding::<PeerRequest>("version-2/peer-request");
+    check_encoding::<login::PeerResponse>("version-2/peer-response-login");
+    check_encoding::<write::PeerResponse>("version-2/peer-response-write");
+    check_encoding::<repair::PeerResponse>("version-2/peer-response-repair");
+    check_encoding::<recovery::PeerResponse>("version-2/peer-response-recovery");
+    check_encoding::<WriteBatch>("version-1/log-batch");
 }
 
 /// Covers what samples cannot: the store's files, row keys, hashes, signatures and key derivations.
 #[test]
 fn cluster_fixture_opens_and_serves_its_accounts() {
-    if is_updating() {
+    if is_updating(ARCHIVE) {
         let directory = tempfile::tempdir().unwrap();
         write_cluster(directory.path());
         run_tar("--create", directory.path());

@@ -309,7 +309,7 @@ pub(super) mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<Vec<Entry>>("row-attempts");
-        splitpass_fixtures::check_encoding::<Vec<EntryKey>>("row-confirmations");
+        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-1/row-attempts");
+        splitpass_fixtures::check_encoding::<Vec<EntryKey>>("version-1/row-confirmations");
     }
 }

@@ -313,6 +313,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<ClockRow>("row-clock");
+        splitpass_fixtures::check_encoding::<ClockRow>("version-1/row-clock");
     }
 }

@@ -402,6 +402,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<PartitionRow>("row-partition");
+        splitpass_fixtures::check_encoding::<PartitionRow>("version-1/row-partition");
     }
 }

@@ -319,7 +319,7 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<RunLog>("row-runs");
-        splitpass_fixtures::check_encoding::<SignedPosition>("row-position");
+        splitpass_fixtures::check_encoding::<RunLog>("version-1/row-runs");
+        splitpass_fixtures::check_encoding::<SignedPosition>("version-1/row-position");
     }
 }

@@ -269,10 +269,10 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<LoginRecord>("row-login");
-        splitpass_fixtures::check_encoding::<RecordRow>("row-record");
-        splitpass_fixtures::check_encoding::<Bucket>("row-digest");
-        splitpass_fixtures::check_encoding::<FeedCursor>("row-feed-cursor");
-        splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("row-feed");
+        splitpass_fixtures::check_encoding::<LoginRecord>("version-1/row-login");
+        splitpass_fixtures::check_encoding::<RecordRow>("version-1/row-record");
+        splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
+        splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");
+        splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("version-1/row-feed");
     }
 }

@@ -176,6 +176,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<Approval>("row-approval");
+        splitpass_fixtures::check_encoding::<Approval>("version-1/row-approval");
     }
 }

@@ -125,6 +125,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<AcceptorState>("row-instance");
+        splitpass_fixtures::check_encoding::<AcceptorState>("version-1/row-instance");
     }
 }
