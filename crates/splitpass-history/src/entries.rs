@@ -24,7 +24,7 @@ type EndTimes = [Option<u64>; OPERATOR_COUNT];
 pub(crate) enum EntryKind {
     /// An attacker's guess, which fits only in the open part of the limit.
     Guess,
-    /// An attempt that may carry a reserve proof.
+    /// An attempt that may carry an owner proof.
     Owner,
     /// An evaluation that combined with no two others, so its client claimed no reservation for it.
     Unreserved,

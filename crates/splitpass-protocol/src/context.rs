@@ -9,7 +9,7 @@ use crate::{AccountId, AttemptId, ClusterId, Epochs, OperatorIndex, Timestamp};
 
 /// Returns the OPRF context. Only answers under equal contexts combine.
 ///
-/// It binds the reserve proof, so that the three operators of one guess all saw the same proof.
+/// It binds the owner proof, so that the three operators of one guess all saw the same proof.
 pub fn build_oprf_context(
     cluster_id: &ClusterId,
     request: &StartRequest,
@@ -17,9 +17,8 @@ pub fn build_oprf_context(
     credential_digest: &Digest,
     epochs: &Epochs,
 ) -> Vec<u8> {
-    let StartRequest { account, timestamp, reserve_proof, .. } = request;
-    let fields =
-        (cluster_id, account, version, credential_digest, timestamp, epochs, reserve_proof);
+    let StartRequest { account, timestamp, owner_proof, .. } = request;
+    let fields = (cluster_id, account, version, credential_digest, timestamp, epochs, owner_proof);
     encode_with_domain("splitpass/1/oprf", &fields)
 }
 
@@ -46,7 +45,7 @@ pub fn build_share_context(
 
 /// Returns what a device key or recovery key signs to use the reserved part of the guess limit.
 /// `attempt` binds the cluster, the account and the blinded element.
-pub fn build_reserve_proof_input(attempt: &AttemptId, timestamp: Timestamp) -> Vec<u8> {
+pub fn build_owner_proof_input(attempt: &AttemptId, timestamp: Timestamp) -> Vec<u8> {
     encode_with_domain("splitpass/1/reserve", &(attempt, timestamp))
 }
 

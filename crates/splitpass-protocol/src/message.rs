@@ -86,12 +86,12 @@ pub struct StartRequest {
     /// Asks for the evaluation that an earlier request reserved.
     pub claim_reservation: bool,
     /// Admits the request to the reserved part of the guess limit.
-    pub reserve_proof: Option<ReserveProof>,
+    pub owner_proof: Option<OwnerProof>,
 }
 
-/// A signature over [`crate::context::build_reserve_proof_input`].
+/// A signature over [`crate::context::build_owner_proof_input`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ReserveProof {
+pub enum OwnerProof {
     /// By the credential's device key.
     Device(Signature),
     /// By the account's recovery key.

@@ -14,7 +14,7 @@ use rustix::time::ClockId;
 use splitpass_crypto::{Element, Ke1, Signature};
 use splitpass_protocol::Nonce;
 use splitpass_protocol::message::{
-    FinishRequest, Purpose, Refusal, Request, ReserveProof, Response, StartRequest,
+    FinishRequest, OwnerProof, Purpose, Refusal, Request, Response, StartRequest,
 };
 
 use self::cluster::{BenchCluster, derive_account, time_polls};
@@ -161,7 +161,7 @@ fn build_start(cluster: &BenchCluster, account_index: u64, proof: Option<Signatu
         epochs: None,
         sync: false,
         claim_reservation: true,
-        reserve_proof: proof.map(ReserveProof::Device),
+        owner_proof: proof.map(OwnerProof::Device),
     })
 }
 

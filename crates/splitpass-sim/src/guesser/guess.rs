@@ -5,10 +5,9 @@ use itertools::Itertools as _;
 use splitpass_crypto::{
     Answer, ClientLogin, Digest, OpenedEnvelope, OprfOutput, SigningKey, SymmetricKey,
 };
-use splitpass_protocol::context::{build_opaque_context, build_reserve_proof_input};
+use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
 use splitpass_protocol::message::{
-    Evaluation, FinishRequest, Refusal, Request, ReserveProof, Response, StartRequest,
-    StartResponse,
+    Evaluation, FinishRequest, OwnerProof, Refusal, Request, Response, StartRequest, StartResponse,
 };
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -59,8 +58,8 @@ impl Guess {
 
     /// Signs the request, with its current timestamp, for the reserved part of the guess limit.
     pub fn add_device_proof(&mut self, device_key: &SigningKey) {
-        let input = build_reserve_proof_input(&self.get_attempt(), self.request.timestamp);
-        self.request.reserve_proof = Some(ReserveProof::Device(device_key.sign(&input)));
+        let input = build_owner_proof_input(&self.get_attempt(), self.request.timestamp);
+        self.request.owner_proof = Some(OwnerProof::Device(device_key.sign(&input)));
     }
 
     /// Sends the request to `operators` at once, keeps the evaluations and returns all outcomes.

@@ -69,7 +69,7 @@ impl Guesser {
             epochs: None,
             sync: false,
             claim_reservation: true,
-            reserve_proof: None,
+            owner_proof: None,
         };
         Ok(Guess::new(self.clone(), login, request))
     }

@@ -214,7 +214,7 @@ impl Workload {
     }
 
     /// Tests one wrong password at three random operators, and records it. Half of the guesses have a
-    /// false reserve proof.
+    /// false owner proof.
     pub async fn run_guess(
         &self,
         cluster: Arc<Cluster>,

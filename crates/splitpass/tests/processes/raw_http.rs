@@ -150,7 +150,7 @@ pub fn build_start() -> StartRequest {
         epochs: None,
         sync: false,
         claim_reservation: false,
-        reserve_proof: None,
+        owner_proof: None,
     }
 }
 

@@ -20,10 +20,10 @@ use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
 use super::subsets::OperatorSet;
 use super::{ChannelError, ClientError, DeviceState};
-use crate::context::{build_opaque_context, build_reserve_proof_input};
+use crate::context::{build_opaque_context, build_owner_proof_input};
 use crate::encoding::encode;
 use crate::message::{
-    FinishPayload, FinishRequest, Purpose, Refusal, Request, ReserveProof, Response, StartRequest,
+    FinishPayload, FinishRequest, OwnerProof, Purpose, Refusal, Request, Response, StartRequest,
     StartResponse,
 };
 use crate::statement::{Certified, Statement};
@@ -54,8 +54,8 @@ pub(super) enum Step {
 pub(super) struct Context {
     timestamp: Timestamp,
     epochs: Option<Epochs>,
-    /// The key that signs the reserve proof.
-    reserve_key: Option<PublicSigningKey>,
+    /// The key that signs the owner proof.
+    owner_key: Option<PublicSigningKey>,
 }
 
 struct Login {
@@ -68,7 +68,7 @@ struct Login {
     start_time: Duration,
     context_time: Duration,
     /// The last is in use. The others are tried if the login is throttled.
-    reserve_keys: Vec<ReserveKey>,
+    owner_keys: Vec<OwnerKey>,
     /// Whether a rejection is final only once every operator has answered.
     requires_all_answers: bool,
     /// Each operator's latest answer under `context`.
@@ -91,7 +91,7 @@ struct Login {
 }
 
 /// A key that may admit the login to the reserved part of the guess limit.
-type ReserveKey = (SigningKey, fn(Signature) -> ReserveProof);
+type OwnerKey = (SigningKey, fn(Signature) -> OwnerProof);
 type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
 
 struct Offer {
@@ -164,13 +164,13 @@ impl Login {
         device: Option<&DeviceState>,
     ) -> Self {
         let blinded_element = handshake.get_ke1().get_blinded_element();
-        let mut reserve_keys: Vec<ReserveKey> = Vec::new();
+        let mut owner_keys: Vec<OwnerKey> = Vec::new();
         if let Some(device) = device {
             if let Some(code) = &device.recovery_code {
-                reserve_keys.push((code.derive_key(&operation.account), ReserveProof::Recovery));
+                owner_keys.push((code.derive_key(&operation.account), OwnerProof::Recovery));
             }
             for key in [&device.pending_device_key, &device.device_key].into_iter().flatten() {
-                reserve_keys.push((key.clone(), ReserveProof::Device));
+                owner_keys.push((key.clone(), OwnerProof::Device));
             }
         }
         let now = operation.get_platform().get_monotonic_time();
@@ -185,11 +185,11 @@ impl Login {
             context: Context {
                 timestamp: operation.estimate_time(),
                 epochs: operation.epochs,
-                reserve_key: reserve_keys.last().map(|(key, _)| key.get_public_key()),
+                owner_key: owner_keys.last().map(|(key, _)| key.get_public_key()),
             },
             start_time: now,
             context_time: now,
-            reserve_keys,
+            owner_keys,
             requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
             offers: Default::default(),
             version_tags: Default::default(),
@@ -234,8 +234,8 @@ impl Login {
             return;
         }
         let Context { timestamp, epochs, .. } = self.context;
-        let reserve_proof = self.reserve_keys.last().map(|(key, build_proof)| {
-            build_proof(key.sign(&build_reserve_proof_input(&self.attempt, timestamp)))
+        let owner_proof = self.owner_keys.last().map(|(key, build_proof)| {
+            build_proof(key.sign(&build_owner_proof_input(&self.attempt, timestamp)))
         });
         let request = encode(&Request::Start(StartRequest {
             account: self.exchange.operation.account,
@@ -245,7 +245,7 @@ impl Login {
             epochs,
             sync: self.exchange.operation.sync && !claim_reservation,
             claim_reservation,
-            reserve_proof,
+            owner_proof,
         }));
         for operator in operators.iter() {
             self.exchange.send(operator, request.clone(), Step::Start(self.context));
@@ -266,10 +266,10 @@ impl Login {
                 }
                 (_, Ok(_)) => Err("does not answer the request"),
                 (step, Err(failure)) => {
-                    // Without a reserve proof, the refusal does not depend on the version.
+                    // Without an owner proof, the refusal does not depend on the version.
                     if let Failure::Refused(Refusal::Throttled { version_tag, .. }) = failure
                         && matches!(step, Step::Start(context) if context == self.context)
-                        && self.context.reserve_key.is_some()
+                        && self.context.owner_key.is_some()
                     {
                         self.record_version_tag(operator, version_tag);
                     }

@@ -55,18 +55,18 @@ impl Login {
             if let Some(error) = self.build_throttled_error() {
                 let is_waiting =
                     operation.has_quorum_without(unable - self.list_unconfirmed_holders());
-                if self.reserve_keys.len() > 1 && is_waiting {
-                    self.reserve_keys.rotate_right(1);
-                } else if self.reserve_keys.len() > 1 {
-                    self.reserve_keys.pop();
+                if self.owner_keys.len() > 1 && is_waiting {
+                    self.owner_keys.rotate_right(1);
+                } else if self.owner_keys.len() > 1 {
+                    self.owner_keys.pop();
                 } else if !is_waiting {
                     // The login's own retries at newer versions may have filled the limit.
                     let is_rejected = self.rejection.is_some_and(|it| it.is_consistent);
                     return Err(if is_rejected { ClientError::InvalidCredentials } else { error });
                 }
-            } else if self.has_disagreement && !self.reserve_keys.is_empty() {
+            } else if self.has_disagreement && !self.owner_keys.is_empty() {
                 // Either the key or an operator is out of date. The retry syncs, with the next key.
-                self.reserve_keys.rotate_right(1);
+                self.owner_keys.rotate_right(1);
             }
         }
 
@@ -97,13 +97,13 @@ impl Login {
         // Operators shed by timestamp, so a shed login needs another.
         let now = operation.estimate_time();
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
-        let reserve_key = self.reserve_keys.last().map(|(key, _)| key.get_public_key());
+        let owner_key = self.owner_keys.last().map(|(key, _)| key.get_public_key());
         let is_usable = now.abs_diff(self.context.timestamp) <= max_age
             && operation.epochs == self.context.epochs
-            && reserve_key == self.context.reserve_key
+            && owner_key == self.context.owner_key
             && !needs_timestamp;
         let operators = if !is_usable {
-            self.context = Context { timestamp: now, epochs: operation.epochs, reserve_key };
+            self.context = Context { timestamp: now, epochs: operation.epochs, owner_key };
             self.context_time = operation.get_platform().get_monotonic_time();
             (self.offers, self.version_tags) = Default::default();
             operation.get_operators()
@@ -195,12 +195,12 @@ impl Login {
 
     /// Returns an error if three operators have replied and fewer than three of them have room.
     ///
-    /// A stale operator refuses the current device key, so the refusal of a reserve proof counts only
+    /// A stale operator refuses the current device key, so the refusal of an owner proof counts only
     /// if three operators have reported its version tag. One of them has every acknowledged write.
     fn build_throttled_error(&self) -> Option<ClientError> {
         let is_current = |version_tag: &Digest| {
             let reporters = self.version_tags.iter().flatten().filter(|it| *it == version_tag);
-            self.context.reserve_key.is_none() || reporters.count() >= THRESHOLD
+            self.context.owner_key.is_none() || reporters.count() >= THRESHOLD
         };
         let mut delays: Vec<_> = (self.exchange.operation.get_operators().iter())
             .filter_map(|operator| match self.exchange.get_failure(operator) {

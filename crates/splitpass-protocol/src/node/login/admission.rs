@@ -16,11 +16,11 @@ use crate::message::{Refusal, Response};
 use crate::node::Node;
 use crate::{AccountId, AttemptId, Timestamp};
 
-/// How long a reservation holds room.
+/// How long a reservation holds capacity.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
-/// For this long after its answer, an entry's handshake is expected to finish and free its room.
+/// For this long after its answer, an entry's handshake is expected to finish and free its capacity.
 const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
-/// The most starts that wait for room in one account.
+/// The most starts that wait for capacity in one account.
 const MAX_WAITER_COUNT: usize = 256;
 /// The most accounts in one shard with a reservation that outlasts its request. Beyond it a start is
 /// evaluated at once. Clients choose their shard, so a refusal would let them lock out an owner.
@@ -29,9 +29,9 @@ const MAX_QUEUE_COUNT: usize = 1 << 12;
 /// The admission state of the accounts that have a login in progress.
 pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
 
-/// A start that asks for room.
+/// A start that asks for capacity.
 #[derive(Clone, Copy)]
-pub(super) struct Applicant {
+pub(super) struct AdmissionRequest {
     pub key: EntryKey,
     pub timestamp: Timestamp,
     /// [`Class::Owner`] if the request's proof has been verified.
@@ -41,7 +41,7 @@ pub(super) struct Applicant {
     pub needs_reservation: bool,
 }
 
-/// What an [`Applicant`] may do with the room that it now holds.
+/// What an [`AdmissionRequest`] may do with the capacity that it now holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Admission {
     Evaluate(Class),
@@ -63,7 +63,7 @@ struct Reservation {
 }
 
 struct Waiter {
-    /// Equal at all operators, so that they give freed room to the same login.
+    /// Equal at all operators, so that they give freed capacity to the same login.
     rank: (Timestamp, AttemptId),
     class: Class,
     sender: oneshot::Sender<()>,
@@ -81,7 +81,7 @@ pub(in crate::node) fn release(
     Ok(Response::Done)
 }
 
-/// As [`release`], and passes on any room that the current `log` leaves to waiting starts.
+/// As [`release`], and passes on any capacity that the current `log` leaves to waiting starts.
 pub(super) fn release_locked(
     node: &Node,
     account: &AccountId,
@@ -101,20 +101,20 @@ pub(super) fn release_locked(
     }
 }
 
-/// Returns the seconds until an entry's expiry leaves room for `applicant`, or `None` if a login in
+/// Returns the seconds until an entry's expiry leaves capacity for `request`, or `None` if a login in
 /// progress may free some earlier.
 pub(super) fn compute_retry_delay(
     node: &Node,
-    applicant: &Applicant,
+    request: &AdmissionRequest,
     log: &AttemptLog,
     limits: &Limits,
 ) -> Option<u32> {
     let stamp = node.get_aging_stamp();
-    let mut expiries: Vec<_> = (log.list_counted(Some(applicant.key), limits).into_iter())
+    let mut expiries: Vec<_> = (log.list_counted(Some(request.key), limits).into_iter())
         .filter(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE)
         .map(|entry| entry.get_expiry())
         .collect();
-    let excess = expiries.len().checked_sub(limits.get_capacity(applicant.class))?;
+    let excess = expiries.len().checked_sub(limits.get_capacity(request.class))?;
     let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
     Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
 }
@@ -165,18 +165,18 @@ impl Queues {
 }
 
 impl Queue {
-    /// Finds room for `applicant` and holds it until the attempt is recorded or released.
+    /// Finds capacity for `request` and holds it until the attempt is recorded or released.
     pub(super) fn admit(
         &mut self,
-        applicant: &Applicant,
+        request: &AdmissionRequest,
         log: &AttemptLog,
         limits: &Limits,
         now: Duration,
     ) -> Option<Admission> {
         self.serve_waiters(log, limits, now);
-        let Applicant { key, is_claim, .. } = *applicant;
+        let AdmissionRequest { key, is_claim, .. } = *request;
         let is_permitted =
-            |class: &Class| *class <= applicant.class && log.permits(key, *class, limits);
+            |class: &Class| *class <= request.class && log.permits(key, *class, limits);
         if let Some(entry) = log.find_entry(&key)
             && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
         {
@@ -187,9 +187,9 @@ impl Queue {
             None => {
                 let used_count =
                     log.list_counted(Some(key), limits).len() + self.reservations.len();
-                let class = select_class(used_count, applicant.class, limits)?;
+                let class = select_class(used_count, request.class, limits)?;
                 self.reserve(key.attempt, class, now);
-                if applicant.needs_reservation {
+                if request.needs_reservation {
                     return Some(Admission::Reserve);
                 }
                 (class, used_count < limits.immediate)
@@ -198,13 +198,16 @@ impl Queue {
         Some(if is_immediate || is_claim { Admission::Evaluate(class) } else { Admission::Reserve })
     }
 
-    /// Enqueues `applicant`, unless the queue is full. The receiver completes once it holds room.
-    pub(super) fn add_waiter(&mut self, applicant: &Applicant) -> Option<oneshot::Receiver<()>> {
+    /// Enqueues `request`, unless the queue is full. The receiver completes once it holds capacity.
+    pub(super) fn add_waiter(
+        &mut self,
+        request: &AdmissionRequest,
+    ) -> Option<oneshot::Receiver<()>> {
         (self.waiters.len() < MAX_WAITER_COUNT).then(|| {
             let (sender, receiver) = oneshot::channel();
-            let rank = (applicant.timestamp, applicant.key.attempt);
+            let rank = (request.timestamp, request.key.attempt);
             let index = self.waiters.partition_point(|waiter| waiter.rank <= rank);
-            self.waiters.insert(index, Waiter { rank, class: applicant.class, sender });
+            self.waiters.insert(index, Waiter { rank, class: request.class, sender });
             receiver
         })
     }
@@ -242,7 +245,7 @@ impl Queue {
     }
 }
 
-/// Returns the lowest class up to `highest` that has room beside `used_count` others.
+/// Returns the lowest class up to `highest` that has capacity beside `used_count` others.
 fn select_class(used_count: usize, highest: Class, limits: &Limits) -> Option<Class> {
     [Class::Open, highest].into_iter().find(|class| used_count < limits.get_capacity(*class))
 }
@@ -253,9 +256,9 @@ mod tests {
     use super::*;
     use crate::cluster::Settings;
 
-    fn build_applicant(index: u8, class: Class) -> Applicant {
+    fn build_request(index: u8, class: Class) -> AdmissionRequest {
         let timestamp = Timestamp(index.into());
-        Applicant {
+        AdmissionRequest {
             key: build_key(index),
             timestamp,
             class,
@@ -264,40 +267,40 @@ mod tests {
         }
     }
 
-    fn admit(queue: &mut Queue, applicant: Applicant, log: &AttemptLog) -> Option<Admission> {
-        queue.admit(&applicant, log, &Limits::new(&Settings::default()), Duration::ZERO)
+    fn admit(queue: &mut Queue, request: AdmissionRequest, log: &AttemptLog) -> Option<Admission> {
+        queue.admit(&request, log, &Limits::new(&Settings::default()), Duration::ZERO)
     }
 
     #[test]
     fn starts_are_evaluated_then_reserved_then_refused() {
         let (mut queue, log) = (Queue::default(), build_log(1, 0));
         let admissions: Vec<_> = (1..9)
-            .map(|index| admit(&mut queue, build_applicant(index, Class::Open), &log))
+            .map(|index| admit(&mut queue, build_request(index, Class::Open), &log))
             .collect();
         assert_eq!(admissions[..2], [Some(Admission::Evaluate(Class::Open)); 2]);
         assert_eq!(admissions[2..7], [Some(Admission::Reserve); 5]);
         assert_eq!(admissions[7], None);
-        let claim = Applicant { is_claim: true, ..build_applicant(7, Class::Open) };
+        let claim = AdmissionRequest { is_claim: true, ..build_request(7, Class::Open) };
         assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Open)));
     }
 
     #[test]
     fn owner_reservation_is_claimed_only_with_a_proof() {
         let (mut queue, log) = (Queue::default(), build_log(8, 0));
-        let owner = build_applicant(9, Class::Owner);
+        let owner = build_request(9, Class::Owner);
         assert_eq!(admit(&mut queue, owner, &log), Some(Admission::Reserve));
-        let claim = Applicant { is_claim: true, ..owner };
-        assert_eq!(admit(&mut queue, Applicant { class: Class::Open, ..claim }, &log), None);
+        let claim = AdmissionRequest { is_claim: true, ..owner };
+        assert_eq!(admit(&mut queue, AdmissionRequest { class: Class::Open, ..claim }, &log), None);
         assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Owner)));
     }
 
     #[test]
     fn freed_room_goes_to_the_lowest_rank_that_still_waits() {
         let mut queue = Queue::default();
-        let [mut late, mut early, earliest] = [22, 21, 20]
-            .map(|index| queue.add_waiter(&build_applicant(index, Class::Open)).unwrap());
+        let [mut late, mut early, earliest] =
+            [22, 21, 20].map(|index| queue.add_waiter(&build_request(index, Class::Open)).unwrap());
         drop(earliest);
-        assert_eq!(admit(&mut queue, build_applicant(19, Class::Open), &build_log(7, 0)), None);
+        assert_eq!(admit(&mut queue, build_request(19, Class::Open), &build_log(7, 0)), None);
         assert_eq!((early.try_recv(), late.try_recv()), (Ok(Some(())), Ok(None)));
     }
 }

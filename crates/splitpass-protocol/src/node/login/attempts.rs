@@ -71,7 +71,7 @@ impl Limits {
         }
     }
 
-    /// Returns the number of entries and reservations at which `class` has no room.
+    /// Returns the number of entries and reservations at which `class` has no capacity.
     pub(super) fn get_capacity(&self, class: Class) -> usize {
         match class {
             Class::Open => self.open,
@@ -136,7 +136,7 @@ impl AttemptLog {
         self.0.iter().find(|entry| entry.key == *key)
     }
 
-    /// Returns the entries other than `key` that occupy room: at most `limits.open` unproved ones.
+    /// Returns the entries other than `key` that occupy capacity: at most `limits.open` unproved ones.
     ///
     /// A rebuild imports three peers' entries, but this operator cannot have answered more unproved
     /// ones than that. Counting them all would let a botnet fill the owner's part.

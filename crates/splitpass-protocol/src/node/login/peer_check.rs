@@ -45,7 +45,7 @@ struct Check {
 }
 
 /// One round's state for one attempt that is still in the log.
-struct Inquiry {
+struct PeerQuery {
     check: Check,
     /// Whether every context of the attempt has expired, so that no peer can still confirm it.
     is_final: bool,
@@ -112,29 +112,29 @@ pub(super) async fn run_checks(node: Arc<Node>) {
 async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut Pacer<'_>) {
     let mut batches = Vec::new();
     for _ in 0..MAX_BATCH_COUNT {
-        let mut inquiries = Vec::new();
+        let mut queries = Vec::new();
         for check in node.login.checks.take_due(now) {
-            inquiries.extend(begin_inquiry(node, limits, check));
+            queries.extend(begin_query(node, limits, check));
             pacer.add_cost(ROW_COST).await;
         }
-        if !inquiries.is_empty() {
-            let (task, batch) = ask_peers(Arc::clone(node), inquiries).remote_handle();
+        if !queries.is_empty() {
+            let (task, batch) = ask_peers(Arc::clone(node), queries).remote_handle();
             node.environment.spawn(Box::pin(task));
             batches.push(batch);
         }
     }
     for batch in batches {
-        let (inquiries, cluster) = (batch.await, node.get_cluster());
-        for inquiry in inquiries {
-            let may_verify = inquiry.signatures.len() >= THRESHOLD;
-            conclude_inquiry(node, &cluster, inquiry);
+        let (queries, cluster) = (batch.await, node.get_cluster());
+        for query in queries {
+            let may_verify = query.signatures.len() >= THRESHOLD;
+            finish_query(node, &cluster, query);
             pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
         }
     }
 }
 
 /// Returns `None` if the peers need not be asked in this round.
-fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> {
+fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> {
     let key = EntryKey::from(&check.confirmation);
     let Ok(log) = AttemptLog::load(node, &check.confirmation.account) else {
         reschedule(node, check.confirmation, UNREACHABLE_DELAY);
@@ -148,15 +148,15 @@ fn begin_inquiry(node: &Node, limits: &Limits, check: Check) -> Option<Inquiry> 
     }
     let age = entry.get_age(limits, node.get_aging_stamp());
     let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
-    Some(Inquiry { check, is_final, signatures: Vec::new(), answer_count: 0 })
+    Some(PeerQuery { check, is_final, signatures: Vec::new(), answer_count: 0 })
 }
 
 /// Sends one request to each peer node that holds any of the accounts, and adds up the answers.
-async fn ask_peers(node: Arc<Node>, mut inquiries: Vec<Inquiry>) -> Vec<Inquiry> {
+async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuery> {
     let (node, cluster) = (&*node, &*node.get_cluster());
     let mut groups = BTreeMap::new();
-    for (index, inquiry) in inquiries.iter().enumerate() {
-        let partition = cluster.get_partition(&inquiry.check.confirmation.account);
+    for (index, query) in queries.iter().enumerate() {
+        let partition = cluster.get_partition(&query.check.confirmation.account);
         for operator in node.operator.iter_peers() {
             let address = node.get_holder(cluster, operator, partition);
             let group = groups.entry((operator, address.id));
@@ -164,7 +164,7 @@ async fn ask_peers(node: Arc<Node>, mut inquiries: Vec<Inquiry>) -> Vec<Inquiry>
         }
     }
     let calls = groups.iter().map(|((operator, _), (address, indices))| {
-        let confirmations = indices.iter().map(|index| inquiries[*index].check.confirmation);
+        let confirmations = indices.iter().map(|index| queries[*index].check.confirmation);
         let request = PeerRequest::SignConfirmations(confirmations.collect());
         let request = node::PeerRequest::Login(request);
         async move { node.call_node(*operator, address, &request, REQUEST_TIMEOUT).await }
@@ -174,22 +174,22 @@ async fn ask_peers(node: Arc<Node>, mut inquiries: Vec<Inquiry>) -> Vec<Inquiry>
     for (((operator, _), (_, indices)), response) in groups.iter().zip(responses) {
         let Ok(PeerResponse::Signatures(signatures)) = response else { continue };
         for (index, signature) in indices.iter().zip(signatures) {
-            inquiries[*index].add_answer(*operator, signature);
+            queries[*index].add_answer(*operator, signature);
         }
     }
-    inquiries
+    queries
 }
 
-fn conclude_inquiry(node: &Node, cluster: &Cluster, inquiry: Inquiry) {
-    let Inquiry { check: Check { confirmation, delay }, is_final, .. } = inquiry;
-    let mut signature_count = inquiry.signatures.len();
+fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
+    let PeerQuery { check: Check { confirmation, delay }, is_final, .. } = query;
+    let mut signature_count = query.signatures.len();
     if signature_count >= THRESHOLD {
         let is_valid = |signature: &&OperatorSignature| {
             cluster.verify_signature(&confirmation, signature, KeyPolicy::Active).is_ok()
         };
-        signature_count = inquiry.signatures.iter().filter(is_valid).take(THRESHOLD).count();
+        signature_count = query.signatures.iter().filter(is_valid).take(THRESHOLD).count();
     }
-    let silent_count = OPERATOR_COUNT - 1 - inquiry.answer_count;
+    let silent_count = OPERATOR_COUNT - 1 - query.answer_count;
     if signature_count >= THRESHOLD {
         // A storage error schedules the check again.
         if confirmation::apply(node, &confirmation).is_ok() {
@@ -207,7 +207,7 @@ fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
     node.login.checks.insert(due_time, Check { confirmation, delay });
 }
 
-impl Inquiry {
+impl PeerQuery {
     /// A peer counts only for itself, so the signers are distinct.
     fn add_answer(&mut self, operator: OperatorIndex, signature: Option<OperatorSignature>) {
         self.answer_count += 1;

@@ -1,4 +1,4 @@
-//! Reserve proofs, which admit a start to the owner's part of the guess limit.
+//! Owner proofs, which admit a start to the owner's part of the guess limit.
 //!
 //! An entry keeps its request's proof even if it needed none, because another operator may have
 //! admitted the same guess to the owner's part and lose its disk. The proof is verified only if
@@ -8,12 +8,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{FakeCredential, PublicSigningKey, Signature, VerifyingKey};
 
-use crate::context::build_reserve_proof_input;
-use crate::message::{ReserveProof, StartRequest};
+use crate::context::build_owner_proof_input;
+use crate::message::{OwnerProof, StartRequest};
 use crate::node::write::LoginRecord;
 use crate::{AttemptId, Timestamp};
 
-/// Whether any request for an attempt had a valid reserve proof.
+/// Whether any request for an attempt had a valid owner proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Proof {
     Absent,
@@ -27,11 +27,11 @@ impl Proof {
     /// An unknown account has a public key whose private key nobody knows, so the verification takes
     /// equally long.
     pub(super) fn new(request: &StartRequest, record: &LoginRecord) -> Self {
-        let Some(proof) = request.reserve_proof else { return Self::Absent };
+        let Some(proof) = request.owner_proof else { return Self::Absent };
         let (public_key, signature) = match (&record.account, proof) {
-            (Some(real), ReserveProof::Device(signature)) => (real.header.device_key, signature),
-            (Some(real), ReserveProof::Recovery(signature)) => (real.recovery_key, signature),
-            (None, ReserveProof::Device(signature) | ReserveProof::Recovery(signature)) => {
+            (Some(real), OwnerProof::Device(signature)) => (real.header.device_key, signature),
+            (Some(real), OwnerProof::Recovery(signature)) => (real.recovery_key, signature),
+            (None, OwnerProof::Device(signature) | OwnerProof::Recovery(signature)) => {
                 (FakeCredential::get_device_key(), signature)
             }
         };
@@ -41,7 +41,7 @@ impl Proof {
     /// Returns [`Self::Absent`] or [`Self::Valid`] for this proof of `attempt`.
     pub(super) fn resolve(self, attempt: &AttemptId) -> Self {
         let Self::Unverified { public_key, signature, timestamp } = self else { return self };
-        let message = build_reserve_proof_input(attempt, timestamp);
+        let message = build_owner_proof_input(attempt, timestamp);
         match VerifyingKey::parse(&public_key).and_then(|key| key.verify(&message, &signature)) {
             Ok(()) => Self::Valid,
             Err(_) => Self::Absent,

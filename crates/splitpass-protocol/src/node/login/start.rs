@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use splitpass_crypto::{Digest, StartJob, Zeroizing};
 
-use super::admission::{self, Admission, Applicant};
+use super::admission::{self, Admission, AdmissionRequest};
 use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
 use super::proof::Proof;
@@ -22,7 +22,7 @@ use crate::node::write::LoginRecord;
 use crate::node::{LogPosition, Node, StoreError, repair};
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
 
-/// How long a start waits for room before it is refused as busy.
+/// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// Starts of one account whose timestamps fall in one such interval are shed together.
 const SHED_BUCKET_MS: u64 = 250;
@@ -63,7 +63,7 @@ struct Start<'a> {
 
 enum Progress {
     NothingToUndo,
-    HoldsRoom,
+    HoldsCapacity,
     Recorded(Entry),
 }
 
@@ -75,7 +75,7 @@ struct Snapshot {
     has_entry: bool,
 }
 
-/// The class that a request's reserve proof grants under the keys of one version.
+/// The class that a request's owner proof grants under the keys of one version.
 #[derive(Clone, Copy)]
 struct Verification {
     version: u64,
@@ -208,7 +208,7 @@ impl Start<'_> {
         Ok(log)
     }
 
-    /// Obtains room, verifying the request's proof and waiting only if there is none without.
+    /// Obtains capacity, verifying the request's proof and waiting only if there is none without.
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
         let mut verification = None;
         let mut may_wait = true;
@@ -248,7 +248,7 @@ impl Start<'_> {
         // A write may have replaced the keys while the start waited.
         let verification = verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
-        let applicant = Applicant {
+        let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
             class: verification.map_or(Class::Open, |it| it.class),
@@ -257,7 +257,7 @@ impl Start<'_> {
             needs_reservation: confirmed_version.is_some(),
         };
         let mut snapshot = Snapshot { record, epochs, has_entry: false };
-        let entry = applicant.key.to_confirmation(*account);
+        let entry = admission_request.key.to_confirmation(*account);
         if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
@@ -265,30 +265,33 @@ impl Start<'_> {
             self.check_unconfirmed_write(intent)?;
         }
 
-        let mut log = self.load_log(applicant.key)?;
-        snapshot.has_entry = log.find_entry(&applicant.key).is_some();
-        if applicant.class == Class::Owner && log.resolve_proofs(limits) {
+        let mut log = self.load_log(admission_request.key)?;
+        snapshot.has_entry = log.find_entry(&admission_request.key).is_some();
+        if admission_request.class == Class::Owner && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
         let now = node.environment.get_monotonic_time();
         let decision = node.login.admission.update_queue(account, |queue, is_full| {
-            let applicant = Applicant { is_claim: applicant.is_claim || is_full, ..applicant };
-            if let Some(admission) = queue.admit(&applicant, &log, limits, now) {
+            let admission_request = AdmissionRequest {
+                is_claim: admission_request.is_claim || is_full,
+                ..admission_request
+            };
+            if let Some(admission) = queue.admit(&admission_request, &log, limits, now) {
                 return Ok(Decision::Admitted(admission));
             }
-            if request.reserve_proof.is_some() && verification.is_none() {
+            if request.owner_proof.is_some() && verification.is_none() {
                 return Ok(Decision::NeedsProof);
             }
-            match admission::compute_retry_delay(node, &applicant, &log, limits) {
+            match admission::compute_retry_delay(node, &admission_request, &log, limits) {
                 Some(retry_after_s) => Ok(Decision::Throttle { retry_after_s }),
                 None if may_wait => {
-                    queue.add_waiter(&applicant).map(Decision::Wait).ok_or(Refusal::Busy)
+                    queue.add_waiter(&admission_request).map(Decision::Wait).ok_or(Refusal::Busy)
                 }
                 None => Err(Refusal::Busy),
             }
         })?;
         if matches!(decision, Decision::Admitted(_) | Decision::Wait(_)) {
-            self.progress = Progress::HoldsRoom;
+            self.progress = Progress::HoldsCapacity;
         }
         Ok((snapshot, decision))
     }
@@ -346,7 +349,7 @@ impl Start<'_> {
         Ok(Evaluation { handshake: id, ke2: output.ke2, argon2_profile, key_epoch })
     }
 
-    /// Turns the room into an entry. Returns the position that must be durable before the answer.
+    /// Turns the capacity into an entry. Returns the position that must be durable before the answer.
     fn record_attempt(
         &mut self,
         key: EntryKey,
@@ -395,7 +398,9 @@ impl Drop for Start<'_> {
         match &self.progress {
             Progress::NothingToUndo => {}
             // After a storage error the reservation expires by itself.
-            Progress::HoldsRoom => drop(admission::release(self.node, self.account, self.attempt)),
+            Progress::HoldsCapacity => {
+                drop(admission::release(self.node, self.account, self.attempt))
+            }
             Progress::Recorded(entry) => {
                 if self.roll_back(entry) != Ok(true) {
                     super::peer_check::schedule(self.node, entry.key.to_confirmation(self.account));

@@ -273,7 +273,7 @@ fn reserved_part_needs_a_proof_for_the_same_element_and_timestamp() {
 
     let mut other = fixture.prepare_guess("wrong");
     other.request.timestamp = owner.request.timestamp;
-    other.request.reserve_proof = owner.request.reserve_proof;
+    other.request.owner_proof = owner.request.owner_proof;
     assert!(!is_evaluated(&mut other), "another element");
     other.add_device_proof(&SigningKey::from_seed(&[1; 32]));
     assert!(!is_evaluated(&mut other), "another key");

@@ -160,7 +160,7 @@ impl Fixture {
         }
     }
 
-    /// Fills each operator's open part with other attempts, each with a false reserve proof.
+    /// Fills each operator's open part with other attempts, each with a false owner proof.
     fn add_attempts_with_false_proofs(&self) {
         for operator in ALL.iter().cycle().take(OPERATOR_COUNT * OPEN_LIMIT) {
             let mut guess = self.prepare_guess("wrong");

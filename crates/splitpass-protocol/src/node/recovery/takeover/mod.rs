@@ -40,7 +40,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Takeovers {
     /// Whether a claim with this node's own number fenced it.
-    has_namesake: AtomicBool,
+    has_duplicate_node_id: AtomicBool,
     /// By operator: how often it failed to finish a first copy in time.
     slow_copy_counts: [AtomicU64; OPERATOR_COUNT],
     /// Partitions that are served, but that a power loss would make incomplete again.
@@ -69,9 +69,9 @@ impl Takeovers {
         self.unsynced_count.load(SeqCst) == 0
     }
 
-    pub(super) fn note_fence(&self, is_by_namesake: bool) {
+    pub(super) fn note_fence(&self, is_by_same_node_id: bool) {
         self.fence_count.fetch_add(1, SeqCst);
-        self.has_namesake.fetch_or(is_by_namesake, SeqCst);
+        self.has_duplicate_node_id.fetch_or(is_by_same_node_id, SeqCst);
     }
 
     /// Returns the numbers of partitions taken over, of failed tries and of fenced partitions.
@@ -142,7 +142,7 @@ async fn is_at_own_address(node: &Node) -> bool {
     match call(node, node.operator, address, PeerRequest::Identify, REQUEST_TIMEOUT).await {
         Ok(PeerResponse::Identity(nonce)) => nonce == node.recovery.process_nonce,
         // Behind address translation a node may be unable to reach itself.
-        _ => !node.recovery.takeovers.has_namesake.load(SeqCst),
+        _ => !node.recovery.takeovers.has_duplicate_node_id.load(SeqCst),
     }
 }
 
