@@ -54,3 +54,8 @@ The default stays five.
   trips on a new connection, which does not fit the 100 ms of slack. This was reasoned, not measured.
 
 Four is the setting for a cluster that is short of CPU and has a looser tail target.
+
+## Removal
+
+Hedging was removed; commit 8cd5739 has it. Most of what it saved was TLS handshakes, which sealed datagrams do not have. It was off
+by default, it saved no guess budget, and it gave every rule about a missing answer a further case: an operator that was never asked.

@@ -8,8 +8,7 @@ use rand::seq::IndexedRandom;
 use splitpass_crypto::ExchangeKey;
 use splitpass_history::{Action, Operation, OperatorSet, Outcome, PasswordId};
 use splitpass_protocol::client::{
-    Client, ClientConfig, ClientError, DeviceState, Hedging, InputError, Platform, Session,
-    SessionRequest,
+    Client, ClientConfig, ClientError, DeviceState, InputError, Platform, Session, SessionRequest,
 };
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{AccountId, Nonce};
@@ -67,10 +66,6 @@ impl Driver {
         let native = create_platform(workload.connections, max_socket_count);
         let config = ClientConfig {
             timeout: Duration::from_millis(workload.timeout_ms.into()),
-            hedging: workload.hedging.map(|hedging| Hedging {
-                operator_count: hedging.operator_count.into(),
-                delay: Duration::from_millis(hedging.delay_ms.into()),
-            }),
             ..ClientConfig::default()
         };
         let hold_time = Duration::from_millis(workload.hold_ms.into());

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::generator::Generator;
 pub(crate) use self::platform::create_platform;
-pub use self::workload::{Botnet, Connections, Hedging, Mix, Popularity, Step, Workload};
+pub use self::workload::{Botnet, Connections, Mix, Popularity, Step, Workload};
 use crate::report::Summary;
 use crate::{ClusterFile, Shard};
 
@@ -85,12 +85,6 @@ pub struct WorkloadArguments {
     /// The client's timeout for one operation [default: 10000]
     #[arg(long, value_name = "MILLISECONDS")]
     timeout_ms: Option<u32>,
-    /// Contact this many operators first, and the others after --hedge-delay-ms [default: all]
-    #[arg(long, value_name = "N", requires = "hedge_delay_ms")]
-    hedge_operators: Option<u8>,
-    /// See --hedge-operators.
-    #[arg(long, value_name = "MILLISECONDS", requires = "hedge_operators")]
-    hedge_delay_ms: Option<u32>,
 }
 
 /// Runs one generator and prints its summary.
@@ -148,9 +142,6 @@ impl WorkloadArguments {
             connections: self.connections.unwrap_or(workload.connections),
             timeout_ms: self.timeout_ms.unwrap_or(workload.timeout_ms),
             hold_ms: self.hold_ms.unwrap_or(workload.hold_ms),
-            hedging: (self.hedge_operators.zip(self.hedge_delay_ms))
-                .map(|(operator_count, delay_ms)| Hedging { operator_count, delay_ms })
-                .or(workload.hedging),
             steps: steps.map(|(login_rate, duration_s)| Step { duration_s, login_rate }).collect(),
             change_rate: self.change_rate.unwrap_or(workload.change_rate),
             ..workload

@@ -25,8 +25,6 @@ pub struct Workload {
     pub timeout_ms: u32,
     /// A delay between the two rounds of each handshake, as for an Argon2id run.
     pub hold_ms: u32,
-    /// Makes each login contact some operators only after a delay.
-    pub hedging: Option<Hedging>,
     /// The login rate over time.
     pub steps: Vec<Step>,
     /// Password changes per second.
@@ -47,16 +45,6 @@ pub enum Connections {
     Fresh,
     /// A pool of open connections.
     Reused,
-}
-
-/// The client library's option of the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Hedging {
-    /// The operators that a login contacts at once: 3 to 5.
-    pub operator_count: u8,
-    /// How long a round may take before the login contacts the others.
-    pub delay_ms: u32,
 }
 
 /// A period with a constant rate.
@@ -120,7 +108,6 @@ impl Default for Workload {
             connections: Connections::Fresh,
             timeout_ms: 10_000,
             hold_ms: 0,
-            hedging: None,
             steps: Vec::new(),
             change_rate: 0.0,
             popularity: Popularity::default(),
@@ -180,12 +167,6 @@ impl Workload {
             ensure!(
                 (0.0..=maximum).contains(&value),
                 "{name} is {value}; it must be 0 to {maximum}"
-            );
-        }
-        if let Some(Hedging { operator_count, .. }) = self.hedging {
-            ensure!(
-                (3..=5).contains(&operator_count),
-                "hedging.operator_count is {operator_count}; it must be 3 to 5"
             );
         }
         ensure!(

@@ -32,8 +32,6 @@ const LINGER_DURATION: Duration = Duration::from_millis(500);
 /// One phase of an [`Operation`]. `T` tells the caller which request a reply belongs to.
 pub(super) struct Exchange<T> {
     pub operation: Operation,
-    /// When to emit [`Event::Hedge`] at the latest. It also takes the place of the first stall.
-    pub hedge_time: Option<Duration>,
     requests: FuturesUnordered<PlatformFuture<Completion<T>>>,
     replies: VecDeque<OperatorReply<T>>,
     statuses: [Status; OPERATOR_COUNT],
@@ -53,7 +51,6 @@ pub(super) enum Event<T> {
     /// Waiting is unlikely to give a result. [`Self::Retry`] follows after a backoff.
     Stall,
     Retry,
-    Hedge,
     Deadline,
 }
 
@@ -88,7 +85,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     pub fn new(operation: Operation) -> Self {
         Self {
             operation,
-            hedge_time: None,
             requests: FuturesUnordered::new(),
             replies: VecDeque::new(),
             statuses: Default::default(),
@@ -144,7 +140,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                     self.operation.adopt_cluster();
                     self.discover_nodes();
                 }
-                Event::Hedge => self.hedge_time = None,
                 Event::Reply(_) | Event::Deadline => {}
             }
             Poll::Ready(event)
@@ -204,10 +199,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     pub fn list_outstanding(&self) -> OperatorSet {
         self.list_operators(|status| matches!(status, Status::Outstanding { .. }))
-    }
-
-    pub fn list_uncontacted(&self) -> OperatorSet {
-        self.list_operators(|status| matches!(status, Status::NotContacted))
     }
 
     /// Returns the operators that have no outstanding request, or one that has timed out.
@@ -394,7 +385,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             Status::Outstanding { due_time, .. } => Some(*due_time),
             _ => None,
         });
-        let mut earliest = match (self.retry_time, due_times.min(), self.settled_since) {
+        let earliest = match (self.retry_time, due_times.min(), self.settled_since) {
             (Some(retry_time), ..) => (retry_time, Event::Retry),
             (None, None, _) => (Duration::ZERO, Event::Stall),
             (None, Some(due_time), None) => (due_time, Event::Stall),
@@ -402,9 +393,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                 (due_time.min(since + STRAGGLER_DELAY), Event::Stall)
             }
         };
-        if let Some(hedge_time) = self.hedge_time {
-            earliest = (hedge_time.min(earliest.0), Event::Hedge);
-        }
         let deadline = self.operation.deadline;
         if deadline <= earliest.0.max(self.get_time()) {
             (deadline, Event::Deadline)

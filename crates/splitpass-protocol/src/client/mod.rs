@@ -63,21 +63,6 @@ pub struct ClientConfig {
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
     pub refresh_at_login: bool,
-    /// Starts each login at four or three operators, which saves 20% or 40% of their handshakes.
-    ///
-    /// Off by default: with three, one paused operator delays most logins, and with four, a paused
-    /// one and any other slow one do. Turn it on, with four, where operators' CPU matters more than
-    /// tail latency. See `journal/hedging.md`.
-    pub hedging: Option<Hedging>,
-}
-
-/// See [`ClientConfig::hedging`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hedging {
-    /// How many randomly selected operators get the first request: 3 or 4.
-    pub operator_count: usize,
-    /// How long each round waits for three replies before the other operators are contacted.
-    pub delay: Duration,
 }
 
 impl Default for ClientConfig {
@@ -87,7 +72,6 @@ impl Default for ClientConfig {
             timeout: Duration::from_secs(10),
             password_policy: PasswordPolicy::default(),
             refresh_at_login: true,
-            hedging: None,
         }
     }
 }

@@ -107,7 +107,7 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
             Event::Reply(OperatorReply { result: Err(failure), .. }) => {
                 delivery_count -= usize::from(failure.is_not_sent());
             }
-            Event::Stall | Event::Hedge => {
+            Event::Stall => {
                 let refusing = exchange.list_failed(|failure| {
                     failure.is_permanent() || *failure == Failure::Refused(Refusal::InvalidProof)
                 });

@@ -248,7 +248,7 @@ async fn authorize_by_evidence(
                 }
             }
             Event::Reply(_) => {}
-            Event::Stall | Event::Hedge => {
+            Event::Stall => {
                 // Two stale operators and a liar also give three refusals.
                 let minimum_count =
                     if exchange.operation.sync { THRESHOLD } else { OPERATOR_COUNT };

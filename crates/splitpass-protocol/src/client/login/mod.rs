@@ -209,7 +209,7 @@ impl Login {
     async fn run(&mut self) -> Result<Proof, ClientError> {
         // With fewer than three operators to contact, a start would only use up the guess limit.
         self.exchange.check_permanent_failures()?;
-        let operators = self.select_first_operators();
+        let operators = self.exchange.operation.get_operators();
         self.send_start(operators, false);
         loop {
             match self.exchange.wait_for_event().await {
@@ -223,7 +223,6 @@ impl Login {
                 }
                 Event::Stall => self.handle_stall()?,
                 Event::Retry => self.retry()?,
-                Event::Hedge => self.send_start(self.exchange.list_uncontacted(), false),
                 Event::Deadline => return Err(self.build_deadline_error()),
             }
         }
@@ -398,7 +397,6 @@ impl Login {
             SearchResult::Opened(envelope, sessions) => {
                 (self.opened, self.rejection) = (Some((envelope, profile_index)), None);
                 self.send_finish(members, sessions);
-                self.delay_hedge();
             }
             SearchResult::Rejected { is_consistent } => {
                 let (context, now) = (self.context, self.exchange.get_time());

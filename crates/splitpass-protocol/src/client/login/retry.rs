@@ -17,26 +17,6 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 const FOURTH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Login {
-    /// Returns all operators, or a random selection if the client hedges.
-    pub(super) fn select_first_operators(&mut self) -> OperatorSet {
-        let operators = self.exchange.operation.get_operators();
-        let Some(hedging) = self.exchange.operation.client.config.hedging else { return operators };
-        self.exchange.hedge_time = Some(self.exchange.get_time() + hedging.delay);
-        let skipped_count = usize::from(self.attempt.0[0]) % OPERATOR_COUNT;
-        operators
-            .iter()
-            .cycle()
-            .skip(skipped_count)
-            .take(hedging.operator_count.min(OPERATOR_COUNT))
-            .collect()
-    }
-
-    /// Restarts the hedging delay for the second round.
-    pub(super) fn delay_hedge(&mut self) {
-        let hedging = self.exchange.hedge_time.and(self.exchange.operation.client.config.hedging);
-        self.exchange.hedge_time = hedging.map(|hedging| self.exchange.get_time() + hedging.delay);
-    }
-
     /// Returns whether no further operator could have joined the rejected search.
     pub(super) fn has_all_answers(&self) -> bool {
         let operators = self.exchange.operation.get_operators();

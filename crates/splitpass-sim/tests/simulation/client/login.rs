@@ -2,7 +2,6 @@
 
 use itertools::Itertools;
 use splitpass_protocol::Epochs;
-use splitpass_protocol::client::Hedging;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::node::NetworkError;
 use splitpass_sim::malicious::{Behavior, Coalition};
@@ -377,26 +376,6 @@ fn logins_survive_loss_duplication_and_long_delays() {
         });
         (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
     }
-}
-
-#[test]
-fn hedging_contacts_the_other_operators_only_after_its_delay() {
-    let (fixture, delay) = (Fixture::new(17), 3 * ROUND_TRIP);
-    let hedging = Some(Hedging { operator_count: 3, delay });
-    let client = fixture.configure_client(|config| config.hedging = hedging);
-    let log_in = || {
-        let (result, duration) = fixture.log_in_with(&client, PASSWORD, None);
-        result.map(|_| duration).unwrap()
-    };
-    assert!((0..20).all(|_| log_in() < LOGIN_TIME));
-    assert_eq!(fixture.list_starts().len(), 60);
-    assert_eq!(fixture.list_receivers(is_finish).iter().unique().count(), 5);
-
-    fixture.pause(get_name(1));
-    let slowest = (0..20).map(|_| log_in()).max().unwrap();
-    assert!((delay..delay + LOGIN_TIME).contains(&slowest), "{slowest:?}");
-    let result = fixture.log_in_with(&client, "wrong", None).0;
-    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
 }
 
 #[test]
