@@ -14,8 +14,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use splitpass_client::{
-    Client, ClientConfig, ClientError, Cluster, Grant, PasswordPolicy, RecoveryCode, Session,
-    SessionRequest, Username, create_client,
+    Client, ClientConfig, ClientError, Cluster, Grant, PasswordPolicy, RecoveryCode,
+    RegisterOptions, Session, SessionRequest, Username, create_client,
 };
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::cluster::parse_registrar_key;
@@ -63,7 +63,14 @@ pub async fn log_in(
         let password_policy = PasswordPolicy::UNRESTRICTED;
         let client =
             client.with_config(ClientConfig { password_policy, ..ClientConfig::default() });
-        let recovery_code = match client.register(username, password, Some(&grant), None).await {
+        let recovery_code = match client
+            .register(
+                username,
+                password,
+                RegisterOptions { grant: Some(&grant), ..Default::default() },
+            )
+            .await
+        {
             Ok(receipt) => receipt.recovery_code,
             Err(ClientError::OutcomeUnknown { recovery_code, .. }) => recovery_code,
             // An earlier login registered the user and ended before it deleted the hash.
@@ -74,7 +81,8 @@ pub async fn log_in(
             show_recovery_code(code);
         }
     }
-    let session = client.login(username, password, &SessionRequest::default(), None).await?;
+    let session =
+        client.login(username, password, &SessionRequest::default(), Default::default()).await?;
     if hash.is_some() {
         write_database(database_path, &database)?;
     }

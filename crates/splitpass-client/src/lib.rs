@@ -6,8 +6,8 @@
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
 //! let cluster = Cluster::from_json(&std::fs::read_to_string("cluster.json")?)?;
 //! let client = create_client(cluster.into(), ClientConfig::default());
-//! client.register("alice", "tulip anchor nine", None, None).await?;
-//! let session = client.login("alice", "tulip anchor nine", &SessionRequest::default(), None).await?;
+//! client.register("alice", "tulip anchor nine", Default::default()).await?;
+//! let session = client.login("alice", "tulip anchor nine", &SessionRequest::default(), Default::default()).await?;
 //! let (token, proof) = (session.encode_token(), session.compute_proof());
 //! # Ok(())
 //! # }

@@ -8,8 +8,8 @@ use js_sys::Array;
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::client::{
-    Client, ClientConfig, Grant, PasswordPolicy, Platform, PlatformRng, RecoveryCode,
-    SessionRequest, Username, WriteReceipt,
+    Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng, RecoveryCode,
+    RegisterOptions, SessionRequest, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::{decode, encode};
@@ -146,7 +146,13 @@ impl Core {
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             let grant = grant.as_deref().map(Grant::parse).transpose()?;
             Ok(export_receipt(
-                client.register(&username, &password, grant.as_ref(), Some(device)).await?,
+                client
+                    .register(
+                        &username,
+                        &password,
+                        RegisterOptions { grant: grant.as_ref(), device: Some(device) },
+                    )
+                    .await?,
             ))
         })
     }
@@ -174,7 +180,9 @@ impl Core {
         };
         Ok(Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             device.recovery_code = code.as_deref().map(RecoveryCode::parse).transpose()?;
-            let session = client.login(&username, &password, &request, Some(device)).await?;
+            let session = client
+                .login(&username, &password, &request, LoginOptions { device: Some(device) })
+                .await?;
             let operators = session.get_operators().map(|index| JsValue::from(u8::from(index)));
             Ok(build_object(&[
                 ("sessionKey", export_key(&session.session_key)),
@@ -197,7 +205,11 @@ impl Core {
         let client = self.client.clone();
         let (old, new) = (Zeroizing::new(old_password), Zeroizing::new(new_password));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            Ok(export_receipt(client.change_password(&username, &old, &new, Some(device)).await?))
+            Ok(export_receipt(
+                client
+                    .change_password(&username, &old, &new, WriteOptions { device: Some(device) })
+                    .await?,
+            ))
         })
     }
 
@@ -213,7 +225,11 @@ impl Core {
         let (password, code) = (Zeroizing::new(new_password), Zeroizing::new(recovery_code));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             let code = RecoveryCode::parse(&code)?;
-            Ok(export_receipt(client.reset(&username, &code, &password, Some(device)).await?))
+            Ok(export_receipt(
+                client
+                    .reset(&username, &code, &password, WriteOptions { device: Some(device) })
+                    .await?,
+            ))
         })
     }
 
@@ -227,7 +243,9 @@ impl Core {
     ) -> Operation {
         let (client, password) = (self.client.clone(), Zeroizing::new(password));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            Ok(export_receipt(client.delete(&username, &password, Some(device)).await?))
+            Ok(export_receipt(
+                client.delete(&username, &password, WriteOptions { device: Some(device) }).await?,
+            ))
         })
     }
 }

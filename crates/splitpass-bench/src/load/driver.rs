@@ -8,7 +8,8 @@ use rand::seq::IndexedRandom;
 use splitpass_crypto::ExchangeKey;
 use splitpass_history::{Action, Operation, OperatorSet, Outcome, PasswordId};
 use splitpass_protocol::client::{
-    Client, ClientConfig, ClientError, DeviceState, InputError, Platform, Session, SessionRequest,
+    Client, ClientConfig, ClientError, DeviceState, InputError, LoginOptions, Platform, Session,
+    SessionRequest, WriteOptions,
 };
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{AccountId, Nonce};
@@ -101,7 +102,9 @@ impl Driver {
             application_key: Some(self.application_key.get_public_key()),
         };
         let client = &self.clients[stretching as usize];
-        let result = client.login(&username, &password, &request, user.device.as_mut()).await;
+        let result = client
+            .login(&username, &password, &request, LoginOptions { device: user.device.as_mut() })
+            .await;
         let result = match result {
             Ok(session) => (self.verify_session(client, &session, &username, &nonce))
                 .map_err(|error| (Outcome::Invalid, error.to_string())),
@@ -123,8 +126,14 @@ impl Driver {
             user.begin_operation(clock, Action::Change { password: user.password, new_password });
         let [old_text, new_text] = [user.password, new_password].map(|it| user.build_password(it));
         let (client, username) = (self.get_client(), user.get_username());
-        let result =
-            client.change_password(&username, &old_text, &new_text, user.device.as_mut()).await;
+        let result = client
+            .change_password(
+                &username,
+                &old_text,
+                &new_text,
+                WriteOptions { device: user.device.as_mut() },
+            )
+            .await;
         clock
             .end_operation(operation, result.map(|receipt| receipt.version).map_err(describe_error))
     }

@@ -43,7 +43,7 @@ async fn register_account(
     let registration = accounts.build_registration(&client.get_cluster(), index)?;
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
-        match client.submit_registration(registration.clone(), None, None).await {
+        match client.submit_registration(registration.clone(), Default::default()).await {
             Ok(_) => return Ok(true),
             Err(ClientError::UsernameTaken | ClientError::Conflict) => return Ok(false),
             Err(ClientError::Unavailable(_) | ClientError::OutcomeUnknown { .. })

@@ -8,6 +8,7 @@ mod grant;
 mod input;
 mod login;
 mod operation;
+mod options;
 mod platform;
 mod quorum;
 mod recovery_code;
@@ -26,6 +27,7 @@ pub use device::DeviceState;
 pub use error::{ClientError, InputError};
 pub use grant::Grant;
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordPolicy, Username};
+pub use options::{LoginOptions, RegisterOptions, WriteOptions};
 pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use recovery_code::RecoveryCode;
 
@@ -164,8 +166,7 @@ impl Client {
         &self,
         username: &str,
         password: &str,
-        grant: Option<&Grant>,
-        device: Option<&mut DeviceState>,
+        RegisterOptions { grant, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, password) = (Username::parse(username)?, self.parse_new_password(password)?);
         let (recovery_code, recovery_key) = self.generate_recovery_code(&username);
@@ -179,8 +180,7 @@ impl Client {
     pub async fn submit_registration(
         &self,
         Registration { account, value, recovery_code, device_key }: Registration,
-        grant: Option<&Grant>,
-        device: Option<&mut DeviceState>,
+        RegisterOptions { grant, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (device_key, recovery_code) = (Some(device_key), Some(recovery_code));
         let authority = Authority::Registration(grant);
@@ -194,7 +194,7 @@ impl Client {
         username: &str,
         password: &str,
         request: &SessionRequest,
-        device: Option<&mut DeviceState>,
+        LoginOptions { device }: LoginOptions<'_>,
     ) -> Result<Session, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
@@ -229,7 +229,7 @@ impl Client {
         username: &str,
         old_password: &str,
         new_password: &str,
-        device: Option<&mut DeviceState>,
+        WriteOptions { device }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, old_password) = (Username::parse(username)?, Password::parse(old_password)?);
         let password = self.parse_new_password(new_password)?;
@@ -246,7 +246,7 @@ impl Client {
         username: &str,
         recovery_code: &RecoveryCode,
         new_password: &str,
-        device: Option<&mut DeviceState>,
+        WriteOptions { device }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(new_password)?;
@@ -263,7 +263,7 @@ impl Client {
         &self,
         username: &str,
         password: &str,
-        device: Option<&mut DeviceState>,
+        WriteOptions { device }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         let cluster_id = *self.get_cluster().get_id();

@@ -14,8 +14,8 @@ use rand::{Rng, RngExt as _};
 use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Operation, Outcome, PasswordId, Report};
 use splitpass_protocol::client::{
-    Client, ClientError, DeviceState, Platform, PlatformRng, RecoveryCode, Session, SessionRequest,
-    WriteReceipt,
+    Client, ClientError, DeviceState, LoginOptions, Platform, PlatformRng, RecoveryCode,
+    RegisterOptions, Session, SessionRequest, WriteOptions, WriteReceipt,
 };
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
@@ -274,8 +274,9 @@ impl Workload {
         let WriteReceipt { version, recovery_code, .. } = match action {
             Action::Login { password } => {
                 let request = SessionRequest::default();
-                let session =
-                    client.login(username, &format_password(password), &request, device).await?;
+                let session = client
+                    .login(username, &format_password(password), &request, LoginOptions { device })
+                    .await?;
                 let outcome = match self.verify_session(client, &session) {
                     true => Outcome::Ok { version: session.certified.statement.generation },
                     false => Outcome::Invalid,
@@ -283,21 +284,34 @@ impl Workload {
                 return Ok((outcome, None));
             }
             Action::Register { new_password } => {
-                client.register(username, &format_password(new_password), None, device).await?
+                client
+                    .register(
+                        username,
+                        &format_password(new_password),
+                        RegisterOptions { device, ..Default::default() },
+                    )
+                    .await?
             }
             Action::Change { password, new_password } => {
                 let (password, new_password) =
                     (format_password(password), format_password(new_password));
-                client.change_password(username, &password, &new_password, device).await?
+                client
+                    .change_password(username, &password, &new_password, WriteOptions { device })
+                    .await?
             }
             Action::Reset { recovery_code, new_password } => {
                 let recovery_code = self.accounts[account].lock().get_recovery_code(recovery_code);
                 client
-                    .reset(username, &recovery_code, &format_password(new_password), device)
+                    .reset(
+                        username,
+                        &recovery_code,
+                        &format_password(new_password),
+                        WriteOptions { device },
+                    )
                     .await?
             }
             Action::Delete { password } => {
-                client.delete(username, &format_password(password), device).await?
+                client.delete(username, &format_password(password), WriteOptions { device }).await?
             }
             Action::Guess => unreachable!("run_guess sends guesses"),
         };

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpass_fixtures::{check_encoding, get_path, is_updating};
-use splitpass_protocol::client::{ClientError, DeviceState, RecoveryCode, SessionRequest};
+use splitpass_protocol::client::{
+    ClientError, DeviceState, LoginOptions, RecoveryCode, SessionRequest, WriteOptions,
+};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorKeys};
 use splitpass_protocol::message::{FinishPayload, Reply, Request};
 use splitpass_protocol::node::{
@@ -74,16 +76,23 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
         simulation.wait_until_ready().await;
         for subset in &SUBSETS {
             let client = simulation.create_client_for(subset);
-            let result = client.login("alice", PASSWORD, &request, None).await;
+            let result = client.login("alice", PASSWORD, &request, Default::default()).await;
             assert!(matches!(result, Err(ClientError::Throttled { .. })), "{result:?}");
-            client.login("alice", PASSWORD, &request, Some(&mut device)).await.unwrap();
+            client
+                .login("alice", PASSWORD, &request, LoginOptions { device: Some(&mut device) })
+                .await
+                .unwrap();
         }
         simulation.network.heal();
         let client = simulation.create_client();
         let recovery_code = RecoveryCode::parse(&read_text("recovery-code")).unwrap();
-        let receipt = client.reset("alice", &recovery_code, "new password", None).await;
+        let receipt =
+            client.reset("alice", &recovery_code, "new password", Default::default()).await;
         assert_eq!(receipt.unwrap().version, 3);
-        assert_eq!(client.register("deleted", PASSWORD, None, None).await.unwrap().version, 3);
+        assert_eq!(
+            client.register("deleted", PASSWORD, Default::default()).await.unwrap().version,
+            3
+        );
     });
 }
 
@@ -99,16 +108,24 @@ fn write_cluster(directory: &Path) {
     simulation.block_on(async {
         let (client, request) = (simulation.create_client(), SessionRequest::default());
         let mut device = DeviceState::default();
-        let receipt = client.register("alice", "old password", None, None).await.unwrap();
+        let receipt = client.register("alice", "old password", Default::default()).await.unwrap();
         write_file("recovery-code", receipt.recovery_code.unwrap().expose_text().as_bytes());
-        client.change_password("alice", "old password", PASSWORD, Some(&mut device)).await.unwrap();
+        client
+            .change_password(
+                "alice",
+                "old password",
+                PASSWORD,
+                WriteOptions { device: Some(&mut device) },
+            )
+            .await
+            .unwrap();
         write_file("device", &device.encode());
-        let session = client.login("alice", PASSWORD, &request, None).await.unwrap();
+        let session = client.login("alice", PASSWORD, &request, Default::default()).await.unwrap();
         write_file("token.json", &serde_json::to_vec(&session.encode_token()).unwrap());
-        client.register("deleted", PASSWORD, None, None).await.unwrap();
-        client.delete("deleted", PASSWORD, None).await.unwrap();
+        client.register("deleted", PASSWORD, Default::default()).await.unwrap();
+        client.delete("deleted", PASSWORD, Default::default()).await.unwrap();
         for _ in 0..simulation.get_cluster().get_settings().guess_limit {
-            client.login("alice", "wrong", &request, None).await.unwrap_err();
+            client.login("alice", "wrong", &request, Default::default()).await.unwrap_err();
         }
         simulation.sleep(Duration::from_secs(5)).await;
     });

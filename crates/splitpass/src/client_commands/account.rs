@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use splitpass_client::{Client, Grant, RecoveryCode, SessionRequest, WriteReceipt};
+use splitpass_client::{
+    Client, Grant, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest, WriteOptions,
+    WriteReceipt,
+};
 use splitpass_crypto::Element;
 use splitpass_protocol::Nonce;
 use splitpass_protocol::cluster::Settings;
@@ -68,7 +71,9 @@ pub(super) async fn register(
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_new_secret("new password")?;
     let device = Some(&mut device.state);
-    let receipt = client.register(&account.username, &password, grant.as_ref(), device).await?;
+    let receipt = client
+        .register(&account.username, &password, RegisterOptions { grant: grant.as_ref(), device })
+        .await?;
     Ok(report_write("Registered the account.", &receipt))
 }
 
@@ -90,7 +95,8 @@ pub(super) async fn log_in(
         application_key: arguments.application_public_key,
     };
     let device = Some(&mut device.state);
-    let session = client.login(&account.username, &password, &request, device).await?;
+    let session =
+        client.login(&account.username, &password, &request, LoginOptions { device }).await?;
 
     let session_key = hex::encode(session.session_key.expose_secret());
     let operators @ [first, second, third] = session.get_operators();
@@ -116,7 +122,8 @@ pub(super) async fn change_password(
     let (old, new) =
         (reader.read_secret("current password")?, reader.read_new_secret("new password")?);
     let device = Some(&mut device.state);
-    let receipt = client.change_password(&account.username, &old, &new, device).await?;
+    let receipt =
+        client.change_password(&account.username, &old, &new, WriteOptions { device }).await?;
     Ok(report_write("Changed the password.", &receipt))
 }
 
@@ -128,8 +135,14 @@ pub(super) async fn reset_password(
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     let code = RecoveryCode::parse(&reader.read_secret("recovery code")?)?;
     let password = reader.read_new_secret("new password")?;
-    let receipt =
-        client.reset(&account.username, &code, &password, Some(&mut device.state)).await?;
+    let receipt = client
+        .reset(
+            &account.username,
+            &code,
+            &password,
+            WriteOptions { device: Some(&mut device.state) },
+        )
+        .await?;
     Ok(report_write("Reset the password.", &receipt))
 }
 
@@ -140,7 +153,9 @@ pub(super) async fn delete_account(
 ) -> anyhow::Result<Report> {
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_secret("password")?;
-    let receipt = client.delete(&account.username, &password, Some(&mut device.state)).await?;
+    let receipt = client
+        .delete(&account.username, &password, WriteOptions { device: Some(&mut device.state) })
+        .await?;
     Ok(report_write("Deleted the account.", &receipt))
 }
 

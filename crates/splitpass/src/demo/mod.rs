@@ -82,7 +82,7 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
     let client = create_client(Arc::clone(&cluster), config);
 
     println!("2. {USERNAME} registers with {PASSWORD:?}. No operator sees the password.");
-    let receipt = client.register(USERNAME, PASSWORD, None, None).await?;
+    let receipt = client.register(USERNAME, PASSWORD, Default::default()).await?;
     println!("   three operators have stored version {}", receipt.version);
 
     println!("3. {USERNAME} logs in, and an application verifies the token.");
@@ -107,7 +107,8 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
     println!("7. All five run again. {USERNAME} changes the password to {NEW_PASSWORD:?}.");
     signal_nodes(&mut nodes[..3], Signal::CONT)?;
     nodes.iter_mut().try_for_each(|node| node.wait_until_ready(Duration::from_secs(60)))?;
-    let receipt = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None).await?;
+    let receipt =
+        client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()).await?;
     println!("   three operators have stored version {}", receipt.version);
 
     println!("8. The old password is rejected, and the new one works.");
@@ -119,7 +120,7 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
 }
 
 async fn log_in(client: &Client, password: &str) -> Result<Session, ClientError> {
-    client.login(USERNAME, password, &SessionRequest::default(), None).await
+    client.login(USERNAME, password, &SessionRequest::default(), Default::default()).await
 }
 
 async fn expect_login(client: &Client, password: &str) -> Result<Session> {

@@ -91,15 +91,17 @@ async fn run_operations(
     let build_password = |generation: u64| format!("background password {generation}");
     let (request, mut generation) = (SessionRequest::default(), 0);
     get_client()
-        .register(username, &build_password(0), None, None)
+        .register(username, &build_password(0), Default::default())
         .await
         .context("registration")?;
     while !state.is_stopped.load(SeqCst) {
         let password = build_password(generation);
         for _ in 0..LOGINS_PER_CHANGE {
             let client = get_client();
-            let session =
-                client.login(username, &password, &request, None).await.context("login")?;
+            let session = client
+                .login(username, &password, &request, Default::default())
+                .await
+                .context("login")?;
             let verified = OfflineVerifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
                 .verify(
                 &session.encode_token(),
@@ -113,7 +115,12 @@ async fn run_operations(
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         match get_client()
-            .change_password(username, &password, &build_password(generation + 1), None)
+            .change_password(
+                username,
+                &password,
+                &build_password(generation + 1),
+                Default::default(),
+            )
             .await
         {
             Ok(_) => generation += 1,

@@ -113,7 +113,14 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
         let expiry = Timestamp::from(std::time::SystemTime::now()) + 10 * TIMEOUT;
         let grant = Grant::issue(&cluster_id, &name, &key, expiry, &mut rand::rng());
         crasher.schedule_crash(point);
-        client.register(username, "first password", Some(&grant), None).await.unwrap();
+        client
+            .register(
+                username,
+                "first password",
+                RegisterOptions { grant: Some(&grant), ..Default::default() },
+            )
+            .await
+            .unwrap();
 
         let code = RecoveryCode::generate(&mut rand::rng());
         let reset_key = code.derive_key(&name.derive_account(&cluster_id)).get_public_key();
@@ -124,8 +131,11 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
             });
         }
         crasher.schedule_crash(point);
-        assert_eq!(client.reset(username, &code, PASSWORD, None).await.unwrap().version, 2);
-        let repetition = client.reset(username, &code, "third password", None).await;
+        assert_eq!(
+            client.reset(username, &code, PASSWORD, Default::default()).await.unwrap().version,
+            2
+        );
+        let repetition = client.reset(username, &code, "third password", Default::default()).await;
         assert_eq!(repetition, Err(ClientError::InvalidCredentials));
 
         for step in ["prepare", "activate"] {
@@ -134,8 +144,10 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
         client.update_cluster().await;
         crasher.schedule_crash(point);
         let log_in = async || {
-            let session =
-                client.login(username, PASSWORD, &Default::default(), None).await.unwrap();
+            let session = client
+                .login(username, PASSWORD, &Default::default(), Default::default())
+                .await
+                .unwrap();
             client.wait_until_idle().await;
             session.certified
         };
@@ -154,19 +166,27 @@ async fn each_write_takes_effect_once_when_all_nodes_crash_midway_and_one_stays_
     for (username, point) in CRASH_CASES {
         let schedule_crash = || crasher.schedule_crash(point);
         let get_version = async |password| {
-            let session = client.login(username, password, &Default::default(), None).await;
+            let session =
+                client.login(username, password, &Default::default(), Default::default()).await;
             session.map(|session| session.certified.statement.version)
         };
         schedule_crash();
-        let code = client.register(username, PASSWORD, None, None).await.unwrap().recovery_code;
+        let code =
+            client.register(username, PASSWORD, Default::default()).await.unwrap().recovery_code;
         schedule_crash();
-        client.change_password(username, PASSWORD, "second password", None).await.unwrap();
+        client
+            .change_password(username, PASSWORD, "second password", Default::default())
+            .await
+            .unwrap();
         assert_eq!(get_version("second password").await, Ok(2));
         schedule_crash();
-        client.reset(username, &code.unwrap(), "third password", None).await.unwrap();
+        client.reset(username, &code.unwrap(), "third password", Default::default()).await.unwrap();
         assert_eq!(get_version("third password").await, Ok(3));
         schedule_crash();
-        assert_eq!(client.delete(username, "third password", None).await.unwrap().version, 4);
+        assert_eq!(
+            client.delete(username, "third password", Default::default()).await.unwrap().version,
+            4
+        );
         assert_eq!(get_version("third password").await, Err(ClientError::InvalidCredentials));
     }
 }
@@ -250,7 +270,7 @@ async fn example_migrates_users_from_bcrypt_at_their_next_login() {
     assert_eq!(log_in("weak").await, Ok(()));
 
     // A hash that a crash left behind does not revive the old password.
-    client.change_password("alice", "weak", PASSWORD, None).await.unwrap();
+    client.change_password("alice", "weak", PASSWORD, Default::default()).await.unwrap();
     restore_database();
     assert_eq!(log_in("weak").await, Err(ClientError::InvalidCredentials));
     assert_eq!(log_in(PASSWORD).await, Ok(()));

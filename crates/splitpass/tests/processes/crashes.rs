@@ -242,7 +242,7 @@ async fn the_rate_limit_bounds_a_flood_of_the_attempt_log_before_and_after_a_cra
 
         // The other three operators serve the limited address.
         cluster.login("alice", PASSWORD).assert_result("ok");
-        client.login("alice", PASSWORD, &Default::default(), None).await.unwrap();
+        client.login("alice", PASSWORD, &Default::default(), Default::default()).await.unwrap();
         cluster.kill_node(1, 1);
         cluster.start_node(1, 1);
     }

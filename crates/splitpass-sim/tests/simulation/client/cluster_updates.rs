@@ -77,7 +77,9 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
         let latency = Duration::from_millis(3 * u64::from(operator));
         fixture.get_disk(get_name(operator)).set_sync_latency(latency);
     }
-    fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+    fixture
+        .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
+        .unwrap();
     // Two credentials, ten subsets in the first login, and two in the second.
     assert_eq!(stretch_count.load(Ordering::Relaxed), 14);
 }
@@ -102,7 +104,9 @@ fn begin_delayed_refresh(seed: u64) -> Fixture {
 fn refresh_that_a_change_overtakes_costs_no_attempt() {
     let fixture = begin_delayed_refresh(7);
     let client = fixture.create_client();
-    fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+    fixture
+        .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
+        .unwrap();
     fixture.block_on(fixture.client.wait_until_idle());
     assert_eq!([1, 2, 3, 4, 5].map(|operator| fixture.count_attempts(operator)), [0; 5]);
 }
@@ -121,7 +125,8 @@ fn guess_that_is_repeated_across_a_refresh_is_one_attempt_and_across_a_change_tw
     let (second_tag, attempt_count) = evaluate();
     assert_ne!(first_tag, second_tag);
     assert_eq!(attempt_count, 1);
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
     assert_eq!(evaluate().1, 2);
 }
@@ -130,7 +135,8 @@ fn guess_that_is_repeated_across_a_refresh_is_one_attempt_and_across_a_change_tw
 fn change_is_never_sealed_to_retired_keys() {
     let fixture = Fixture::new(1);
     fixture.rotate_keys();
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
     assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
     fixture.log_in(NEW_PASSWORD).0.unwrap();
@@ -149,7 +155,7 @@ fn updates_that_one_operator_shows_only_to_a_client_hide_no_rotation_and_block_n
         let config = Simulation::build_client_config(&OperatorIndex::ALL);
         let client = Client::new(forked, fixture.create_client_driver(), config);
         fixture.rotate_keys();
-        let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+        let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
         assert!(fixture.block_on(change).is_ok(), "{update_count} updates");
         assert_eq!(list_written_key_epochs(&fixture), [[1, 1, 1, 1, 0]]);
     }
@@ -195,7 +201,8 @@ fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_down
         }
     });
     (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
     assert_eq!(fixture.list_receivers(|request| *request == Request::GetCluster).len(), 2);
     assert_eq!(fixture.client.get_cluster().get_digest(), cluster.get_digest());
@@ -207,7 +214,11 @@ fn requests_go_to_each_operators_owner_of_the_account() {
     let fixture = Fixture::with_config(4, config);
     for index in 0..8 {
         fixture
-            .block_on(fixture.client.register(&format!("user{index}"), PASSWORD, None, None))
+            .block_on(fixture.client.register(
+                &format!("user{index}"),
+                PASSWORD,
+                Default::default(),
+            ))
             .unwrap();
     }
     let (cluster, requests) = (fixture.get_cluster(), fixture.requests.lock());
@@ -224,7 +235,7 @@ fn refreshes_after_a_rotation_are_limited_whatever_the_login_rate() {
     let fixture = Fixture::new(5);
     let usernames: Vec<_> = (0..100).map(|index| format!("user{index}")).collect();
     let registrations =
-        usernames.iter().map(|it| fixture.client.register(it, PASSWORD, None, None));
+        usernames.iter().map(|it| fixture.client.register(it, PASSWORD, Default::default()));
     fixture.block_on(try_join_all(registrations)).unwrap();
     fixture.rotate_keys();
     // No refresh arrives, so every login finds an outdated credential.
@@ -240,7 +251,10 @@ fn refreshes_after_a_rotation_are_limited_whatever_the_login_rate() {
         let log_in = async |index: u32| {
             fixture.sleep(index * SECOND / LOGIN_RATE).await;
             let username = &usernames[index as usize % usernames.len()];
-            fixture.create_client().login(username, PASSWORD, &Default::default(), None).await
+            fixture
+                .create_client()
+                .login(username, PASSWORD, &Default::default(), Default::default())
+                .await
         };
         let previous_count = count_refreshes();
         fixture.block_on(try_join_all((0..LOGIN_RATE).map(log_in))).unwrap();

@@ -8,10 +8,11 @@ use super::*;
 /// Registers `password` under a new name, and returns whether each of `attempts` logs in.
 fn try_passwords<const N: usize>(password: &str, attempts: [&str; N]) -> [bool; N] {
     let fixture = Fixture::new(0);
-    fixture.block_on(fixture.client.register("Bob", password, None, None)).unwrap();
+    fixture.block_on(fixture.client.register("Bob", password, Default::default())).unwrap();
     attempts.map(|attempt| {
         let request = SessionRequest::default();
-        let result = fixture.block_on(fixture.client.login("BOB", attempt, &request, None));
+        let result =
+            fixture.block_on(fixture.client.login("BOB", attempt, &request, Default::default()));
         result.map_err(|error| assert_eq!(error, ClientError::InvalidCredentials)).is_ok()
     })
 }
@@ -35,11 +36,21 @@ fn policy_applies_only_when_setting_a_password() {
     let fixture = Fixture::new(1);
     let policy = PasswordPolicy { minimum_length: 20, ..PasswordPolicy::default() };
     let client = fixture.configure_client(|config| config.password_policy = policy);
-    let result = fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None));
+    let result = fixture.block_on(client.change_password(
+        USERNAME,
+        PASSWORD,
+        NEW_PASSWORD,
+        Default::default(),
+    ));
     assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 20 }.into()));
     fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
     fixture
-        .block_on(client.change_password(USERNAME, PASSWORD, &"\u{e9}".repeat(256), None))
+        .block_on(client.change_password(
+            USERNAME,
+            PASSWORD,
+            &"\u{e9}".repeat(256),
+            Default::default(),
+        ))
         .unwrap();
 }
 
@@ -49,9 +60,9 @@ fn clusters_minimum_length_overrides_a_lower_one() {
     config.settings.min_password_length = 15;
     let fixture = Fixture::with_config(2, config);
     let client = fixture.client.with_config(ClientConfig::default());
-    let result = fixture.block_on(client.register("bob", NEW_PASSWORD, None, None));
+    let result = fixture.block_on(client.register("bob", NEW_PASSWORD, Default::default()));
     assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
-    let result = fixture.block_on(client.register("bob", "short", None, None));
+    let result = fixture.block_on(client.register("bob", "short", Default::default()));
     assert_eq!(result, Err(InputError::PasswordTooShort { minimum_length: 15 }.into()));
 }
 
@@ -70,15 +81,23 @@ fn publish_minimum_length(fixture: &Fixture, min_password_length: u16) {
 fn raised_minimum_length_applies_to_the_first_write_of_an_outdated_client() {
     for command in ["register", "change", "reset"] {
         let fixture = Fixture::new(4);
-        let receipt = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None));
+        let receipt =
+            fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
         let recovery_code = receipt.unwrap().recovery_code.unwrap();
         fixture.block_on(fixture.client.wait_until_idle());
         publish_minimum_length(&fixture, 12);
         let client = fixture.client.with_config(ClientConfig::default());
         let set_password = |password| match command {
-            "register" => fixture.block_on(client.register("carol", password, None, None)),
-            "change" => fixture.block_on(client.change_password("bob", PASSWORD, password, None)),
-            _ => fixture.block_on(client.reset("bob", &recovery_code, password, None)),
+            "register" => fixture.block_on(client.register("carol", password, Default::default())),
+            "change" => fixture.block_on(client.change_password(
+                "bob",
+                PASSWORD,
+                password,
+                Default::default(),
+            )),
+            _ => {
+                fixture.block_on(client.reset("bob", &recovery_code, password, Default::default()))
+            }
         };
         assert_eq!(client.get_cluster().get_settings().min_password_length, 8);
         fixture.requests.lock().clear();
@@ -100,7 +119,7 @@ fn lowered_minimum_length_applies_to_the_first_write_and_no_request_reveals_the_
         publish_minimum_length(&fixture, 10);
         let client = fixture.client.with_config(ClientConfig::default());
         assert_eq!(client.get_cluster().get_settings().min_password_length, 15);
-        fixture.block_on(client.register("bob", password, None, None)).unwrap();
+        fixture.block_on(client.register("bob", password, Default::default())).unwrap();
         let requests = fixture.requests.lock();
         requests.iter().map(|(name, it)| (*name, std::mem::discriminant(it))).collect::<Vec<_>>()
     };
@@ -133,14 +152,16 @@ fn invalid_input_is_refused_before_any_request() {
     ] {
         let request = SessionRequest::default();
         let errors = [
-            fixture.block_on(client.login(username, password, &request, None)).unwrap_err(),
-            fixture.block_on(client.register(username, password, None, None)).unwrap_err(),
-            fixture.block_on(client.delete(username, password, None)).unwrap_err(),
+            fixture
+                .block_on(client.login(username, password, &request, Default::default()))
+                .unwrap_err(),
+            fixture.block_on(client.register(username, password, Default::default())).unwrap_err(),
+            fixture.block_on(client.delete(username, password, Default::default())).unwrap_err(),
         ];
         assert_eq!(errors, [(); 3].map(|()| expected.clone().into()));
     }
     let request = SessionRequest { audience: "unlisted".to_owned(), ..SessionRequest::default() };
-    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, None));
+    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default()));
     assert_eq!(result.unwrap_err(), InputError::UnknownAudience(request.audience).into());
     let result = fixture.log_in_with(&fixture.create_client_through(&[1, 2]), PASSWORD, None).0;
     assert!(matches!(result, Err(ClientError::Unavailable(_))));

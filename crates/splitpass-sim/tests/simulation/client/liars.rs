@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::join;
 use splitpass_crypto::{Argon2Profile, OprfOutput, SigningKey};
 use splitpass_protocol::Epochs;
-use splitpass_protocol::client::Platform;
+use splitpass_protocol::client::{LoginOptions, Platform};
 use splitpass_protocol::message::WriteOutcome;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
@@ -53,7 +53,7 @@ fn run_with_late_honest_quorum<T>(fixture: &Fixture, future: impl Future<Output 
 fn login_completes_after_a_subset_search_that_outlasts_the_timeout() {
     let fixture = Fixture::new(0);
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
-    let login = client.login(USERNAME, PASSWORD, &request, None);
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
     run_with_late_honest_quorum(&fixture, login).unwrap();
 }
 
@@ -61,7 +61,7 @@ fn login_completes_after_a_subset_search_that_outlasts_the_timeout() {
 fn change_completes_after_a_subset_search_that_outlasts_the_timeout() {
     let fixture = Fixture::new(1);
     let client = create_slow_client(&fixture, TIMEOUT);
-    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     assert_eq!(run_with_late_honest_quorum(&fixture, change).unwrap().version, 2);
 }
 
@@ -81,7 +81,7 @@ fn change_that_deals_again_completes_after_a_second_search_that_outlasts_the_tim
     let client = create_client_with_stretch(&fixture, TIMEOUT, Duration::from_millis(1100));
     fixture.rotate_keys();
     install_fast_liars(&fixture);
-    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     assert_eq!(fixture.block_on(change).unwrap().version, 2);
 }
 
@@ -101,7 +101,7 @@ fn second_search_extends_the_timeout_although_the_first_did_not() {
         delay_if(is_second_login && operator == 5, delay)
     };
     fixture.intercept(get_delay, corrupt_evaluations(2));
-    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     let (result, duration) = fixture.measure(change);
     assert_eq!(result.unwrap().version, 2);
     assert!(duration > TIMEOUT + STRETCH_DURATION, "{duration:?}");
@@ -137,7 +137,8 @@ fn repeated_aborts_extend_the_timeout_at_most_three_times() {
         };
         response.map(move |(result, ())| result.map(edit_reply)).boxed()
     });
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     let (result, duration) = fixture.measure(change);
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
     // The logins at about 8.7, 10.9 and 13 s each leave 3 s. The one at 15.2 s does not.
@@ -170,8 +171,8 @@ fn restart_between_the_rounds_leaves_no_entry_while_two_operators_throttle() {
     Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::FalseThrottling).install();
     let restart = restart_between_rounds(&fixture, 1);
     let request = SessionRequest::default();
-    let (result, ()) =
-        fixture.block_on(join(client.login(USERNAME, PASSWORD, &request, None), restart));
+    let (result, ()) = fixture
+        .block_on(join(client.login(USERNAME, PASSWORD, &request, Default::default()), restart));
     assert_eq!(result.unwrap().get_operators().map(u8::from), [3, 4, 5]);
     assert_eq!(fixture.count_attempts(5), 0);
 }
@@ -192,7 +193,8 @@ fn crash_between_the_rounds_does_not_keep_a_throttled_login_from_trying_its_next
 
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
     let crash = fixture.sleep(STRETCH_DURATION / 2).map(|()| fixture.crash(get_name(5)));
-    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login =
+        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
     fixture.block_on(join(login, crash)).0.unwrap();
 }
 
@@ -216,7 +218,8 @@ fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
     let previous_count = fixture.count_attempts(5);
 
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
-    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login =
+        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
     let restart = restart_between_rounds(&fixture, previous_count + 1);
     fixture.block_on(join(login, restart)).0.unwrap();
     assert_eq!(fixture.count_attempts(5), previous_count);

@@ -231,8 +231,8 @@ fn change_between_the_rounds_is_followed_by_a_new_start() {
         });
         let (client, request) = (&fixture.client, SessionRequest::default());
         let (login, change) = fixture.block_on(futures::future::join(
-            client.login(USERNAME, PASSWORD, &request, None),
-            client.change_password(USERNAME, PASSWORD, new_password, None),
+            client.login(USERNAME, PASSWORD, &request, Default::default()),
+            client.change_password(USERNAME, PASSWORD, new_password, Default::default()),
         ));
         change.unwrap();
         let expected = if is_ok { Ok(2) } else { Err(ClientError::InvalidCredentials) };
@@ -387,14 +387,16 @@ fn liar_and_a_slow_sync_do_not_turn_the_password_into_a_wrong_one() {
         fixture.crash(get_name(5));
         fixture.partition(&[get_name(4)]);
         let client = fixture.create_client_through(&[1, 2, 3]);
-        fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+        fixture
+            .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
+            .unwrap();
         fixture.edit_replies(corrupt_evaluations(1));
         let heal = async {
             fixture.sleep(3 * SECOND).await;
             fixture.network.heal();
         };
         let request = SessionRequest::default();
-        let login = fixture.client.login(USERNAME, NEW_PASSWORD, &request, None);
+        let login = fixture.client.login(USERNAME, NEW_PASSWORD, &request, Default::default());
         let (result, ()) = fixture.block_on(futures::future::join(login, heal));
         assert!(result.unwrap().get_operators().contains(&get_name(4).operator));
     }
@@ -419,7 +421,8 @@ fn start_that_arrives_after_its_change_is_committed_costs_no_attempt() {
     fixture.delay_requests(|operator, request| {
         delay_if(operator == 5 && matches!(request, Request::Start(_)), SECOND / 4)
     });
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
     fixture.advance_time(TIMEOUT);
     assert_eq!(fixture.count_attempts(5), 0);
@@ -431,7 +434,8 @@ fn duplicate_start_of_a_completed_login_costs_no_attempt_at_a_later_version() {
         let fixture = Fixture::new(22);
         fixture.log_in(PASSWORD).0.unwrap();
         let start = StartRequest { claim_reservation, ..fixture.list_starts().remove(0) };
-        let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+        let change =
+            fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
         fixture.block_on(change).unwrap();
         fixture.advance_time(SECOND);
         let node = fixture.get_node(get_name(1));

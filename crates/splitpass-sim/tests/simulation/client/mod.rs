@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use splitpass_protocol::client::{
-    Client, ClientConfig, ClientError, DeviceState, Session, SessionRequest,
+    Client, ClientConfig, ClientError, DeviceState, LoginOptions, Session, SessionRequest,
 };
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Evaluation, Reply, Request, Response, StartRequest};
@@ -59,7 +59,7 @@ impl Fixture {
         let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
         simulation.network.set_conditions(conditions);
         let client = simulation.create_client();
-        simulation.block_on(client.register(USERNAME, PASSWORD, None, None)).unwrap();
+        simulation.block_on(client.register(USERNAME, PASSWORD, Default::default())).unwrap();
         let fixture = Self { simulation, client, requests: Arc::default() };
         fixture.advance_time(SECOND);
         fixture.intercept(|_, _| Duration::ZERO, |_, _| {});
@@ -118,7 +118,12 @@ impl Fixture {
         password: &str,
         device: Option<&mut DeviceState>,
     ) -> (Result<Session, ClientError>, Duration) {
-        self.measure(client.login(USERNAME, password, &SessionRequest::default(), device))
+        self.measure(client.login(
+            USERNAME,
+            password,
+            &SessionRequest::default(),
+            LoginOptions { device },
+        ))
     }
 
     fn create_client_through(&self, operators: &[u8]) -> Client {

@@ -30,8 +30,9 @@ fn verify_login(
     let application_key = Some(key.get_public_key());
     let request =
         SessionRequest { audience: "shop".to_owned(), nonce: Some(nonce), application_key };
-    let session =
-        fixture.block_on(fixture.client.login(USERNAME, PASSWORD, &request, None)).unwrap();
+    let session = fixture
+        .block_on(fixture.client.login(USERNAME, PASSWORD, &request, Default::default()))
+        .unwrap();
     let session_key = session.session_key.clone();
     let mut presentation = Presentation {
         verifier: OfflineVerifier::new(fixture.get_cluster(), "shop"),
@@ -115,7 +116,9 @@ fn revocation_check_fails_closed() {
     fixture.delay_requests(|operator, _| delay_if(operator >= 3, NEVER));
     assert!(matches!(check(), Err(ClientError::Unavailable(_))));
     fixture.delay_requests(|operator, _| delay_if(operator >= 4, NEVER));
-    fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None)).unwrap();
+    fixture
+        .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
+        .unwrap();
     assert_eq!(check(), Err(ClientError::InvalidCredentials));
 }
 

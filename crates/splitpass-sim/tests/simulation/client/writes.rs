@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use splitpass_protocol::client::WriteReceipt;
+use splitpass_protocol::client::{WriteOptions, WriteReceipt};
 use splitpass_protocol::message::{Refusal, WriteOutcome};
 
 use super::*;
@@ -15,7 +15,12 @@ fn change_password(
     fixture: &Fixture,
     device: Option<&mut DeviceState>,
 ) -> Result<WriteReceipt, ClientError> {
-    fixture.block_on(fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, device))
+    fixture.block_on(fixture.client.change_password(
+        USERNAME,
+        PASSWORD,
+        NEW_PASSWORD,
+        WriteOptions { device },
+    ))
 }
 
 /// Lets only operators 1 and 2 acknowledge writes.
@@ -30,9 +35,10 @@ fn withhold_acknowledgements(fixture: &Fixture) {
 #[test]
 fn new_password_is_never_sent_for_evaluation() {
     let fixture = Fixture::new(0);
-    let receipt = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None)).unwrap();
+    let receipt =
+        fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default())).unwrap();
     let code = receipt.recovery_code.unwrap();
-    fixture.block_on(fixture.client.reset("bob", &code, NEW_PASSWORD, None)).unwrap();
+    fixture.block_on(fixture.client.reset("bob", &code, NEW_PASSWORD, Default::default())).unwrap();
     assert!(fixture.list_starts().is_empty());
     change_password(&fixture, None).unwrap();
     assert_eq!(fixture.list_starts().len(), 5, "one login, with the old password");
@@ -42,12 +48,12 @@ fn new_password_is_never_sent_for_evaluation() {
 fn two_acknowledgements_are_an_unknown_outcome_that_keeps_the_recovery_code() {
     let fixture = Fixture::new(1);
     withhold_acknowledgements(&fixture);
-    let result = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None));
+    let result = fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
     let Err(ClientError::OutcomeUnknown { recovery_code: Some(code), .. }) = result else {
         panic!("{result:?}");
     };
     fixture.edit_replies(|_, _| {});
-    fixture.block_on(fixture.client.reset("bob", &code, NEW_PASSWORD, None)).unwrap();
+    fixture.block_on(fixture.client.reset("bob", &code, NEW_PASSWORD, Default::default())).unwrap();
 }
 
 #[test]
@@ -89,7 +95,12 @@ fn acknowledgement_of_a_fenced_operator_does_not_count() {
         }
     });
     let client = fixture.create_client_through(&[1, 2, 3]);
-    let result = fixture.block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None));
+    let result = fixture.block_on(client.change_password(
+        USERNAME,
+        PASSWORD,
+        NEW_PASSWORD,
+        Default::default(),
+    ));
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
 
@@ -122,7 +133,8 @@ fn write_that_reached_nobody_is_unavailable() {
         assert!(fixture.wait_until(SECOND, || signature_count.load(Ordering::Relaxed) == 5).await);
         (1..=5).for_each(|operator| fixture.crash(get_name(operator)));
     };
-    let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, None);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     let (result, ()) = fixture.block_on(futures::future::join(change, crash_all));
     assert!(!fixture.list_receivers(is_write).is_empty());
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
@@ -142,7 +154,7 @@ fn two_invalid_signatures_or_false_refusals_do_not_block_a_registration() {
                 _ => {}
             },
         );
-        fixture.block_on(fixture.client.register(username, PASSWORD, None, None)).unwrap();
+        fixture.block_on(fixture.client.register(username, PASSWORD, Default::default())).unwrap();
     }
 }
 
@@ -156,8 +168,10 @@ fn writes_succeed_with_a_wrong_clock() {
             Client::new(fixture.get_cluster(), driver, ClientConfig::default())
         };
         let username = format!("user{index}");
-        fixture.block_on(create_client().register(&username, PASSWORD, None, None)).unwrap();
-        fixture.block_on(create_client().delete(&username, PASSWORD, None)).unwrap();
+        fixture
+            .block_on(create_client().register(&username, PASSWORD, Default::default()))
+            .unwrap();
+        fixture.block_on(create_client().delete(&username, PASSWORD, Default::default())).unwrap();
     }
 }
 
@@ -184,13 +198,14 @@ fn two_operators_neither_revoke_nor_revive_a_session() {
 fn stale_operators_alone_refuse_no_registration_or_reset() {
     let fixture = Fixture::new(10);
     fixture.partition(&[get_name(4), get_name(5)]);
-    fixture.block_on(fixture.client.delete(USERNAME, PASSWORD, None)).unwrap();
-    let receipt = fixture.block_on(fixture.client.register("bob", PASSWORD, None, None)).unwrap();
+    fixture.block_on(fixture.client.delete(USERNAME, PASSWORD, Default::default())).unwrap();
+    let receipt =
+        fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default())).unwrap();
     let (client, code) =
         (fixture.create_client_through(&[3, 4, 5]), receipt.recovery_code.unwrap());
     for result in [
-        fixture.block_on(client.register(USERNAME, PASSWORD, None, None)),
-        fixture.block_on(client.reset("bob", &code, NEW_PASSWORD, None)),
+        fixture.block_on(client.register(USERNAME, PASSWORD, Default::default())),
+        fixture.block_on(client.reset("bob", &code, NEW_PASSWORD, Default::default())),
     ] {
         assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
     }

@@ -16,9 +16,11 @@ use super::{ALL, Fixture, PASSWORD, SECOND, USERNAME};
 #[test]
 fn unsigned_confirmation_of_own_attempt_does_not_reveal_another_account() {
     let fixture = Fixture::new(1);
-    fixture.block_on(fixture.client.register("mallory", PASSWORD, None, None)).expect("free");
+    fixture
+        .block_on(fixture.client.register("mallory", PASSWORD, Default::default()))
+        .expect("free");
     let request = Default::default();
-    let login = fixture.client.login("mallory", PASSWORD, &request, None);
+    let login = fixture.client.login("mallory", PASSWORD, &request, Default::default());
     let Certified { statement, mut signatures } =
         fixture.block_on(login).expect("the password is correct").certified;
     fixture.sleep(SECOND);

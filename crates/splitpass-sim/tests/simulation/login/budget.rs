@@ -2,7 +2,9 @@
 
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::AccountId;
-use splitpass_protocol::client::{ClientError, DeviceState, build_registration};
+use splitpass_protocol::client::{
+    ClientError, DeviceState, LoginOptions, WriteOptions, build_registration,
+};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::node::write::Record;
@@ -78,10 +80,20 @@ fn reset_admits_the_resetting_device_and_no_other() {
     fixture.sleep(5 * SECOND);
     let (client, mut device) = (&fixture.client, DeviceState::default());
     fixture
-        .block_on(client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device)))
+        .block_on(client.reset(
+            USERNAME,
+            &fixture.recovery_code,
+            PASSWORD,
+            WriteOptions { device: Some(&mut device) },
+        ))
         .expect("the recovery code is correct");
     fixture
-        .block_on(client.login(USERNAME, PASSWORD, &Default::default(), Some(&mut device)))
+        .block_on(client.login(
+            USERNAME,
+            PASSWORD,
+            &Default::default(),
+            LoginOptions { device: Some(&mut device) },
+        ))
         .expect("the device holds the new device key");
     fixture.sleep(SECOND);
     for result in
@@ -97,7 +109,8 @@ fn case_variants_of_a_username_share_one_budget() {
     let fixture = Fixture::new(5);
     for username in ["alice", "Alice", "ALICE"] {
         let request = Default::default();
-        let result = fixture.block_on(fixture.client.login(username, "wrong", &request, None));
+        let result =
+            fixture.block_on(fixture.client.login(username, "wrong", &request, Default::default()));
         assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
     }
     assert_eq!(fixture.count_attempts(), [3; 5]);
@@ -241,12 +254,18 @@ fn new_device_key_admits_the_owner_at_a_stale_operator() {
     let (simulation, mut device) = (&fixture.simulation, DeviceState::default());
     fixture.add_attempts(OPEN_LIMIT);
     simulation.partition(&[ALL[0].into()]);
-    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    let reset = fixture.client.reset(
+        USERNAME,
+        &fixture.recovery_code,
+        PASSWORD,
+        WriteOptions { device: Some(&mut device) },
+    );
     fixture.block_on(reset).expect("four operators are connected");
     fixture.sleep(5 * SECOND);
     simulation.network.heal();
     let (client, request) = (simulation.create_client_for(&ALL[..3]), Default::default());
-    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login =
+        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
     fixture.block_on(login).expect("the stale operator pulls the new device key");
 }
 
@@ -257,7 +276,12 @@ fn recovery_code_admits_a_new_device() {
     let recovery_code = Some(fixture.recovery_code.clone());
     let mut device = DeviceState { recovery_code, ..DeviceState::default() };
     let request = Default::default();
-    let login = fixture.client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login = fixture.client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device) },
+    );
     fixture.block_on(login).expect("the reserved part has room");
 }
 

@@ -12,8 +12,12 @@ const USERNAMES: [&str; 3] = [USERNAME, "unknown", "deleted"];
 
 fn create_fixture(seed: u64) -> Fixture {
     let fixture = Fixture::new(seed);
-    fixture.block_on(fixture.client.register("deleted", PASSWORD, None, None)).expect("free");
-    fixture.block_on(fixture.client.delete("deleted", PASSWORD, None)).expect("correct");
+    fixture
+        .block_on(fixture.client.register("deleted", PASSWORD, Default::default()))
+        .expect("free");
+    fixture
+        .block_on(fixture.client.delete("deleted", PASSWORD, Default::default()))
+        .expect("correct");
     fixture.sleep(5 * SECOND);
     fixture
 }

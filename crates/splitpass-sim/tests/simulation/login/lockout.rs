@@ -66,7 +66,7 @@ fn logins_that_time_out_in_an_overload_leave_the_account_usable() {
     let client = fixture.client.with_config(config);
     let run_login = |_| async {
         simulation.sleep(simulation.scheduler.draw_duration(Duration::ZERO, 4 * SECOND)).await;
-        client.login(USERNAME, PASSWORD, &Default::default(), None).await.is_ok()
+        client.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await.is_ok()
     };
     let success_count =
         fixture.block_on(join_all((0..960).map(run_login))).into_iter().filter(|it| *it).count();
@@ -97,7 +97,8 @@ fn operator_with_a_full_disk_grants_no_reservation() {
     fixture.add_attempts(LIMIT / 4);
     let disk = fixture.simulation.get_disk(ALL[2].into());
     let (client, request) = (fixture.simulation.create_client_for(&ALL[..3]), Default::default());
-    let log_in = || fixture.block_on(client.login(USERNAME, PASSWORD, &request, None));
+    let log_in =
+        || fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default()));
     disk.set_failing(true);
     for _ in 0..OPEN_LIMIT {
         let result = log_in();
@@ -138,7 +139,9 @@ fn clients_that_exit_with_their_result_leave_no_entries() {
         let config = Simulation::build_client_config(&ALL);
         let client = Client::new(simulation.get_cluster(), driver.clone(), config);
         let request = Default::default();
-        fixture.block_on(client.login(USERNAME, PASSWORD, &request, None)).expect("correct");
+        fixture
+            .block_on(client.login(USERNAME, PASSWORD, &request, Default::default()))
+            .expect("correct");
         simulation.scheduler.kill(driver.process);
     }
     assert_no_entries(&fixture);

@@ -113,7 +113,8 @@ fn record_login(
         coalition.intercept(network, call)
     });
     let client = simulation.create_client_for(&ALL[..2 + honest_count]);
-    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &Default::default(), None));
+    let result =
+        fixture.block_on(client.login(USERNAME, PASSWORD, &Default::default(), Default::default()));
     assert_eq!(result.is_ok(), honest_count == 3);
     fixture.sleep(CONTEXT_LIFETIME);
     requests.lock().clone()

@@ -15,7 +15,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use splitpass_crypto::SigningKey;
-use splitpass_protocol::client::{Client, ClientError, DeviceState, RecoveryCode, Session};
+use splitpass_protocol::client::{
+    Client, ClientError, DeviceState, LoginOptions, RecoveryCode, RegisterOptions, Session,
+};
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
@@ -57,8 +59,11 @@ impl Fixture {
     fn with_config(seed: u64, config: SimulationConfig) -> Self {
         let simulation = Simulation::with_config(seed, config);
         let (client, mut device) = (simulation.create_client(), DeviceState::default());
-        let receipt =
-            simulation.block_on(client.register(USERNAME, PASSWORD, None, Some(&mut device)));
+        let receipt = simulation.block_on(client.register(
+            USERNAME,
+            PASSWORD,
+            RegisterOptions { device: Some(&mut device), ..Default::default() },
+        ));
         simulation.advance_time(SECOND);
         let cluster = simulation.get_cluster();
         Self {
@@ -86,19 +91,31 @@ impl Fixture {
 
     /// Logs in with the production client, from a new device.
     async fn login(&self, password: &str) -> Result<Session, ClientError> {
-        self.client.login(USERNAME, password, &Default::default(), None).await
+        self.client.login(USERNAME, password, &Default::default(), Default::default()).await
     }
 
     /// Logs in with the production client, from the registering device.
     async fn login_as_owner(&self) -> Result<Session, ClientError> {
         let device_key = Some(self.device_key.clone());
         let mut device = DeviceState { device_key, ..DeviceState::default() };
-        self.client.login(USERNAME, PASSWORD, &Default::default(), Some(&mut device)).await
+        self.client
+            .login(
+                USERNAME,
+                PASSWORD,
+                &Default::default(),
+                LoginOptions { device: Some(&mut device) },
+            )
+            .await
     }
 
     fn change_password(&self, new_password: &str) {
-        self.block_on(self.client.change_password(USERNAME, PASSWORD, new_password, None))
-            .expect("the old password is correct");
+        self.block_on(self.client.change_password(
+            USERNAME,
+            PASSWORD,
+            new_password,
+            Default::default(),
+        ))
+        .expect("the old password is correct");
         self.sleep(SECOND);
     }
 

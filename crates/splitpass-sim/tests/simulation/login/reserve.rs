@@ -3,7 +3,7 @@
 use futures::future::join;
 use futures::{FutureExt as _, TryFutureExt as _};
 use splitpass_crypto::{Digest, SigningKey};
-use splitpass_protocol::client::{ClientError, DeviceState};
+use splitpass_protocol::client::{ClientError, DeviceState, LoginOptions, WriteOptions};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Refusal, Reply};
 use splitpass_sim::Host;
@@ -16,7 +16,12 @@ fn replace_key_without_first_operator(fixture: &Fixture) -> DeviceState {
     let mut device = DeviceState::default();
     fixture.add_attempts(OPEN_LIMIT);
     fixture.simulation.partition(&[ALL[0].into()]);
-    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    let reset = fixture.client.reset(
+        USERNAME,
+        &fixture.recovery_code,
+        PASSWORD,
+        WriteOptions { device: Some(&mut device) },
+    );
     fixture.block_on(reset).expect("four operators are connected");
     fixture.sleep(5 * SECOND);
     device
@@ -35,7 +40,8 @@ fn log_in_while_healing(
         simulation.sleep(3 * SECOND).await;
         simulation.network.heal();
     };
-    let login = client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login =
+        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
     fixture.block_on(join(login, heal)).0.map(drop)
 }
 
@@ -60,7 +66,12 @@ fn proof_is_verified_again_if_the_key_changes_while_its_start_waits() {
     let simulation = &fixture.simulation;
     simulation.partition(&[ALL[0].into()]);
     let mut device = DeviceState::default();
-    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    let reset = fixture.client.reset(
+        USERNAME,
+        &fixture.recovery_code,
+        PASSWORD,
+        WriteOptions { device: Some(&mut device) },
+    );
     fixture.block_on(reset).expect("four operators are connected");
     // These are recent, so a start without a valid proof waits for room.
     fixture.add_attempts(OPEN_LIMIT);
@@ -101,7 +112,12 @@ fn false_version_tags_do_not_keep_the_client_from_trying_the_recovery_code() {
         ..DeviceState::default()
     };
     let request = Default::default();
-    let login = fixture.client.login(USERNAME, PASSWORD, &request, Some(&mut device));
+    let login = fixture.client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device) },
+    );
     fixture.block_on(login).expect("the recovery code is valid at three honest operators");
 }
 
@@ -121,7 +137,12 @@ fn false_proofs_from_before_a_change_do_not_fill_the_reserved_part_after_a_rebui
     fixture.add_attempts_with_false_proofs();
     let mut device =
         DeviceState { device_key: Some(fixture.device_key.clone()), ..DeviceState::default() };
-    let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, Some(&mut device));
+    let change = fixture.client.change_password(
+        USERNAME,
+        PASSWORD,
+        PASSWORD,
+        WriteOptions { device: Some(&mut device) },
+    );
     fixture.block_on(change).expect("the reserved part has room");
     fixture.sleep(SECOND);
     fixture.rebuild(ALL[0]);
@@ -137,7 +158,12 @@ fn valid_proofs_from_before_a_change_still_count_after_a_rebuild() {
     // Operator 1 admits these to the reserved part, and operators 4 and 5 to the open part.
     (0..4).for_each(|_| fixture.block_on(fixture.guess(&[ALL[0], ALL[3], ALL[4]])));
     let mut device = DeviceState::default();
-    let reset = fixture.client.reset(USERNAME, &fixture.recovery_code, PASSWORD, Some(&mut device));
+    let reset = fixture.client.reset(
+        USERNAME,
+        &fixture.recovery_code,
+        PASSWORD,
+        WriteOptions { device: Some(&mut device) },
+    );
     fixture.block_on(reset).expect("the recovery code is correct");
     fixture.rebuild(ALL[0]);
     let result = log_in_while_healing(&fixture, 3, device);

@@ -74,8 +74,16 @@ fn stale_operator_keeps_a_guess_from_before_a_reset_but_not_from_before_a_change
         fixture
             .block_on(async {
                 match is_reset {
-                    true => client.reset(USERNAME, &fixture.recovery_code, "new one!", None).await,
-                    false => client.change_password(USERNAME, PASSWORD, "new one!", None).await,
+                    true => {
+                        client
+                            .reset(USERNAME, &fixture.recovery_code, "new one!", Default::default())
+                            .await
+                    }
+                    false => {
+                        client
+                            .change_password(USERNAME, PASSWORD, "new one!", Default::default())
+                            .await
+                    }
                 }
             })
             .expect("four operators are connected");

@@ -59,20 +59,24 @@ fn start_with_account(seed: u64) -> Simulation {
 
 async fn register_account(simulation: &Simulation, username: &str) {
     let client = simulation.create_client();
-    client.register(username, OLD_PASSWORD, None, None).await.expect("the registration succeeds");
+    client
+        .register(username, OLD_PASSWORD, Default::default())
+        .await
+        .expect("the registration succeeds");
 }
 
 /// Logs in to [`USERNAME`] through `operators`, and returns the result's code.
 async fn log_in(simulation: &Simulation, operators: &[u8], password: &str) -> &'static str {
     let client = create_client(simulation, operators);
-    let result = client.login(USERNAME, password, &SessionRequest::default(), None).await;
+    let result =
+        client.login(USERNAME, password, &SessionRequest::default(), Default::default()).await;
     client.wait_until_idle().await;
     get_code(result)
 }
 
 async fn change_password(simulation: &Simulation, operators: &[u8]) -> &'static str {
     let client = create_client(simulation, operators);
-    get_code(client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, None).await)
+    get_code(client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, Default::default()).await)
 }
 
 fn get_code<T>(result: Result<T, ClientError>) -> &'static str {

@@ -40,9 +40,12 @@ fn client_learns_the_new_owners_from_any_listed_node_that_still_runs() {
         let start_time = simulation.scheduler.get_elapsed_time();
         simulation.block_on(async {
             let request = SessionRequest::default();
-            create_client().login(USERNAME, OLD_PASSWORD, &request, None).await.unwrap();
+            create_client()
+                .login(USERNAME, OLD_PASSWORD, &request, Default::default())
+                .await
+                .unwrap();
             assert!(simulation.scheduler.get_elapsed_time() - start_time < 4 * SECOND);
-            let result = create_client().register(USERNAME, NEW_PASSWORD, None, None).await;
+            let result = create_client().register(USERNAME, NEW_PASSWORD, Default::default()).await;
             assert_eq!(result, Err(ClientError::UsernameTaken));
         });
     }
@@ -76,7 +79,7 @@ fn client_asks_no_other_node_while_three_operators_reply_or_in_the_first_seconds
     // A registration of a taken name retries once, with `sync`.
     list_nodes(4).for_each(|name| simulation.crash(name));
     let client = simulation.create_client();
-    let result = simulation.block_on(client.register(USERNAME, NEW_PASSWORD, None, None));
+    let result = simulation.block_on(client.register(USERNAME, NEW_PASSWORD, Default::default()));
     assert_eq!(result, Err(ClientError::UsernameTaken));
     assert!(!requests.lock().contains(&Request::GetCluster));
 }

@@ -168,7 +168,9 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
         // The source's own logins, which every peer will confirm.
         register_account(simulation, "mallory").await;
         for _ in 0..96 {
-            let session = client.login("mallory", OLD_PASSWORD, &Default::default(), None).await;
+            let session = client
+                .login("mallory", OLD_PASSWORD, &Default::default(), Default::default())
+                .await;
             let claims = session.expect("the password is correct").certified.statement;
             // The fields of an exported entry: key, class, proof and remaining_ms.
             entries.push((claims.attempt, claims.version, 0_u8, 0_u8, u64::MAX));

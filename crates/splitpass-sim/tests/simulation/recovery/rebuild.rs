@@ -148,7 +148,8 @@ fn operator_rebuilds_after_losing_the_disks_of_all_its_nodes() {
         }
         for (username, operators) in usernames.iter().zip([[1, 2, 3], [1, 4, 5]].iter().cycle()) {
             let client = create_client(simulation, operators);
-            let result = client.login(username, OLD_PASSWORD, &Default::default(), None).await;
+            let result =
+                client.login(username, OLD_PASSWORD, &Default::default(), Default::default()).await;
             assert_eq!(get_code(result), "ok", "{username}");
         }
     });

@@ -38,15 +38,20 @@ async fn run_under_load(simulation: &Simulation, scenario: impl Future<Output = 
                 break;
             } else if (round + index) % 4 == 0 {
                 let new_password = format!("password {round}");
-                let change = client.change_password(&username, &password, &new_password, None);
+                let change =
+                    client.change_password(&username, &password, &new_password, Default::default());
                 change.await.expect("the change succeeds");
                 password = new_password;
             } else {
-                let result = client.login(&username, &password, &Default::default(), None).await;
+                let result = client
+                    .login(&username, &password, &Default::default(), Default::default())
+                    .await;
                 result.expect("the login succeeds");
             }
         }
-        let result = subset_client.login(&username, &password, &Default::default(), None).await;
+        let result = subset_client
+            .login(&username, &password, &Default::default(), Default::default())
+            .await;
         result.expect("the login through operator 1 succeeds");
     };
     let load = join_all((0..ACCOUNT_COUNT).map(use_account));

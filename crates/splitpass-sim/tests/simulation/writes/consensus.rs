@@ -59,7 +59,10 @@ fn one_of_two_competing_changes_is_acknowledged() {
     for seed in 0..8 {
         let fixture = Fixture::new(seed);
         let change = async |password| {
-            fixture.create_client().change_password(USERNAME, OLD_PASSWORD, password, None).await
+            fixture
+                .create_client()
+                .change_password(USERNAME, OLD_PASSWORD, password, Default::default())
+                .await
         };
         let winner = match fixture.block_on(join(change(NEW_PASSWORD), change(OTHER_PASSWORD))) {
             (Ok(_), Err(ClientError::Conflict | ClientError::InvalidCredentials)) => NEW_PASSWORD,
@@ -76,7 +79,7 @@ fn one_of_many_competing_registrations_is_acknowledged() {
         let fixture = Fixture::new(seed);
         let register = async |quorum: [u8; 3]| {
             let client = fixture.create_client_for(&quorum.map(get_operator));
-            client.register("bob", &format!("{quorum:?}"), None, None).await.map(|_| quorum)
+            client.register("bob", &format!("{quorum:?}"), Default::default()).await.map(|_| quorum)
         };
         let results = fixture.block_on(join_all(list_quorums().into_iter().map(register)));
         let (winners, losers): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
@@ -86,7 +89,12 @@ fn one_of_many_competing_registrations_is_acknowledged() {
         );
         let [Ok(winner)] = winners[..] else { panic!("expected one winner, got {winners:?}") };
         let (client, password) = (fixture.create_client(), format!("{winner:?}"));
-        let login = fixture.block_on(client.login("bob", &password, &Default::default(), None));
+        let login = fixture.block_on(client.login(
+            "bob",
+            &password,
+            &Default::default(),
+            Default::default(),
+        ));
         assert_eq!(login.map(drop), Ok(()));
     }
 }
@@ -154,7 +162,8 @@ fn change_by_three_operators_reaches_every_quorum() {
         let absent = ALL_OPERATORS.into_iter().filter(|operator| !quorum.contains(operator));
         absent.clone().for_each(|operator| fixture.crash(get_name(operator)));
         let client = fixture.create_client();
-        let change = client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, None);
+        let change =
+            client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, Default::default());
         assert_eq!(fixture.block_on(change).map(|receipt| receipt.version), Ok(2));
         absent.for_each(|operator| fixture.start(get_name(operator)));
         fixture.assert_password(NEW_PASSWORD);

@@ -275,7 +275,12 @@ impl Fixture {
 
     pub fn log_in(&self, operators: &[u8], password: &str) -> Result<Session, ClientError> {
         let client = create_client(self, operators);
-        self.block_on(client.login(USERNAME, password, &SessionRequest::default(), None))
+        self.block_on(client.login(
+            USERNAME,
+            password,
+            &SessionRequest::default(),
+            Default::default(),
+        ))
     }
 
     /// Asserts that every quorum accepts `expected` and rejects the other passwords of this module.

@@ -27,7 +27,7 @@ fn reset(
     code: &RecoveryCode,
     password: &str,
 ) -> Result<WriteReceipt, ClientError> {
-    fixture.block_on(fixture.create_client().reset(USERNAME, code, password, None))
+    fixture.block_on(fixture.create_client().reset(USERNAME, code, password, Default::default()))
 }
 
 fn approve(fixture: &Fixture, operators: &[u8], code: &RecoveryCode) {
@@ -88,7 +88,8 @@ fn lifecycle_works_with_any_one_operator_down() {
         let (client, first_session) = (fixture.create_client(), log_in(&fixture, OLD_PASSWORD));
         fixture.crash(get_name(absent));
 
-        let change = client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, None);
+        let change =
+            client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, Default::default());
         assert_eq!(fixture.block_on(change).map(|receipt| receipt.version), Ok(2));
         assert!(!is_current(&fixture, &first_session));
         let receipt = reset(&fixture, &fixture.recovery_code, OTHER_PASSWORD);
@@ -99,13 +100,16 @@ fn lifecycle_works_with_any_one_operator_down() {
             first_session.certified.statement.subject
         );
 
-        assert!(fixture.block_on(client.delete(USERNAME, OTHER_PASSWORD, None)).is_ok());
+        assert!(
+            fixture.block_on(client.delete(USERNAME, OTHER_PASSWORD, Default::default())).is_ok()
+        );
         assert!(!is_current(&fixture, &reset_session));
         assert_eq!(
             fixture.log_in(&ALL_OPERATORS, OTHER_PASSWORD).err(),
             Some(ClientError::InvalidCredentials)
         );
-        let registration = fixture.block_on(client.register(USERNAME, NEW_PASSWORD, None, None));
+        let registration =
+            fixture.block_on(client.register(USERNAME, NEW_PASSWORD, Default::default()));
         assert_eq!(registration.map(|receipt| receipt.version), Ok(5));
         let subject = log_in(&fixture, NEW_PASSWORD).certified.statement.subject;
         assert_ne!(subject, first_session.certified.statement.subject);
@@ -275,7 +279,11 @@ fn tombstone_survives_a_partition_and_a_restored_backup() {
     let fixture = Fixture::new(0);
     let backup = fixture.get_disk(get_name(3)).copy_image();
     fixture.partition(&[get_name(4), get_name(5)]);
-    assert!(fixture.block_on(fixture.create_client().delete(USERNAME, OLD_PASSWORD, None)).is_ok());
+    assert!(
+        fixture
+            .block_on(fixture.create_client().delete(USERNAME, OLD_PASSWORD, Default::default()))
+            .is_ok()
+    );
     fixture.replace_disk(get_name(3), backup, StoreOrigin::Suspect);
     fixture.start(get_name(3));
     assert!(fixture.log_in(&[3, 4, 5], OLD_PASSWORD).is_err());
