@@ -129,15 +129,15 @@ test("invalid options are refused by name", async () => {
 
 test("a malformed cluster.json is refused with the path to the value", async () => {
   for (const [modify, message] of [
-    [({ settings }) => (settings.guess_limit = 1.5), /settings: guess_limit: expected an unsigned/],
-    [({ settings }) => (settings.guess_limit = -1), /guess_limit: expected an unsigned/],
-    [({ settings }) => (settings.guess_limit = "12"), /guess_limit: expected an unsigned/],
-    [({ settings }) => (settings.guess_limit += 2 ** 32), /guess_limit: .* out of range/],
+    [({ settings }) => (settings.guess_limit = 1.5), /settings\.guess_limit: .*1\.5.*expected u32/],
+    [({ settings }) => (settings.guess_limit = -1), /guess_limit: .*-1.*expected u32/],
+    [({ settings }) => (settings.guess_limit = "12"), /guess_limit: .*string.*expected u32/],
+    [({ settings }) => (settings.guess_limit += 2 ** 32), /guess_limit: invalid value.*u32/],
     [({ settings }) => delete settings.guess_limit, /settings: missing field `guess_limit`/],
     [({ settings }) => (settings.sign_up = "closed"), /sign_up: unknown variant/],
-    [({ settings }) => (settings.registrars = {}), /registrars: expected an array/],
-    [({ operators }) => operators.push(operators[0]), /operators: expected 5 elements/],
-    [({ operators }) => (operators[2].keys = null), /operators: 2: keys: expected an object/],
+    [({ settings }) => (settings.registrars = {}), /registrars: .*map, expected a sequence/],
+    [({ operators }) => operators.push(operators[0]), /operators: too many elements/],
+    [({ operators }) => (operators[2].keys = null), /operators\[2\]\.keys: .*null, expected/],
     [({ settings }) => (settings.guess_limit += 1), /the file was edited/],
   ]) {
     const document = structuredClone(cluster.document);

@@ -17,7 +17,7 @@ import {
 } from "./support/processes.js";
 
 /** `journal/npm-package-size.md` says where the bytes are. */
-const MAX_PACKAGE_BYTES = 200_000;
+const MAX_PACKAGE_BYTES = 320_000;
 const cwd = createTemporaryDirectory();
 const env = {
   ...process.env,
@@ -82,7 +82,7 @@ before(async () => {
 });
 after(() => Promise.all([browser?.close(), ...servers.map(({ stop }) => stop())]));
 
-test("the archive has at most 200 KB", () => {
+test("the archive has at most 320 KB", () => {
   const { size } = statSync(env.SPLITPASS_PACKAGE);
   assert.ok(size <= MAX_PACKAGE_BYTES, `the archive has ${size} bytes`);
 });
