@@ -50,6 +50,9 @@ pub enum Request {
     GetCluster,
     /// Answered by [`Response::Status`].
     GetStatus,
+    /// As `Start`, but a new attempt gets only a reservation, which costs no guess budget. A node
+    /// serves a start in this way if other operators are likely to refuse it.
+    Reserve(StartRequest),
 }
 
 /// What a login is for.
@@ -324,9 +327,9 @@ pub enum Refusal {
     /// The node sheds load. Retry with backoff.
     #[error("the node is overloaded")]
     Overloaded,
-    /// The source address exceeded its request rate.
-    #[error("too many requests from this address")]
-    RateLimited,
+    /// The source address exceeded a rate limit. Holds the limit's name and value.
+    #[error("too many requests from this address: {0}")]
+    RateLimited(String),
     /// The node is rebuilding, unsure of its clock, unable to write or not the owner.
     #[error("the node is not ready: {0}")]
     NotReady(String),
@@ -336,7 +339,7 @@ impl Request {
     /// Returns the account whose owner must serve the request.
     pub fn get_account(&self) -> Option<AccountId> {
         match self {
-            Self::Start(request) => Some(request.account),
+            Self::Start(request) | Self::Reserve(request) => Some(request.account),
             Self::Finish(request) => Some(request.account),
             Self::Release { account, .. } => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),

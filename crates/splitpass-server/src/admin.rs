@@ -11,7 +11,7 @@ use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::ClusterDocument;
-use splitpass_protocol::encoding::{DecodeError, decode, encode};
+use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::node::{NetworkError, Store};
 
 use crate::server::Server;
@@ -99,9 +99,9 @@ pub enum AdminError {
 pub(crate) async fn handle_admin_request(
     server: &Arc<Server>,
     address: SocketAddr,
-    payload: &[u8],
+    request: Result<AdminRequest, DecodeError>,
 ) -> Vec<u8> {
-    let request = decode::<AdminRequest>(payload).map_err(|error| error.to_string());
+    let request = request.map_err(|error| error.to_string());
     let action = request.as_ref().map_or(Some("invalid"), AdminRequest::get_audited_action);
     let result = match request {
         Ok(request) => serve_request(server, request).await.map_err(|error| error.to_string()),

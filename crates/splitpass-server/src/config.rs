@@ -112,7 +112,9 @@ pub struct RateLimitConfig {
     pub enabled: bool,
     /// Requests that begin a login, a registration or a reset.
     pub starts_per_second: NonZeroU32,
-    /// Requests of any kind.
+    /// Requests that ask whether a session's password is current. The burst is one second.
+    pub session_checks_per_second: NonZeroU32,
+    /// All other requests, except those that complete an admitted login.
     pub requests_per_second: NonZeroU32,
     /// New connections.
     pub connections_per_second: NonZeroU32,
@@ -122,6 +124,8 @@ pub struct RateLimitConfig {
     pub max_open_connections: NonZeroU32,
     /// Networks of the reverse proxies whose `X-Forwarded-For` header names the source.
     pub trusted_proxies: Vec<IpNet>,
+    /// Networks of the applications' back ends, whose session checks are not limited.
+    pub back_ends: Vec<IpNet>,
 }
 
 /// Memory and group commit of the store.
@@ -288,11 +292,13 @@ impl Default for RateLimitConfig {
         Self {
             enabled: true,
             starts_per_second: require_nonzero::<20>(),
+            session_checks_per_second: require_nonzero::<1_000>(),
             requests_per_second: require_nonzero::<100>(),
             connections_per_second: require_nonzero::<50>(),
             burst_seconds: require_nonzero::<10>(),
             max_open_connections: require_nonzero::<512>(),
             trusted_proxies: Vec::new(),
+            back_ends: Vec::new(),
         }
     }
 }
@@ -303,7 +309,7 @@ impl Default for LogConfig {
     }
 }
 
-fn require_nonzero<const VALUE: u32>() -> NonZeroU32 {
+pub(crate) const fn require_nonzero<const VALUE: u32>() -> NonZeroU32 {
     const { NonZeroU32::new(VALUE).expect("VALUE is not zero") }
 }
 

@@ -9,7 +9,7 @@ use splitpass_crypto::{
     CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
 };
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::node::{Environment, NetworkError};
+use splitpass_protocol::node::{Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::PeerClient;
@@ -68,9 +68,10 @@ impl Environment for SystemEnvironment {
         &self,
         operator: OperatorIndex,
         node: &NodeAddress,
+        class: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
-        self.peers.call(operator, node, request)
+        self.peers.call(operator, node, class, request)
     }
 
     fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {

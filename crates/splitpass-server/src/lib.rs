@@ -5,6 +5,7 @@
 //! [`PeerClient`] talks to nodes as one of the operators.
 
 mod admin;
+mod anonymous_connections;
 mod batch;
 mod config;
 mod environment;

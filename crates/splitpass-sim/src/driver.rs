@@ -9,7 +9,7 @@ use rand::Rng as _;
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_protocol::client::{Channel, ChannelError, Platform};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::node::{Environment, NetworkError};
+use splitpass_protocol::node::{Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::{Call, Clock, Host, Network, NodeName, ProcessId, ResponseFuture, Scheduler};
@@ -73,6 +73,7 @@ impl Environment for Driver {
         &self,
         operator: OperatorIndex,
         node: &NodeAddress,
+        _: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
         self.send(NodeName { operator, id: node.id }, request)

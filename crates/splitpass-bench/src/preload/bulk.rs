@@ -12,9 +12,9 @@ use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::node::PeerRequest;
 use splitpass_protocol::node::repair::{self, BucketRange, PeerResponse};
 use splitpass_protocol::node::write::Record;
+use splitpass_protocol::node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 use splitpass_server::PeerClient;
 use splitpass_setup::OperatorDirectory;
@@ -161,7 +161,7 @@ impl Loader {
         let node = self.cluster.get_owner(operator, partition);
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            let call = self.peers.call(operator, node, request.to_vec());
+            let call = self.peers.call(operator, node, PeerRequestClass::Bulk, request.to_vec());
             let result = async {
                 let response = tokio::time::timeout(RETRY_TIMEOUT, call).await??;
                 anyhow::Ok(decode::<Result<PeerResponse, Refusal>>(&response)??)

@@ -288,7 +288,7 @@ impl Failure {
 
     /// Returns whether the operator is shedding load.
     pub fn is_overload(&self) -> bool {
-        matches!(self, Self::Refused(Refusal::Overloaded | Refusal::RateLimited))
+        matches!(self, Self::Refused(Refusal::Overloaded | Refusal::RateLimited(_)))
     }
 
     /// Returns whether the operator certainly did not receive the request.

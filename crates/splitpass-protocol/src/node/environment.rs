@@ -7,6 +7,7 @@ use splitpass_crypto::{
     CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
 };
 
+use super::PeerRequestClass;
 use crate::cluster::NodeAddress;
 use crate::{OperatorIndex, Timestamp};
 
@@ -42,6 +43,7 @@ pub trait Environment: Send + Sync + 'static {
         &self,
         operator: OperatorIndex,
         node: &NodeAddress,
+        class: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>>;
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 
 pub use self::environment::{Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
-pub use self::peer::{PeerError, PeerRequest, PeerRequestClass, classify_peer_request};
+pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 pub use self::store::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
 use crate::cluster::{Cluster, OperatorKeys};
 use crate::message::{Refusal, Reply, Request, Response};
@@ -160,7 +160,8 @@ impl Node {
 
     async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
         match request {
-            Request::Start(request) => login::start(self, request).await,
+            Request::Start(request) => login::start(self, request, false).await,
+            Request::Reserve(request) => login::start(self, request, true).await,
             Request::Finish(request) => login::finish(self, request).await,
             Request::Release { account, attempt } => login::release(self, account, attempt),
             Request::Confirm(certified) => login::confirm(self, &certified),

@@ -39,18 +39,26 @@ pub enum PeerRequestClass {
     Bulk,
 }
 
-/// Classifies an encoded [`PeerRequest`] by its first two enum tags, without decoding it.
-pub fn classify_peer_request(encoded: &[u8]) -> PeerRequestClass {
-    const FORWARD: u8 = 0;
-    const REPAIR: u8 = 3;
-    const RECOVERY: u8 = 4;
-    const FORWARD_TO_HOLDER: u8 = 5;
-    const START: u8 = 0;
-    match *encoded {
-        [_, FORWARD | FORWARD_TO_HOLDER, START, ..] => PeerRequestClass::ForwardedStart,
-        [_, REPAIR, tag, ..] if repair::PeerRequest::is_bulk_tag(tag) => PeerRequestClass::Bulk,
-        [_, RECOVERY, tag, ..] if recovery::PeerRequest::is_bulk_tag(tag) => PeerRequestClass::Bulk,
-        _ => PeerRequestClass::Interactive,
+impl PeerRequest {
+    /// Returns how a transport should schedule the request.
+    pub fn get_class(&self) -> PeerRequestClass {
+        use PeerRequestClass::{Bulk, ForwardedStart, Interactive};
+        use {recovery::PeerRequest as Recovery, repair::PeerRequest as Repair};
+        match self {
+            Self::Forward(request) | Self::ForwardToHolder(request) => match **request {
+                Request::Start(_) | Request::Reserve(_) => ForwardedStart,
+                _ => Interactive,
+            },
+            Self::Login(_) | Self::Write(_) => Interactive,
+            Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
+            Self::Repair(_) => Bulk,
+            Self::Recovery(
+                Recovery::ExportInstances(_)
+                | Recovery::ExportAttempts(_)
+                | Recovery::ExchangeCluster(_),
+            ) => Bulk,
+            Self::Recovery(_) => Interactive,
+        }
     }
 }
 
@@ -77,7 +85,16 @@ impl Node {
         sender: OperatorIndex,
         bytes: &[u8],
     ) -> Vec<u8> {
-        match decode(bytes) {
+        self.serve_peer_request(sender, decode(bytes)).await
+    }
+
+    /// As [`Self::handle_peer_request`], for a transport that has decoded the request to schedule it.
+    pub async fn serve_peer_request(
+        self: &Arc<Self>,
+        sender: OperatorIndex,
+        request: Result<PeerRequest, DecodeError>,
+    ) -> Vec<u8> {
+        match request {
             Ok(PeerRequest::Forward(request)) if sender == self.operator => {
                 encode(&self.route_request(*request, Hop::Node).await)
             }
@@ -127,7 +144,7 @@ impl Node {
         request: &PeerRequest,
         timeout: Duration,
     ) -> Result<T, PeerError> {
-        let call = self.environment.call_peer(operator, node, encode(request));
+        let call = self.environment.call_peer(operator, node, request.get_class(), encode(request));
         let response = self.environment.run_with_timeout(timeout, call).await;
         let bytes =
             response.ok_or_else(|| NetworkError(format!("no response within {timeout:?}")))??;

@@ -17,11 +17,14 @@ use tokio_rustls::server::TlsStream;
 use super::request::{Head, Headers, HttpError, MAX_HEAD_BYTES, parse_head};
 use super::response::{ResponseHead, find_allowed_origin, select_status};
 use crate::monitoring::RequestKind;
+use crate::rate_limit::Excess;
 use crate::server::Server;
 
 /// How long input is discarded after the last response. Closing a socket with unread input resets
 /// it, and the client may then lose that response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a connection is neither read nor answered after a request that is part of a flood.
+const FLOOD_DELAY: Duration = Duration::from_secs(1);
 
 /// An established TLS connection.
 pub(super) struct Connection<'a> {
@@ -93,7 +96,7 @@ impl<'a> Connection<'a> {
             self.receive_request(start_time + request_timeout).await?;
         let is_last = head.as_ref().map_or(true, |head| head.is_last);
         let mut error_status = None;
-        let request = match head {
+        let mut request = match head {
             Ok(head) => {
                 let body = &self.input[head.head_length..head.get_request_length()];
                 let request = (!head.is_preflight).then(|| decode(body).map_err(Refusal::from));
@@ -109,15 +112,22 @@ impl<'a> Connection<'a> {
             Some(Ok(request)) => RequestKind::from(request),
             _ => RequestKind::Invalid,
         };
-        let is_admitted = (server.rate_limiter.as_ref())
-            .is_none_or(|limiter| limiter.admit_request(source, kind.is_first_round()));
-        let reply = match request {
-            _ if !is_admitted && error_status.is_none() => {
-                Some(server.node.build_reply(Err(Refusal::RateLimited)))
+        let admission = (server.rate_limiter.as_ref().filter(|_| error_status.is_none())).map_or(
+            Ok(()),
+            |limiter| {
+                limiter.admit_request(source, request.as_mut().and_then(|it| it.as_mut().ok()))
+            },
+        );
+        let reply = match (admission, request) {
+            (Err(Excess { refusal, is_flood }), _) => {
+                if is_flood {
+                    tokio::time::sleep(FLOOD_DELAY).await;
+                }
+                Some(server.node.build_reply(Err(refusal)))
             }
-            Some(Ok(request)) => Some(self.call_node(request, kind).await?),
-            Some(Err(refusal)) => Some(server.node.build_reply(Err(refusal))),
-            None => None,
+            (Ok(()), Some(Ok(request))) => Some(self.call_node(request, kind).await?),
+            (Ok(()), Some(Err(refusal))) => Some(server.node.build_reply(Err(refusal))),
+            (Ok(()), None) => None,
         };
         if let Some(reply) = &reply {
             server.metrics.record_request(kind, reply, start_time.elapsed());

@@ -38,7 +38,7 @@ pub(super) fn select_status(reply: &Reply) -> StatusCode {
         | Refusal::StaleEpochs(_)
         | Refusal::UnknownHandshake
         | Refusal::UsernameTaken => StatusCode::CONFLICT,
-        Refusal::Busy | Refusal::Throttled { .. } | Refusal::RateLimited => {
+        Refusal::Busy | Refusal::Throttled { .. } | Refusal::RateLimited(_) => {
             StatusCode::TOO_MANY_REQUESTS
         }
         Refusal::Undecided | Refusal::Overloaded | Refusal::NotReady(_) => {

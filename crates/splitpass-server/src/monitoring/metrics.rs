@@ -68,6 +68,10 @@ impl Default for Metrics {
 impl Metrics {
     pub(crate) fn record_request(&self, kind: RequestKind, reply: &Reply, duration: Duration) {
         self.count_request(kind, reply.result.as_ref().map_or_else(get_refusal_name, |_| "ok"));
+        // The refusals of a flood are delayed on purpose.
+        if matches!(reply.result, Err(Refusal::RateLimited(_))) {
+            return;
+        }
         let labels = [("kind", kind.into())];
         self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
     }
@@ -108,7 +112,7 @@ impl Metrics {
 impl From<&Request> for RequestKind {
     fn from(request: &Request) -> Self {
         match request {
-            Request::Start(_) => Self::Start,
+            Request::Start(_) | Request::Reserve(_) => Self::Start,
             Request::Finish(_) => Self::Finish,
             Request::Release { .. } => Self::Release,
             Request::Confirm(_) => Self::Confirm,
@@ -134,7 +138,7 @@ fn get_refusal_name(refusal: &Refusal) -> &'static str {
         Refusal::UsernameTaken => "username_taken",
         Refusal::Undecided => "undecided",
         Refusal::Overloaded => "overloaded",
-        Refusal::RateLimited => "rate_limited",
+        Refusal::RateLimited(_) => "rate_limited",
         Refusal::NotReady(_) => "not_ready",
     }
 }

@@ -11,23 +11,25 @@ use http::{HeaderValue, Response, StatusCode, header};
 use http_body_util::Full;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 pub(crate) use self::metrics::{ConnectionResult, Metrics, RequestKind};
+use crate::anonymous_connections::AnonymousConnections;
 use crate::server::Server;
-use crate::sockets::{ConnectionLimit, accept_connection};
+use crate::sockets::accept_connection;
 
 const MAX_CONNECTIONS: usize = 32;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener) {
-    let limit = ConnectionLimit::new(MAX_CONNECTIONS);
+    let timeout = server.config.limits.get_request_timeout();
+    let connections = AnonymousConnections::new(MAX_CONNECTIONS, timeout);
     loop {
-        let (stream, _) = accept_connection(|| listener.accept()).await;
-        let Some(permit) = limit.try_acquire() else { continue };
+        let (stream, address) = accept_connection(|| listener.accept()).await;
+        let mut slot = connections.acquire_slot(address.ip());
         let server = Arc::clone(&server);
         tokio::spawn(async move {
             let service = service_fn(|request| {
@@ -36,13 +38,10 @@ pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener)
                     request.uri().path(),
                 )))
             });
-            let _ = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(server.config.limits.get_request_timeout())
+            let connection = http1::Builder::new()
                 .keep_alive(false)
-                .serve_connection(TokioIo::new(stream), service)
-                .await;
-            drop(permit);
+                .serve_connection(TokioIo::new(stream), service);
+            let _ = slot.run(connection).await;
         });
     }
 }

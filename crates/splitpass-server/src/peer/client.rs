@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::node::{NetworkError, PeerRequestClass, classify_peer_request};
+use splitpass_protocol::node::{NetworkError, PeerRequestClass};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::Lane;
@@ -72,9 +72,9 @@ impl PeerClient {
         &self,
         operator: OperatorIndex,
         node: &NodeAddress,
+        class: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
-        let class = classify_peer_request(&request);
         self.send_frame(operator, node, FrameKind::Request, class, request)
     }
 

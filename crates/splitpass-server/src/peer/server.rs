@@ -3,27 +3,35 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use splitpass_protocol::node::{PeerRequestClass, classify_peer_request};
+use futures::future::Either;
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 use super::frame::{Frame, FrameKind, FrameReader, write_frames};
 use super::{Lane, Preamble, wait_for_revocation};
 use crate::admin::handle_admin_request;
+use crate::anonymous_connections::{AnonymousConnections, Slot};
+use crate::config::require_nonzero;
+use crate::rate_limit::{RateTable, Source};
 use crate::runtimes::Executors;
 use crate::server::Server;
-use crate::sockets::{ConnectionLimit, ConnectionPermit, accept_connection};
+use crate::sockets::{ConnectionLimit, accept_connection};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 512;
+/// The TLS handshakes that one source may begin. The burst covers all connections of one operator.
+const HANDSHAKES_PER_SECOND: NonZeroU32 = require_nonzero::<100>();
+const HANDSHAKE_BURST_SECONDS: NonZeroU32 = require_nonzero::<10>();
 const MAX_CONNECTIONS_PER_OPERATOR: usize = 640;
 /// Bounds the requests in progress on one connection. Beyond it, the connection is not read.
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -36,9 +44,14 @@ const MIN_BULK_BYTES: usize = 1 << 20;
 /// A connection whose caller is not yet authenticated.
 struct Handshake {
     address: SocketAddr,
-    deadline: Instant,
-    operator_limits: Arc<[OperatorLimits; OPERATOR_COUNT]>,
-    permit: ConnectionPermit,
+    limits: Arc<PortLimits>,
+    slot: Slot,
+}
+
+struct PortLimits {
+    start_time: Instant,
+    handshakes: RateTable,
+    operators: [OperatorLimits; OPERATOR_COUNT],
 }
 
 /// What one operator can occupy on this node, so that it cannot starve the others.
@@ -57,17 +70,19 @@ struct Caller {
 }
 
 pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, listener: TcpListener) {
-    let handshake_limit = ConnectionLimit::new(MAX_HANDSHAKES);
-    let operator_limits = Arc::new(std::array::from_fn(|_| OperatorLimits {
-        connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
-        free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
-    }));
+    let anonymous_connections = AnonymousConnections::new(MAX_HANDSHAKES, HANDSHAKE_TIMEOUT);
+    let limits = Arc::new(PortLimits {
+        start_time: Instant::now(),
+        handshakes: RateTable::new(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST_SECONDS),
+        operators: std::array::from_fn(|_| OperatorLimits {
+            connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
+            free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
+        }),
+    });
     loop {
         let (stream, address) = accept_connection(|| listener.accept()).await;
-        let Some(permit) = handshake_limit.try_acquire() else { continue };
-        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        let operator_limits = Arc::clone(&operator_limits);
-        let handshake = Handshake { address, deadline, operator_limits, permit };
+        let slot = anonymous_connections.acquire_slot(address.ip());
+        let handshake = Handshake { address, limits: Arc::clone(&limits), slot };
         let (server, executors) = (Arc::clone(&server), executors.clone());
         tokio::spawn(async move {
             if let Err(error) = dispatch_connection(server, &executors, stream, handshake).await {
@@ -82,11 +97,15 @@ async fn dispatch_connection(
     server: Arc<Server>,
     executors: &Executors,
     mut stream: TcpStream,
-    handshake: Handshake,
+    mut handshake: Handshake,
 ) -> io::Result<()> {
     let mut preamble = [0; 3];
-    timeout_at(handshake.deadline, stream.read_exact(&mut preamble)).await??;
+    handshake.slot.run(stream.read_exact(&mut preamble)).await??;
     let preamble = Preamble::parse(preamble)?;
+    let PortLimits { start_time, handshakes, .. } = &*handshake.limits;
+    if !handshakes.admit(Source::new(handshake.address.ip()), start_time.elapsed()) {
+        return Err(io::Error::other("the source begins too many handshakes"));
+    }
     let executor = preamble.lane.select_executor(executors);
     executor.spawn(serve_connection(server, stream.into_std()?, preamble, handshake)).await?
 }
@@ -95,16 +114,16 @@ async fn serve_connection(
     server: Arc<Server>,
     stream: std::net::TcpStream,
     Preamble { lane, operator }: Preamble,
-    handshake: Handshake,
+    mut handshake: Handshake,
 ) -> io::Result<()> {
     let mut tls = server.tls.subscribe();
     let context = Arc::clone(&tls.borrow_and_update());
     let config = &context.get_operator(operator).map_err(io::Error::other)?.inbound_config;
     let accept = TlsAcceptor::from(Arc::clone(config)).accept(TcpStream::from_std(stream)?);
-    let stream = (timeout_at(handshake.deadline, accept).await?)
+    let stream = (handshake.slot.run(accept).await?)
         .inspect_err(|_| _ = server.metrics.peer_handshake_failures.inc())?;
-    drop(handshake.permit);
-    let limits = &handshake.operator_limits[operator.to_offset()];
+    drop(handshake.slot);
+    let limits = &handshake.limits.operators[operator.to_offset()];
     let _permit = limits
         .connections
         .try_acquire()
@@ -164,7 +183,14 @@ async fn read_requests(
         };
         let permits = [acquire(&free_bytes).await?, acquire(operator_free_bytes).await?];
         let payload = reader.read_payload(length).await?;
-        let class = classify_peer_request(&payload);
+        let request = match kind {
+            FrameKind::AdminRequest => Either::Left(decode(&payload)),
+            _ => Either::Right(decode::<PeerRequest>(&payload)),
+        };
+        let class = match &request {
+            Either::Right(Ok(request)) => request.get_class(),
+            _ => PeerRequestClass::Interactive,
+        };
         // The caller names the lane, and only the bulk lane accounts for large responses.
         if class == PeerRequestClass::Bulk && caller.lane != Lane::Bulk {
             return Err(io::Error::other("a bulk request arrived on the interactive lane"));
@@ -172,10 +198,13 @@ async fn read_requests(
         let is_cancellable = class == PeerRequestClass::ForwardedStart;
         let (server, responses) = (Arc::clone(server), responses.clone());
         let handler = handlers.spawn(async move {
-            let payload = if kind == FrameKind::AdminRequest {
-                handle_admin_request(&server, caller.address, &payload).await
-            } else {
-                server.node.handle_peer_request(caller.operator, &payload).await
+            let payload = match request {
+                Either::Left(request) => {
+                    handle_admin_request(&server, caller.address, request).await
+                }
+                Either::Right(request) => {
+                    server.node.serve_peer_request(caller.operator, request).await
+                }
             };
             let _ = responses
                 .send((Frame { kind: FrameKind::Response, call_id, payload }, permits))

@@ -20,7 +20,7 @@ use splitpass_protocol::cluster::{GeneratedCluster, NodeAddress, Settings, gener
 use splitpass_protocol::node::recovery::initialize_store;
 use splitpass_protocol::node::write::{LoginCredential, LoginRecord};
 use splitpass_protocol::node::{
-    Environment, NetworkError, Node, NodeParameters, Store, Table, WriteBatch,
+    Environment, NetworkError, Node, NodeParameters, PeerRequestClass, Store, Table, WriteBatch,
 };
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Subject, Timestamp};
 use splitpass_sim::guesser::SUBSETS;
@@ -219,6 +219,7 @@ impl Environment for BenchEnvironment {
         &self,
         operator: OperatorIndex,
         _: &NodeAddress,
+        _: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
         let is_paused = operator.get() == 5 && self.shared.is_peer_paused.load(Relaxed);

@@ -7,6 +7,7 @@ mod background_load;
 mod client_library;
 mod crashes;
 mod dev;
+mod floods;
 mod https;
 mod maintenance;
 mod monitoring;

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use socket2::{Domain, Socket, Type};
 use splitpass_crypto::{ExchangeKey, Ke1};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Purpose, Refusal, Reply, Request, Response, StartRequest};
@@ -17,7 +18,7 @@ use splitpass_testkit::{TIMEOUT, TestCluster};
 
 pub const ORIGIN: &str = "https://app.example";
 
-/// A connection to node 1 of operator 1.
+/// A connection to node 1 of an operator, by default operator 1.
 pub struct RawConnection(BufReader<StreamOwned<ClientConnection, TcpStream>>);
 
 #[derive(Debug)]
@@ -33,9 +34,24 @@ impl RawConnection {
         Self::open_with(cluster, aws_lc_rs::default_provider(), &["http/1.1"])
     }
 
-    /// Trusts the roots of all operators, as `ca.pem` does.
+    /// Connects from the loopback address `source` to `operator`.
+    pub fn open_from(cluster: &TestCluster, source: Ipv4Addr, operator: u8) -> io::Result<Self> {
+        let socket = connect_from(source, cluster.read_config(operator, 1).listen.client)?;
+        Self::start_tls(cluster, socket, aws_lc_rs::default_provider(), &["http/1.1"])
+    }
+
     pub fn open_with(
         cluster: &TestCluster,
+        provider: CryptoProvider,
+        protocols: &[&str],
+    ) -> io::Result<Self> {
+        Self::start_tls(cluster, connect_tcp(cluster)?, provider, protocols)
+    }
+
+    /// Trusts the roots of all operators, as `ca.pem` does.
+    fn start_tls(
+        cluster: &TestCluster,
+        mut socket: TcpStream,
         provider: CryptoProvider,
         protocols: &[&str],
     ) -> io::Result<Self> {
@@ -50,7 +66,6 @@ impl RawConnection {
             .with_root_certificates(roots)
             .with_no_client_auth();
         config.alpn_protocols = protocols.iter().map(|name| name.as_bytes().to_vec()).collect();
-        let mut socket = connect_tcp(cluster)?;
         let name = socket.peer_addr()?.ip().into();
         let mut tls = ClientConnection::new(Arc::new(config), name).unwrap();
         tls.complete_io(&mut socket)?;
@@ -68,6 +83,20 @@ impl RawConnection {
 
     pub fn post_request(&mut self, request: &Request) -> RawResponse {
         self.send_bytes(&build_post("", &encode(request))).read_response()
+    }
+
+    /// Sends `request` again and again, with at least 64 in progress, and discards the responses.
+    pub fn pipeline_until_closed(mut self, request: &Request) -> io::Result<()> {
+        let bytes = build_post("", &encode(request));
+        self.0.get_mut().write_all(&bytes.repeat(64))?;
+        let mut line = Vec::new();
+        while self.0.read_until(b'\n', &mut line)? > 0 {
+            if line.starts_with(b"content-length") {
+                self.0.get_mut().write_all(&bytes)?;
+            }
+            line.clear();
+        }
+        Ok(())
     }
 
     pub fn read_response(&mut self) -> RawResponse {
@@ -120,7 +149,14 @@ pub fn start_single_node(edit: impl FnOnce(&mut splitpass_server::NodeConfig)) -
 }
 
 pub fn connect_tcp(cluster: &TestCluster) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(cluster.read_config(1, 1).listen.client)?;
+    connect_from(Ipv4Addr::LOCALHOST, cluster.read_config(1, 1).listen.client)
+}
+
+pub fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    socket.connect(&address.into())?;
+    let socket = TcpStream::from(socket);
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
     Ok(socket)

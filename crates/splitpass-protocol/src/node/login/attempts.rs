@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::census::Expiries;
 use super::proof::Proof;
 use crate::cluster::Settings;
 use crate::encoding::{decode, hash_with_domain};
@@ -55,9 +56,10 @@ pub(super) struct Entry {
     is_renewed: bool,
 }
 
-/// The unexpired entries of one account: its row in [`Table::Attempts`].
+/// The unexpired entries of one account: its row in [`Table::Attempts`]. The second field is what
+/// the census has counted for that row.
 #[derive(Debug, Default)]
-pub(super) struct AttemptLog(Vec<Entry>);
+pub(super) struct AttemptLog(Vec<Entry>, Expiries);
 
 impl Limits {
     pub(super) fn new(settings: &Settings) -> Self {
@@ -110,12 +112,13 @@ impl AttemptLog {
     pub(super) fn decode(bytes: &[u8], aging_time: Duration) -> Result<Self, StoreError> {
         let mut entries: Vec<Entry> = decode(bytes)?;
         entries.retain(|entry| entry.get_expiry() > aging_time);
-        Ok(Self(entries))
+        let expiries = Expiries::new(&entries);
+        Ok(Self(entries, expiries))
     }
 
     /// Writes the log, or deletes its row if it is empty.
     pub(super) fn store(
-        &self,
+        &mut self,
         node: &Node,
         account: &AccountId,
     ) -> Result<LogPosition, StoreError> {
@@ -125,7 +128,11 @@ impl AttemptLog {
         } else {
             batch.put(Table::Attempts, &account.0, &self.0);
         }
-        node.store.write(batch)
+        let position = node.store.write(batch)?;
+        let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0));
+        let limits = Limits::new(node.get_cluster().get_settings());
+        node.login.counters.census.record_write(account, &old_expiries, &self.1, &limits);
+        Ok(position)
     }
 
     pub(super) fn get_entries(&self) -> &[Entry] {

@@ -5,6 +5,7 @@
 
 mod admission;
 mod attempts;
+mod census;
 mod confirmation;
 mod credential;
 mod expiring_map;

@@ -27,12 +27,13 @@ const MAX_WAIT: Duration = Duration::from_millis(500);
 /// Starts of one account whose timestamps fall in one such interval are shed together.
 const SHED_BUCKET_MS: u64 = 250;
 
-/// Serves a [`StartRequest`].
+/// Serves a [`StartRequest`]. With `needs_reservation`, a new attempt is not evaluated at once.
 pub(in crate::node) async fn start(
     node: &Arc<Node>,
     request: StartRequest,
+    needs_reservation: bool,
 ) -> Result<Response, Refusal> {
-    let result = serve_start(node, request).await;
+    let result = serve_start(node, request, needs_reservation).await;
     node.login.counters.count_start(&result);
     result.map(|response| Response::Start(Box::new(response)))
 }
@@ -55,6 +56,7 @@ struct Start<'a> {
     limits: Limits,
     account: AccountId,
     attempt: AttemptId,
+    needs_reservation: bool,
     progress: Progress,
     /// When the node began to read the account's record. Real and fake credentials take different
     /// times, and a client could average out the noise over results that cost no guess.
@@ -89,7 +91,11 @@ enum Decision {
     Throttle { retry_after_s: u32 },
 }
 
-async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartResponse, Refusal> {
+async fn serve_start(
+    node: &Arc<Node>,
+    request: StartRequest,
+    needs_reservation: bool,
+) -> Result<StartResponse, Refusal> {
     validate_purpose(&request.purpose)?;
     let cluster = node.get_cluster();
     let limits = Limits::new(cluster.get_settings());
@@ -99,7 +105,17 @@ async fn serve_start(node: &Arc<Node>, request: StartRequest) -> Result<StartRes
     let blinded_element = request.ke1.get_blinded_element();
     let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
     let (keys, progress, read_time) = (node.get_keys(), Progress::NothingToUndo, Duration::ZERO);
-    let mut start = Start { node, cluster, keys, limits, account, attempt, progress, read_time };
+    let mut start = Start {
+        node,
+        cluster,
+        keys,
+        limits,
+        account,
+        attempt,
+        needs_reservation,
+        progress,
+        read_time,
+    };
     if start.should_shed(&request) {
         return Err(Refusal::Overloaded);
     }
@@ -254,7 +270,7 @@ impl Start<'_> {
             class: verification.map_or(Class::Open, |it| it.class),
             is_claim: request.claim_reservation,
             // The attempt proved another version's password, so its client may have finished.
-            needs_reservation: confirmed_version.is_some(),
+            needs_reservation: confirmed_version.is_some() || self.needs_reservation,
         };
         let mut snapshot = Snapshot { record, epochs, has_entry: false };
         let entry = admission_request.key.to_confirmation(*account);

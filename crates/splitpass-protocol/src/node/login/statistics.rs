@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::sweep::Census;
+use super::census::Census;
 use crate::message::{Refusal, StartResponse};
 use crate::node::Node;
 
@@ -25,10 +25,9 @@ pub struct LoginStatistics {
     pub scheduled_check_count: u64,
     /// Gauge: confirmed attempts kept for silent peers.
     pub retained_confirmation_count: u64,
-    /// Gauge: unconfirmed attempts, as of the last complete sweep.
+    /// Gauge: unconfirmed attempts.
     pub attempt_count: u64,
-    /// Gauge: real and unknown accounts that admit only a device key or a recovery key, as of the
-    /// last complete sweep.
+    /// Gauge: real and unknown accounts that admit only a device key or a recovery key.
     pub throttled_account_count: u64,
 }
 
@@ -39,14 +38,14 @@ pub(super) struct Counters {
     shed_count: AtomicU64,
     finish_count: AtomicU64,
     peer_confirmation_count: AtomicU64,
-    attempt_count: AtomicU64,
-    throttled_account_count: AtomicU64,
+    pub census: Census,
 }
 
 impl Node {
     /// Returns the current counters and gauges of logins.
     pub fn get_login_statistics(&self) -> LoginStatistics {
         let (state, counters) = (&self.login, &self.login.counters);
+        let totals = counters.census.compute_totals(self.get_aging_time());
         LoginStatistics {
             evaluation_count: counters.evaluation_count.load(Relaxed),
             reservation_count: counters.reservation_count.load(Relaxed),
@@ -56,8 +55,8 @@ impl Node {
             handshake_count: state.handshakes.count_entries() as u64,
             scheduled_check_count: state.checks.count_checks() as u64,
             retained_confirmation_count: state.retention.count_attempts() as u64,
-            attempt_count: counters.attempt_count.load(Relaxed),
-            throttled_account_count: counters.throttled_account_count.load(Relaxed),
+            attempt_count: totals.attempt_count,
+            throttled_account_count: totals.throttled_account_count,
         }
     }
 }
@@ -79,10 +78,5 @@ impl Counters {
 
     pub(super) fn count_peer_confirmation(&self) {
         self.peer_confirmation_count.fetch_add(1, Relaxed);
-    }
-
-    pub(super) fn set_census(&self, census: &Census) {
-        self.attempt_count.store(census.attempt_count, Relaxed);
-        self.throttled_account_count.store(census.throttled_account_count, Relaxed);
     }
 }

@@ -1,4 +1,5 @@
-//! Background passes over the attempt log. Expired entries never count, so this only frees space.
+//! Background passes over the attempt log. Expired entries never count, so this only frees space
+//! and corrects the census.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,41 +20,31 @@ const LONG_DELAY: Duration = Duration::from_millis(100);
 /// The delay between two passes.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The totals of one pass.
-#[derive(Default)]
-pub(super) struct Census {
-    pub attempt_count: u64,
-    pub throttled_account_count: u64,
-}
-
 /// Deletes expired rows. The first pass also asks the peers about every entry, because its login
 /// may have completed while this node was down.
 pub(super) async fn run_sweeps(node: Arc<Node>) {
     let mut is_first_pass = true;
     loop {
         match run_pass(&node, is_first_pass).await {
-            Ok(census) => {
-                node.login.counters.set_census(&census);
-                is_first_pass = false;
-            }
+            Ok(()) => is_first_pass = false,
             Err(error) => tracing::warn!(%error, "cannot sweep the attempt log"),
         }
         node.environment.sleep(PASS_INTERVAL).await;
     }
 }
 
-async fn run_pass(node: &Node, is_first_pass: bool) -> Result<Census, StoreError> {
+async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
     let pacer = &mut Pacer::new(&*node.environment);
-    let mut census = Census::default();
+    let census = &node.login.counters.census;
+    census.begin_recount();
     let mut first_key = vec![0];
     loop {
         let page = transfer::scan_logs(node, &first_key, &[0xff; 32], PAGE_LENGTH)?;
+        census.recount_page(&page, &limits);
         let mut expired_count = 0;
         for (account, log) in &page {
             let entries = log.get_entries();
-            census.attempt_count += entries.len() as u64;
-            census.throttled_account_count += u64::from(entries.len() >= limits.open);
             if entries.is_empty() {
                 expired_count += 1;
                 delete_if_expired(node, account)?;
@@ -69,7 +60,7 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<Census, StoreError
         match page.last() {
             Some((account, _)) => first_key = [&account.0[..], &[0]].concat(),
             None if has_expired_confirmations => {}
-            None => return Ok(census),
+            None => return Ok(()),
         }
         let is_urgent = is_first_pass || expired_count > PAGE_LENGTH / 4;
         node.environment.sleep(if is_urgent { SHORT_DELAY } else { LONG_DELAY }).await;
@@ -81,7 +72,7 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<Census, StoreError
 
 fn delete_if_expired(node: &Node, account: &AccountId) -> Result<(), StoreError> {
     let _guard = node.lock_account(account);
-    let log = AttemptLog::load(node, account)?;
+    let mut log = AttemptLog::load(node, account)?;
     if log.get_entries().is_empty() {
         log.store(node, account)?;
     }

@@ -12,7 +12,7 @@ use crate::{AccountId, NodeId, OPERATOR_COUNT, Partition, THRESHOLD};
 /// Each operator's claim with the highest epoch for one partition, or `None` for epoch 0.
 pub type PartitionClaims = [Option<SignedClaim>; OPERATOR_COUNT];
 
-/// A request from another node. Bulk transfers come first, as `is_bulk_tag` requires.
+/// A request from another node.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerRequest {
     /// Answered by [`PeerResponse::Instances`].
@@ -138,12 +138,5 @@ impl SourceRule {
             Self::ThreeServing => THRESHOLD,
             Self::AllWithLoss => OPERATOR_COUNT - 1,
         }
-    }
-}
-
-impl PeerRequest {
-    /// Returns whether the variant with this Borsh tag is a bulk transfer.
-    pub(in crate::node) fn is_bulk_tag(tag: u8) -> bool {
-        tag <= 2
     }
 }

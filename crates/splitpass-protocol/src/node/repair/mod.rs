@@ -149,14 +149,6 @@ struct Counters {
     limited_sync_count: AtomicU64,
 }
 
-impl PeerRequest {
-    /// Returns whether the variant with the Borsh `tag` is a background transfer. A client waits for
-    /// the first two variants.
-    pub(super) fn is_bulk_tag(tag: u8) -> bool {
-        tag >= 2
-    }
-}
-
 impl State {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         Ok(Self {

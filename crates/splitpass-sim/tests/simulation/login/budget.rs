@@ -224,6 +224,25 @@ fn flood_of_unknown_usernames_evicts_no_attempt() {
 }
 
 #[test]
+fn gauges_follow_every_write_and_expiry_without_a_sweep() {
+    let fixture = Fixture::new(11);
+    let get_gauges = || {
+        let statistics = fixture.simulation.get_node(ALL[0].into()).get_login_statistics();
+        (statistics.attempt_count as usize, statistics.throttled_account_count)
+    };
+    fixture.add_attempts(OPEN_LIMIT);
+    assert_eq!(get_gauges(), (OPEN_LIMIT, 1));
+    fixture.sleep(WINDOW / 2);
+    for count in 1..=1000 {
+        let mut guess = fixture.guesser.prepare_guess(&format!("user{count}"), "x").expect("valid");
+        fixture.block_on(guess.request_evaluations(&ALL[..1]));
+        assert_eq!(get_gauges(), (OPEN_LIMIT + count, 1));
+    }
+    fixture.sleep(WINDOW / 2 + 3 * CONTEXT_LIFETIME + SECOND);
+    assert_eq!(get_gauges(), (1000, 0));
+}
+
+#[test]
 fn owner_logs_in_while_a_botnet_keeps_the_account_throttled() {
     let fixture = Fixture::new(12);
     for _ in 0..20 {

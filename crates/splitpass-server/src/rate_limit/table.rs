@@ -1,0 +1,121 @@
+//! Rates per source address, in constant memory.
+//!
+//! A table is a count-min sketch: a source maps to two slots, by a hash with a random key, and is
+//! refused only if both are exhausted. A flood of sources evicts nothing and allocates nothing.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+pub(super) const SLOT_COUNT: usize = 1 << 18;
+/// One subscriber may hold a whole IPv6 /48, which gets this many times the limits of a /64.
+const SITE_MULTIPLIER: u32 = 16;
+
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// The slots of one address: for IPv6, those of its /64 and of its /48.
+#[derive(Clone, Copy, Hash)]
+pub(crate) struct Source {
+    host: Slots,
+    site: Option<Slots>,
+}
+
+type Slots = [usize; 2];
+
+/// The generic cell rate algorithm: a slot holds the time at which its bucket is full again.
+pub(crate) struct RateTable {
+    full_times_ns: Box<[AtomicU64]>,
+    interval_ns: u64,
+    burst_ns: u64,
+}
+
+impl Source {
+    pub(crate) fn new(address: IpAddr) -> Self {
+        let hash_prefix = |prefix: &[u8]| {
+            let hash = HASHER.hash_one(prefix);
+            let row_length = SLOT_COUNT / 2;
+            [hash as usize % row_length, row_length + (hash >> 32) as usize % row_length]
+        };
+        match address.to_canonical() {
+            IpAddr::V4(address) => Self { host: hash_prefix(&address.octets()), site: None },
+            IpAddr::V6(address) => Self {
+                host: hash_prefix(&address.octets()[..8]),
+                site: Some(hash_prefix(&address.octets()[..6])),
+            },
+        }
+    }
+
+    /// Returns each prefix's slots, with the multiplier of its limits.
+    pub(super) fn list_prefixes(self) -> impl Iterator<Item = (Slots, u32)> {
+        [(self.host, 1)].into_iter().chain(self.site.map(|slots| (slots, SITE_MULTIPLIER)))
+    }
+}
+
+impl RateTable {
+    pub(crate) fn new(rate_per_second: NonZeroU32, burst_seconds: NonZeroU32) -> Self {
+        Self {
+            full_times_ns: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            interval_ns: 1_000_000_000 / u64::from(rate_per_second.get()),
+            burst_ns: 1_000_000_000 * u64::from(burst_seconds.get()),
+        }
+    }
+
+    pub(crate) fn admit(&self, source: Source, now: Duration) -> bool {
+        let now_ns = now.as_nanos() as u64;
+        source.list_prefixes().all(|(slots, multiplier)| {
+            let cost_ns = self.interval_ns / u64::from(multiplier);
+            let [first, second] = slots.map(|slot| {
+                let charge = |full_time_ns: u64| {
+                    let full_time_ns = full_time_ns.max(now_ns) + cost_ns;
+                    (full_time_ns <= now_ns + self.burst_ns).then_some(full_time_ns)
+                };
+                self.full_times_ns[slot].try_update(Relaxed, Relaxed, charge).is_ok()
+            });
+            first || second
+        })
+    }
+
+    /// Returns whether `source` has used more than half of its burst.
+    pub(super) fn is_half_used(&self, source: Source, now: Duration) -> bool {
+        let threshold_ns = now.as_nanos() as u64 + self.burst_ns / 2;
+        source.list_prefixes().any(|(slots, _)| {
+            slots.iter().all(|slot| self.full_times_ns[*slot].load(Relaxed) > threshold_ns)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RateLimitConfig;
+
+    fn build_table() -> RateTable {
+        let config = RateLimitConfig::default();
+        RateTable::new(config.starts_per_second, config.burst_seconds)
+    }
+
+    fn count_admitted(table: &RateTable, address: &str, now_s: u64) -> usize {
+        let source = Source::new(address.parse().unwrap());
+        (0..1000).filter(|_| table.admit(source, Duration::from_secs(now_s))).count()
+    }
+
+    #[test]
+    fn admits_a_burst_and_then_the_rate() {
+        let table = build_table();
+        assert_eq!(count_admitted(&table, "192.0.2.1", 0), 200);
+        assert_eq!(count_admitted(&table, "::ffff:192.0.2.1", 1), 20);
+        assert_eq!(count_admitted(&table, "192.0.2.2", 1), 200);
+    }
+
+    #[test]
+    fn limits_ipv6_by_prefix() {
+        let table = build_table();
+        assert_eq!(count_admitted(&table, "2001:db8:0:1::1", 0), 200);
+        assert_eq!(count_admitted(&table, "2001:db8:0:1::2", 0), 0);
+        let count_subnet = |n| count_admitted(&table, &format!("2001:db8:1:{n:x}::"), 0);
+        assert_eq!((0..100).map(count_subnet).sum::<usize>(), 16 * 200);
+    }
+}
