@@ -21,6 +21,13 @@ A node counts logins with an old credential per second and returns `refresh_inte
 The client refreshes with probability 1 / `refresh_interval`. It takes the lowest value that it received, so two operators cannot
 keep credentials on a stolen key. They can raise the load, which they could do anyway.
 
+## One operator could remove the limit
+
+An operator that reports an interval of 1 makes every client refresh. The median of three signers would stop that, but
+would let two operators prevent refreshes. Instead the attempt's identifier, a hash, now selects the logins that refresh,
+and a node refuses a refresh outside twice its own selection. Selections are nested, so operators refuse the same ones. The
+objection in the table no longer applies, because a refresh reuses a confirmed attempt and costs no guess.
+
 ## Result
 
 Below 100 such logins a second per node, every one refreshes. In the simulator at 1,000 logins a second,

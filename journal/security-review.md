@@ -111,7 +111,7 @@ from the code.
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | **Open.** Only `login_succeeds_after_fifty_tries_during_an_outage` checks the rule. |
 | 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes. Not timed again. |
 | 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | Narrowed by padding, as finding 27 says: see [fake-credential-timing.md](fake-credential-timing.md) |
-| 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | **Open.** A valid guess has the same effect. |
+| 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | A start that would renew an entry validates its `KE1` first. Test: `overlapping_starts_with_an_invalid_ke1_record_nothing`. |
 
 ### The guess limit and the client's reactions
 
@@ -233,7 +233,7 @@ simulator tests, and measured no timing.
 |---|---|---|---|
 | 26 | The fix of finding 23 | Availability, a regression. While it waits for a crashed operator, a login discards its valid device key for a pending one whose write never took effect. With two operators at L, the open part full, and one operator restarting between the rounds, a correct password got `throttled` for 3,568 s and left an entry. Reproduced; the earlier code succeeds. | Fixed as the review proposed: the keys rotate during that wait. Test: `login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator`. |
 | 27 | The minimum reply time | It narrows finding 21 but does not close it. A repeated `KE1` renews its entry, so evaluations are unlimited too, and they are not delayed. A start with `sync`, or a forwarded one, can use up the millisecond before the record is read. Derived from the code. | Fixed for repeated and forwarded starts, and for the node's own work after a `sync`. **Open** for the peers' reads during a `sync`, and stated in the threat model. |
-| 28 | The fix of finding 25 | An authorization without a write suggests to operators that the refused password was below the cluster's minimum. A client that knows the minimum used to send nothing. Derived from the code. | **Open.** Only a refused password is affected. |
+| 28 | The fix of finding 25 | An authorization without a write suggests to operators that the refused password was below the cluster's minimum. A client that knows the minimum used to send nothing. Derived from the code. | A client that knows of a minimum above its own asks for updates during Argon2id, whatever the length, and refuses before any request names the account. Test: `password_below_a_known_minimum_length_`. **Still open** for the first write of a client that does not know of a raised minimum. |
 
 | Change | Why there is no finding |
 |---|---|

@@ -59,7 +59,7 @@ impl AccountSet {
             credential: build_credential(cluster, &username, &password, &device_key, &mut rng)?,
             recovery_key: recovery_code.derive_key(&account).get_public_key(),
         };
-        Ok(Registration { account, value, recovery_code, device_key })
+        Ok(Registration { account, value, recovery_code, device_key, username, password })
     }
 
     fn derive_seed(&self, domain: &str, index: u64) -> [u8; 32] {

@@ -101,6 +101,13 @@ impl Ke1 {
     pub fn get_blinded_element(&self) -> Element {
         Element(std::array::from_fn(|offset| self.0[offset]))
     }
+
+    /// Checks both elements, as an evaluation does.
+    pub fn validate(&self) -> Result<(), crate::CryptoError> {
+        let key_share = Element(*get_array(&self.0, crate::opaque::offset::KE1_KEY_SHARE));
+        crate::validate_element(&self.get_blinded_element(), "blinded element")?;
+        crate::validate_element(&key_share, "client key share")
+    }
 }
 
 /// Returns the `N` bytes of `bytes` at `offset`. Callers pass constants that are within bounds.

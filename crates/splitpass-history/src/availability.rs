@@ -12,6 +12,9 @@ use crate::{Action, Operation, Outcome, Parameters};
 /// How long after an outage a client may need to retry and finish. An earlier outage is no excuse.
 const RETRY_DELAY_US: u64 = 6_000_000;
 
+/// How long after its client's result a reset may keep operators from authorizing other writes.
+const RESET_PRECEDENCE_US: u64 = 5_000_000;
+
 /// Tells which operations on one account the cluster had to serve.
 pub(crate) struct Obligations<'a> {
     parameters: &'a Parameters,
@@ -40,7 +43,40 @@ impl<'a> Obligations<'a> {
         let start_us =
             operation.get_call_time().max(operation.end_us.saturating_sub(RETRY_DELAY_US));
         let working = operation.operators & self.outages.list_working(start_us, operation.end_us);
-        operation.action != Action::Guess && working.iter().filter(can_serve).count() >= THRESHOLD
+        operation.action != Action::Guess
+            && !self.may_await_reset(operation, start_us)
+            && working.iter().filter(can_serve).count() >= THRESHOLD
+    }
+
+    /// Returns whether `operation` is a write by password that a reset which did not succeed may have
+    /// held back at `time_us` or later.
+    fn may_await_reset(&self, operation: &Operation, time_us: u64) -> bool {
+        matches!(operation.action, Action::Change { .. } | Action::Delete { .. })
+            && self.operations.iter().any(|reset| {
+                let end_us = match reset.outcome {
+                    Outcome::Ok { .. } => return false,
+                    _ => reset.end_us.saturating_add(RESET_PRECEDENCE_US),
+                };
+                matches!(reset.action, Action::Reset { .. })
+                    && reset.start_us <= operation.end_us
+                    && time_us <= end_us
+            })
+    }
+
+    /// Returns whether no attempt can have used the entry that is held for a newly set password:
+    /// without any outage, `operation` follows the account's second write, and all others precede it.
+    fn is_first_with_new_password(&self, operation: &Operation) -> bool {
+        let earlier: Vec<_> = (self.operations.iter())
+            .filter(|it| it.get_call_time() <= operation.end_us && !std::ptr::eq(*it, operation))
+            .collect();
+        let [registration, attempts @ .., reset] = &earlier[..] else { return false };
+        let is_between = |it: &&Operation| {
+            !it.action.is_write() && registration.end_us < it.start_us && it.end_us < reset.start_us
+        };
+        matches!((reset.action, reset.outcome), (Action::Reset { .. }, Outcome::Ok { .. }))
+            && reset.end_us < operation.get_call_time()
+            && attempts.iter().all(is_between)
+            && self.outages.iter_overlapping(0, operation.end_us).next().is_none()
     }
 
     /// Returns whether attempts cannot have filled the part of the limit of `operator`
@@ -58,7 +94,14 @@ impl<'a> Obligations<'a> {
         let unreserved_count = count_entries(EntryKind::Unreserved).min(unreserved_limit);
         let open_count = (count_entries(EntryKind::Guess) + unreserved_count).min(open_limit);
         let entry_count = open_count + count_entries(EntryKind::Owner);
-        entry_count < if operation.has_device_key { guess_limit } else { open_limit }
+        let held_count = usize::from(guess_limit / 3 >= 2);
+        match operation.has_device_key {
+            true => {
+                entry_count < guess_limit - held_count
+                    || held_count > 0 && self.is_first_with_new_password(operation)
+            }
+            false => entry_count < open_limit,
+        }
     }
 
     fn list_entries(&self) -> Vec<Entries<'a>> {

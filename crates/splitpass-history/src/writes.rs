@@ -12,9 +12,6 @@ const REPAIR_DELAY_US: u64 = 3_000_000;
 /// How long three operators may need to decide a write that has no result.
 const SETTLEMENT_DELAY_US: u64 = 10_000_000;
 
-/// How long after a login its client may still send a refresh, which the history does not record.
-const REFRESH_DELAY_US: u64 = 10_000_000;
-
 /// The writes of one account that may have taken effect.
 pub(crate) struct Writes(Vec<Write>);
 
@@ -81,23 +78,18 @@ impl Writes {
 }
 
 /// Returns whether another of the account's `operations` may have won against `write`.
+///
+/// No write loses against a refresh, and no reset against a change.
 pub(crate) fn has_competitor(
     outages: &Outages,
     operations: &[Operation],
     write: &Operation,
 ) -> bool {
-    let may_refresh_concurrently = |login: &Operation| {
-        let sent_us = login.end_us.saturating_add(REFRESH_DELAY_US);
-        let is_unsettled = |operator| {
-            write.start_us <= outages.find_quorum_contact(operator, sent_us, SETTLEMENT_DELAY_US)
-        };
-        matches!((login.action, login.outcome), (Action::Login { .. }, Outcome::Ok { .. }))
-            && login.start_us <= write.end_us
-            && (write.operators & !outages.list_permanent()).iter().any(is_unsettled)
-    };
-    Writes::new(outages, operations).list_divergent(write) & !outages.list_permanent()
-        != OperatorSet::EMPTY
-        || operations.iter().any(may_refresh_concurrently)
+    let mut writes = Writes::new(outages, operations);
+    if matches!(write.action, Action::Reset { .. }) {
+        writes.0.retain(|it| !matches!(it.operation.action, Action::Change { .. }));
+    }
+    writes.list_divergent(write) & !outages.list_permanent() != OperatorSet::EMPTY
 }
 
 impl Write {

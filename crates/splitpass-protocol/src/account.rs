@@ -115,6 +115,19 @@ pub(crate) fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u
             .any(|(used, current)| *used < current)
 }
 
+impl WriteKind {
+    /// Returns whether a write of this kind is authorized again after `winner` took its version.
+    ///
+    /// A refresh keeps the password, and a change keeps the recovery key, so the proof still holds.
+    pub fn overrides(self, winner: Self) -> bool {
+        matches!(
+            (self, winner),
+            (Self::Change | Self::Delete | Self::Reset, Self::Refresh)
+                | (Self::Reset, Self::Change)
+        )
+    }
+}
+
 impl CredentialHeader {
     /// Returns the credential digest.
     pub fn compute_digest(&self) -> Digest {
@@ -123,6 +136,17 @@ impl CredentialHeader {
 }
 
 impl WriteValue {
+    /// Returns the credential that this value installs.
+    pub fn get_credential(&self) -> Option<&Credential> {
+        match self {
+            Self::Register { credential, .. }
+            | Self::Change(credential)
+            | Self::Refresh(credential)
+            | Self::Reset { credential, .. } => Some(credential),
+            Self::Delete(_) => None,
+        }
+    }
+
     /// Returns the kind and the digest of this value.
     pub fn compute_intent(&self) -> WriteIntent {
         let kind = match self {

@@ -87,6 +87,13 @@ impl AttemptId {
                 .0,
         )
     }
+
+    /// Returns whether this attempt is among the one in `refresh_interval` that refresh a credential.
+    /// A shorter interval selects a superset, so that clients and operators agree.
+    pub fn is_selected_for_refresh(&self, refresh_interval: u32) -> bool {
+        let [.., a, b, c, d] = self.0;
+        u32::from_be_bytes([a, b, c, d]).checked_mul(refresh_interval).is_some()
+    }
 }
 
 impl Partition {

@@ -16,6 +16,7 @@ pub mod message;
 pub mod node;
 pub mod session;
 pub mod statement;
+mod subsets;
 mod time;
 
 pub use epochs::Epochs;

@@ -282,7 +282,8 @@ pub enum WriteOutcome {
     Committed,
     /// Another value was committed.
     Conflict,
-    /// The instance decided an abort, and the value has not been committed.
+    /// The value has not been committed, and may be authorized again: the instance decided an abort,
+    /// or a write that this one [overrides](crate::account::WriteKind::overrides).
     Aborted,
 }
 
@@ -333,6 +334,9 @@ pub enum Refusal {
     /// The node is rebuilding, unsure of its clock, unable to write or not the owner.
     #[error("the node is not ready: {0}")]
     NotReady(String),
+    /// A reset takes precedence over this write by password. Retry shortly.
+    #[error("a reset of the account is in progress")]
+    ResetPending,
 }
 
 impl Request {

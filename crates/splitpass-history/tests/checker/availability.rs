@@ -1,6 +1,6 @@
 //! Which refusals outages and the guess limit excuse. L is 12, of which 8 are open, and W + 3C is 3690 s.
 
-use splitpass_history::Action::{Change, Guess, Login, Reset};
+use splitpass_history::Action::{Change, Delete, Guess, Login, Reset};
 use splitpass_history::OutageKind::{
     Restart, RestartWithWrongClock, Suspension, Takeover, Unreachable,
 };
@@ -56,9 +56,28 @@ fn conflict_needs_a_competing_write() {
     assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Conflict, 30, 31)], &[Availability]);
     assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Abandoned, 25, 26)], &[]);
     assert_broken(&[(CHANGE, Conflict, 30, 31), (rival, Abandoned, 5, 6)], &[Availability]);
-    // A login may start a refresh.
-    assert_broken(&[(CHANGE, Conflict, 30, 31), (OLD_LOGIN, succeed(1), 28, 29)], &[]);
-    assert_broken(&[(CHANGE, Conflict, 30, 31), (OLD_LOGIN, succeed(1), 5, 6)], &[Availability]);
+    // The refresh that a login may start wins against no write.
+    assert_broken(&[(CHANGE, Conflict, 30, 31), (OLD_LOGIN, succeed(1), 28, 29)], &[Availability]);
+}
+
+#[test]
+fn reset_loses_only_against_a_reset_or_a_deletion() {
+    let reset = Reset { recovery_code: 0, new_password: 3 };
+    let rivals = [
+        (CHANGE, &[Availability][..]),
+        (Delete { password: 0 }, &[]),
+        (Reset { recovery_code: 0, new_password: 4 }, &[]),
+    ];
+    for (rival, expected) in rivals {
+        assert_broken(&[(reset, Conflict, 30, 31), (rival, Abandoned, 30, 31)], expected);
+    }
+}
+
+#[test]
+fn only_a_recent_reset_excuses_a_refused_change() {
+    let reset = Reset { recovery_code: 0, new_password: 3 };
+    assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 27, 28)], &[]);
+    assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 20, 21)], &[Availability]);
 }
 
 #[test]
@@ -75,7 +94,7 @@ fn throttling_needs_a_full_open_part() {
 fn device_key_is_throttled_only_by_the_owners_attempts() {
     let mut rows = vec![(Guess, Unavailable, 1, 2); 100];
     rows.extend([(OLD_LOGIN, Throttled, 3, 4); 3]);
-    rows.extend([(NEW_LOGIN, Rejected, 3, 4); 3]);
+    rows.extend([(NEW_LOGIN, Rejected, 3, 4); 2]);
     assert!(!is_excused(&build_history(&rows), ALL, 20, true));
     rows.push((OLD_LOGIN, Abandoned, 3, 4));
     assert!(is_excused(&build_history(&rows), ALL, 20, true));

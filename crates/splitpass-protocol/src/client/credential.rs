@@ -22,6 +22,10 @@ pub struct Registration {
     pub recovery_code: RecoveryCode,
     /// The private half of the credential's device key.
     pub device_key: SigningKey,
+    /// The name that `account` derives from.
+    pub username: Username,
+    /// The password, which the client deals again if an operator has replaced its keys meanwhile.
+    pub password: Password,
 }
 
 /// Deals a credential, running Argon2id on this thread. It applies no password policy.
@@ -51,7 +55,7 @@ pub fn build_registration(
         credential: build_credential(cluster, &username, &password, &device_key, rng)?,
         recovery_key: recovery_code.derive_key(&account).get_public_key(),
     };
-    Ok(Registration { account, value, recovery_code, device_key })
+    Ok(Registration { account, value, recovery_code, device_key, username, password })
 }
 
 impl Client {

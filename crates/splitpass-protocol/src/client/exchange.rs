@@ -11,10 +11,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::operation::{Failure, Operation};
-use super::subsets::OperatorSet;
 use super::{ChannelError, ClientError, PlatformFuture, ThreadSafe};
 use crate::encoding::encode;
 use crate::message::{Refusal, Request, Response};
+use crate::subsets::OperatorSet;
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// How long after the third operator's reply the client waits for the others before it retries.

@@ -13,7 +13,6 @@ mod platform;
 mod quorum;
 mod recovery_code;
 mod shared;
-mod subsets;
 mod unicode;
 mod write;
 
@@ -179,13 +178,10 @@ impl Client {
     /// As [`Self::register`], for a registration that [`build_registration`] has built.
     pub async fn submit_registration(
         &self,
-        Registration { account, value, recovery_code, device_key }: Registration,
+        registration: Registration,
         RegisterOptions { grant, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        let (device_key, recovery_code) = (Some(device_key), Some(recovery_code));
-        let authority = Authority::Registration(grant);
-        let write = Write { value, authority, device_key, recovery_code };
-        write.run(&mut Operation::new(self, account), device).await
+        self.commit_registration(registration, grant, device).await
     }
 
     /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.
@@ -215,10 +211,9 @@ impl Client {
             return Err(ClientError::build_wrong_statement_error());
         };
         let session_key = derive_session_key(&shared_secret, &application_key, &claims);
-        let version = claims.version;
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
         if self.config.refresh_at_login {
-            self.spawn_refresh(&operation, username, password, &proof, version);
+            self.spawn_refresh(&operation, username, password, &proof, &certified.statement);
         }
         Ok(Session { certified, session_key })
     }
@@ -271,10 +266,12 @@ impl Client {
         let write = Write {
             value: WriteValue::Delete(self.shared.platform.generate_bytes()),
             authority: Authority::Password(&oprf_input),
+            new_password: None,
             device_key: None,
             recovery_code: None,
         };
-        write.run(&mut Operation::new(self, username.derive_account(&cluster_id)), device).await
+        let operation = &mut Operation::new(self, username.derive_account(&cluster_id));
+        Ok(write.run(operation, device).await?.expect("a deletion has no credential to outdate"))
     }
 
     /// Asks three operators whether the token's password is still current.
@@ -325,14 +322,14 @@ impl Client {
         username: Username,
         password: Password,
         proof: &Proof,
-        version: u64,
+        claims: &SessionClaims,
     ) {
+        let version = claims.version;
         let cluster = self.get_cluster();
         // A client with an old cluster.json would otherwise restore the old profile.
         if is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
             && operation.list_updated_operators().count() < THRESHOLD
-            && u32::from_le_bytes(self.shared.platform.generate_bytes()) % proof.refresh_interval
-                == 0
+            && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
             && let Some(device_key) = proof.unwrap_device_key()
             && let Some(guard) = self.shared.begin_refresh(operation.account)
         {

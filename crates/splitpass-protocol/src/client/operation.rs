@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use splitpass_crypto::Digest;
 
-use super::subsets::{OperatorSet, iter_quorums};
 use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
 use crate::cluster::{Cluster, NodeAddress};
 use crate::encoding::{DecodeError, decode};
+use crate::epochs::EpochSelector;
 use crate::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
+use crate::subsets::OperatorSet;
 use crate::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 /// How far ahead a client proposes an authorization's expiry. The remainder of
@@ -52,9 +53,7 @@ pub(super) struct Operation {
     /// How often [`Self::extend_deadline`] has moved `deadline`.
     extension_count: usize,
     id: u32,
-    /// The operators that had reported epochs at the last selection, and the selections since.
-    epoch_reporters: OperatorSet,
-    epoch_selection_count: usize,
+    epoch_selector: EpochSelector,
     is_clock_refused: bool,
     channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
     reports: [Report; OPERATOR_COUNT],
@@ -66,7 +65,6 @@ struct Report {
     /// Its time minus the client's monotonic time, in milliseconds.
     clock_offset: Option<i64>,
     cluster_digest: Option<Digest>,
-    recorded_epochs: Option<Epochs>,
 }
 
 impl Operation {
@@ -82,8 +80,7 @@ impl Operation {
             opening_subset: None,
             extension_count: 0,
             id: u32::from_le_bytes(platform.generate_bytes()),
-            epoch_reporters: OperatorSet::default(),
-            epoch_selection_count: 0,
+            epoch_selector: EpochSelector::default(),
             is_clock_refused: false,
             channels: Default::default(),
             reports: Default::default(),
@@ -162,7 +159,7 @@ impl Operation {
         report.clock_offset = Some(clock_offset);
         report.cluster_digest = Some(reply.cluster_digest);
         match &reply.result {
-            Err(Refusal::StaleEpochs(recorded)) => report.recorded_epochs = Some(*recorded),
+            Err(Refusal::StaleEpochs(recorded)) => self.record_epochs(operator, *recorded),
             Err(Refusal::ClockSkew) => self.is_clock_refused = true,
             Ok(Response::Cluster(document)) => {
                 self.client.shared.merge_cluster(operator, reply.cluster_digest, document);
@@ -174,37 +171,15 @@ impl Operation {
 
     /// Records the epochs in the answer to a request that named none.
     pub fn record_epochs(&mut self, operator: OperatorIndex, recorded: Epochs) {
-        self.reports[operator.to_offset()].recorded_epochs = Some(recorded);
+        self.epoch_selector.add_report(operator, recorded);
     }
 
     /// Selects the epochs for a retry, if the reports differ or a requested value was refused.
-    ///
-    /// The client cannot tell a fenced operator from one that a liar calls fenced, so successive
-    /// calls try every compatible set of operators, the largest first.
     pub fn select_epochs(&mut self, is_refused: bool) {
-        if self.epochs.is_some() && !is_refused {
-            return;
+        if self.epochs.is_none() || is_refused {
+            let selector = &mut self.epoch_selector;
+            self.epochs = selector.has_disagreement().then(|| selector.select_next(None)).flatten();
         }
-        let reports: Vec<_> = std::iter::zip(OperatorIndex::ALL, &self.reports)
-            .filter_map(|(operator, report)| Some((operator, report.recorded_epochs?)))
-            .collect();
-        if reports.iter().all(|(_, recorded)| *recorded == reports[0].1) {
-            self.epochs = None;
-            return;
-        }
-        let reporters = reports.iter().map(|(operator, _)| *operator).collect();
-        if std::mem::replace(&mut self.epoch_reporters, reporters) != reporters {
-            self.epoch_selection_count = 0;
-        }
-        let candidates: Vec<_> = iter_quorums(reporters)
-            .filter_map(|members| {
-                let reports = reports.iter().filter(|(operator, _)| members.contains(*operator));
-                Epochs::reconcile(&reports.copied().collect::<Vec<_>>())
-            })
-            .collect();
-        let index = self.epoch_selection_count.checked_rem(candidates.len());
-        self.epochs = index.map(|index| candidates[index]);
-        self.epoch_selection_count += usize::from(index.is_some());
     }
 
     /// Returns the third-latest of the operators' times: the median of five, and never later than an

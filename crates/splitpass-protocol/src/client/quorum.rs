@@ -3,11 +3,11 @@
 use super::ThreadSafe;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::Failure;
-use super::subsets::iter_subsets;
 use crate::cluster::KeyPolicy;
 use crate::encoding::encode;
 use crate::message::{Refusal, Request, Response};
 use crate::statement::{Certified, OperatorSignature, Signable};
+use crate::subsets::iter_subsets;
 use crate::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// Each operator's latest statement, with unsigned details `D` that must also agree.

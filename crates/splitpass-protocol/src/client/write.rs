@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join;
 use splitpass_crypto::SigningKey;
 
 use super::exchange::{Event, Exchange, OperatorReply};
@@ -9,7 +10,8 @@ use super::login::{Handshake, prove_password};
 use super::operation::Operation;
 use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
 use super::{
-    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Username, WriteReceipt,
+    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Username,
+    WriteReceipt,
 };
 use crate::account::{Credential, WriteIntent, WriteValue, is_outdated};
 use crate::context::{build_grant_proof_input, build_reset_proof_input};
@@ -18,7 +20,7 @@ use crate::message::{
     AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
 };
 use crate::statement::{Authorization, Certified, Statement};
-use crate::{Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
+use crate::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 /// How often a write checks whether the `cluster.json` that it waits for has arrived.
 const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,6 +40,8 @@ pub(super) enum Authority<'a> {
 pub(super) struct Write<'a> {
     pub value: WriteValue,
     pub authority: Authority<'a>,
+    /// The password that must have the cluster's `min_password_length`.
+    pub new_password: Option<&'a Password>,
     /// The new credential's device key, or `None` for a deletion.
     pub device_key: Option<SigningKey>,
     pub recovery_code: Option<RecoveryCode>,
@@ -61,87 +65,150 @@ impl Client {
         recovery_code: Option<RecoveryCode>,
         mut device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
+        // A refresh keeps the old password, whatever its length.
+        let new_password = Some(password).filter(|_| !matches!(authority, Authority::Refresh(..)));
         let mut operation = None;
         loop {
             let cluster = self.get_cluster();
-            let credential =
-                self.deal_credential(&cluster, username, password, &device_key).await?;
-            let operation = operation.get_or_insert_with(|| {
-                Operation::new(self, username.derive_account(cluster.get_id()))
-            });
+            let account = username.derive_account(cluster.get_id());
+            let (credential, ()) = try_join(
+                self.deal_credential(&cluster, username, password, &device_key),
+                self.check_raised_minimum(account, new_password.filter(|_| operation.is_none())),
+            )
+            .await?;
             let write = Write {
                 value: build_value(credential),
                 authority,
+                new_password,
                 device_key: Some(device_key.clone()),
                 recovery_code: recovery_code.clone(),
             };
-            let authorization = write.authorize(operation, device.as_deref_mut()).await?;
-            wait_for_cluster_update(operation).await?;
-            // Only now is `min_password_length` current. A refresh keeps the old password.
-            if !matches!(authority, Authority::Refresh(..)) {
-                self.get_password_policy().check_length(password)?;
-            }
-            let profile = cluster.get_settings().current_argon2_profile;
-            if !is_outdated(&operation.cluster, profile, &cluster.get_key_epochs()) {
-                return write.commit(operation, authorization, device).await;
+            let operation = operation.get_or_insert_with(|| Operation::new(self, account));
+            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+                return Ok(receipt);
             }
         }
+    }
+
+    /// Commits `registration`, or another dealing of its password if its credential is outdated.
+    pub(super) async fn commit_registration(
+        &self,
+        registration: Registration,
+        grant: Option<&Grant>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let Registration { account, value, recovery_code, device_key, username, password } =
+            registration;
+        let recovery_key = recovery_code.derive_key(&account).get_public_key();
+        let mut write = Write {
+            value,
+            authority: Authority::Registration(grant),
+            new_password: None,
+            device_key: Some(device_key.clone()),
+            recovery_code: Some(recovery_code),
+        };
+        let operation = &mut Operation::new(self, account);
+        loop {
+            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+                return Ok(receipt);
+            }
+            let cluster = self.get_cluster();
+            let credential =
+                self.deal_credential(&cluster, &username, &password, &device_key).await?;
+            write.value = WriteValue::Register { credential, recovery_key };
+        }
+    }
+
+    /// Applies a `min_password_length` above the client's own before any request names `account`.
+    /// An authorization without a write would show operators that the password was too short.
+    ///
+    /// The pinned value may have been lowered, so this asks for updates, whatever the length.
+    async fn check_raised_minimum(
+        &self,
+        account: AccountId,
+        new_password: Option<&Password>,
+    ) -> Result<(), ClientError> {
+        let is_raised = self.get_password_policy() != self.config.password_policy;
+        let Some(password) = new_password.filter(|_| is_raised) else { return Ok(()) };
+        let mut exchange = Exchange::new(Operation::new(self, account));
+        collect_votes(&mut exchange, &Request::GetStatus, |_| Some(((), Epochs::default())))
+            .await
+            .map_err(|_| exchange.build_unavailable_error())?;
+        let mut operation = exchange.operation.clone();
+        exchange.linger();
+        wait_for_cluster_update(&mut operation).await?;
+        Ok(self.get_password_policy().check_length(password)?)
     }
 }
 
 impl Write<'_> {
-    /// Authorizes and commits the value.
+    /// Authorizes and commits the value. Returns `None`, with nothing committed, if the operators'
+    /// `cluster.json` has outdated its credential.
     pub async fn run(
-        self,
+        &self,
         operation: &mut Operation,
         mut device: Option<&mut DeviceState>,
-    ) -> Result<WriteReceipt, ClientError> {
-        let authorization = self.authorize(operation, device.as_deref_mut()).await?;
-        self.commit(operation, authorization, device).await
+    ) -> Result<Option<WriteReceipt>, ClientError> {
+        loop {
+            let authorization = self.authorize(operation, device.as_deref_mut()).await?;
+            if let Some(Credential { header, .. }) = self.value.get_credential() {
+                wait_for_cluster_update(operation).await?;
+                // Only now is `min_password_length` certainly current.
+                if let Some(password) = self.new_password {
+                    operation.client.get_password_policy().check_length(password)?;
+                }
+                if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs) {
+                    return Ok(None);
+                }
+            }
+            let receipt = self.commit(operation, authorization, device.as_deref_mut()).await?;
+            if receipt.is_some() {
+                return Ok(receipt);
+            }
+            operation.sync = true;
+        }
     }
 
+    /// Returns `None` if the value needs another authorization.
     async fn commit(
-        self,
+        &self,
         operation: &mut Operation,
-        mut authorization: Certified<Authorization>,
+        authorization: Certified<Authorization>,
         mut device: Option<&mut DeviceState>,
-    ) -> Result<WriteReceipt, ClientError> {
-        loop {
-            if let Some(device) = device.as_deref_mut() {
-                device.pending_device_key.clone_from(&self.device_key);
-            }
-            let version = authorization.statement.instance.version;
-            let value = self.value.clone();
-            let request = Request::Write(Box::new(WriteRequest { authorization, value }));
-            let mut exchange = Exchange::new(operation.clone());
-            let result = collect_votes(&mut exchange, &request, |response| match response {
-                Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
-                _ => None,
-            })
-            .await
-            .map_err(|NoQuorum { may_be_delivered }| match may_be_delivered {
-                true => ClientError::OutcomeUnknown {
-                    detail: exchange.describe_operators(),
-                    recovery_code: self.recovery_code.clone(),
-                },
-                false => exchange.build_unavailable_error(),
-            });
-            exchange.linger();
+    ) -> Result<Option<WriteReceipt>, ClientError> {
+        if let Some(device) = device.as_deref_mut() {
+            device.pending_device_key.clone_from(&self.device_key);
+        }
+        let version = authorization.statement.instance.version;
+        let value = self.value.clone();
+        let request = Request::Write(Box::new(WriteRequest { authorization, value }));
+        let mut exchange = Exchange::new(operation.clone());
+        let result = collect_votes(&mut exchange, &request, |response| match response {
+            Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
+            _ => None,
+        })
+        .await
+        .map_err(|NoQuorum { may_be_delivered }| match may_be_delivered {
+            true => ClientError::OutcomeUnknown {
+                detail: exchange.describe_operators(),
+                recovery_code: self.recovery_code.clone(),
+            },
+            false => exchange.build_unavailable_error(),
+        });
+        exchange.linger();
 
-            match (result?, &self.value) {
-                (WriteOutcome::Committed, _) => {
-                    if let Some(device) = device {
-                        device.set_device_key(self.device_key);
-                    }
-                    return Ok(WriteReceipt { version, recovery_code: self.recovery_code });
+        match (result?, &self.value) {
+            (WriteOutcome::Committed, _) => {
+                if let Some(device) = device {
+                    device.set_device_key(self.device_key.clone());
                 }
-                (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
-                    return Err(ClientError::UsernameTaken);
-                }
-                (WriteOutcome::Conflict, _) => return Err(ClientError::Conflict),
-                (WriteOutcome::Aborted, _) => operation.sync = true,
+                Ok(Some(WriteReceipt { version, recovery_code: self.recovery_code.clone() }))
             }
-            authorization = self.authorize(operation, device.as_deref_mut()).await?;
+            (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
+                Err(ClientError::UsernameTaken)
+            }
+            (WriteOutcome::Conflict, _) => Err(ClientError::Conflict),
+            (WriteOutcome::Aborted, _) => Ok(None),
         }
     }
 

@@ -3,6 +3,7 @@
 mod environment;
 pub mod login;
 mod peer;
+mod pending_resets;
 pub mod recovery;
 pub mod repair;
 mod store;
@@ -65,6 +66,7 @@ pub struct Node {
     keys: RwLock<Arc<OperatorKeys>>,
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
+    pending_resets: pending_resets::PendingResets,
     login: login::State,
     write: write::State,
     repair: repair::State,
@@ -80,6 +82,7 @@ impl Node {
             login: login::State::load(&parameters)?,
             write: write::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,
+            pending_resets: Default::default(),
             operator: parameters.operator,
             id: parameters.id,
             cluster: RwLock::new(parameters.cluster),

@@ -37,6 +37,7 @@ pub(super) fn select_status(reply: &Reply) -> StatusCode {
         Refusal::ClockSkew
         | Refusal::StaleEpochs(_)
         | Refusal::UnknownHandshake
+        | Refusal::ResetPending
         | Refusal::UsernameTaken => StatusCode::CONFLICT,
         Refusal::Busy | Refusal::Throttled { .. } | Refusal::RateLimited(_) => {
             StatusCode::TOO_MANY_REQUESTS

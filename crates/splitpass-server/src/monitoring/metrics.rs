@@ -135,6 +135,7 @@ fn get_refusal_name(refusal: &Refusal) -> &'static str {
         Refusal::Throttled { .. } => "throttled",
         Refusal::UnknownHandshake => "unknown_handshake",
         Refusal::InvalidProof => "invalid_proof",
+        Refusal::ResetPending => "reset_pending",
         Refusal::UsernameTaken => "username_taken",
         Refusal::Undecided => "undecided",
         Refusal::Overloaded => "overloaded",

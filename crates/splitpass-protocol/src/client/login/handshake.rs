@@ -10,10 +10,10 @@ use splitpass_crypto::{
 use super::Step;
 use crate::client::exchange::Exchange;
 use crate::client::operation::Operation;
-use crate::client::subsets::{OperatorSet, iter_subsets};
 use crate::client::{ClientError, PlatformRng};
 use crate::cluster::{Cluster, KeyPolicy};
 use crate::message::Evaluation;
+use crate::subsets::{OperatorSet, iter_subsets};
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The most Argon2id results that one login keeps: one per subset of three operators.

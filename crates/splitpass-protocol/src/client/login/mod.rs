@@ -18,7 +18,6 @@ use self::handshake::{Candidate, SearchResult};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
-use super::subsets::OperatorSet;
 use super::{ChannelError, ClientError, DeviceState};
 use crate::context::{build_opaque_context, build_owner_proof_input};
 use crate::encoding::encode;
@@ -27,6 +26,7 @@ use crate::message::{
     StartResponse,
 };
 use crate::statement::{Certified, Statement};
+use crate::subsets::OperatorSet;
 use crate::{AttemptId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 /// What three operators returned for the password.

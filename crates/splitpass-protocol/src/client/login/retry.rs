@@ -6,9 +6,9 @@ use splitpass_crypto::Digest;
 
 use super::{Context, Login, Rejection, Stage};
 use crate::client::operation::Failure;
-use crate::client::subsets::OperatorSet;
 use crate::client::{ChannelError, ClientError};
 use crate::message::{Refusal, Request};
+use crate::subsets::OperatorSet;
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// How long a rejection by exactly three operators waits for one that has not replied at all. Any

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-use super::attempts::{AttemptLog, Class, EntryKey, Limits};
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
 use super::expiring_map::SHARD_COUNT;
 use super::pacer::{Pacer, TABLE_COST};
 use crate::message::{Refusal, Response};
@@ -34,8 +34,7 @@ pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
 pub(super) struct AdmissionRequest {
     pub key: EntryKey,
     pub timestamp: Timestamp,
-    /// [`Class::Owner`] if the request's proof has been verified.
-    pub class: Class,
+    pub access: Access,
     pub is_claim: bool,
     /// Whether only the claim of an existing reservation may add an entry.
     pub needs_reservation: bool,
@@ -65,7 +64,7 @@ struct Reservation {
 struct Waiter {
     /// Equal at all operators, so that they give freed capacity to the same login.
     rank: (Timestamp, AttemptId),
-    class: Class,
+    access: Access,
     sender: oneshot::Sender<()>,
 }
 
@@ -110,11 +109,10 @@ pub(super) fn compute_retry_delay(
     limits: &Limits,
 ) -> Option<u32> {
     let stamp = node.get_aging_stamp();
-    let mut expiries: Vec<_> = (log.list_counted(Some(request.key), limits).into_iter())
-        .filter(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE)
-        .map(|entry| entry.get_expiry())
-        .collect();
-    let excess = expiries.len().checked_sub(limits.get_capacity(request.class))?;
+    let mut entries = log.list_counted(Some(request.key), limits);
+    entries.retain(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE);
+    let excess = entries.len().checked_sub(limits.compute_capacity(request.access, &entries))?;
+    let mut expiries: Vec<_> = entries.iter().map(|entry| entry.get_expiry()).collect();
     let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
     Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
 }
@@ -176,7 +174,7 @@ impl Queue {
         self.serve_waiters(log, limits, now);
         let AdmissionRequest { key, is_claim, .. } = *request;
         let is_permitted =
-            |class: &Class| *class <= request.class && log.permits(key, *class, limits);
+            |class: &Class| *class <= request.access.class && log.permits(key, *class, limits);
         if let Some(entry) = log.find_entry(&key)
             && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
         {
@@ -185,9 +183,9 @@ impl Queue {
         let (class, is_immediate) = match self.find_reservation(&key.attempt) {
             Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
             None => {
-                let used_count =
-                    log.list_counted(Some(key), limits).len() + self.reservations.len();
-                let class = select_class(used_count, request.class, limits)?;
+                let entries = log.list_counted(Some(key), limits);
+                let used_count = entries.len() + self.reservations.len();
+                let class = self.select_class(request.access, &entries, limits)?;
                 self.reserve(key.attempt, class, now);
                 if request.needs_reservation {
                     return Some(Admission::Reserve);
@@ -207,7 +205,7 @@ impl Queue {
             let (sender, receiver) = oneshot::channel();
             let rank = (request.timestamp, request.key.attempt);
             let index = self.waiters.partition_point(|waiter| waiter.rank <= rank);
-            self.waiters.insert(index, Waiter { rank, class: request.class, sender });
+            self.waiters.insert(index, Waiter { rank, access: request.access, sender });
             receiver
         })
     }
@@ -215,9 +213,9 @@ impl Queue {
     fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Duration) {
         self.remove_expired(now);
         while !self.waiters.is_empty() {
-            let used_count = log.list_counted(None, limits).len() + self.reservations.len();
+            let entries = log.list_counted(None, limits);
             let next = self.waiters.iter().enumerate().find_map(|(index, waiter)| {
-                Some((index, select_class(used_count, waiter.class, limits)?))
+                Some((index, self.select_class(waiter.access, &entries, limits)?))
             });
             let Some((index, class)) = next else { return };
             let Waiter { rank: (_, attempt), sender, .. } = self.waiters.remove(index);
@@ -225,6 +223,14 @@ impl Queue {
                 self.reserve(attempt, class, now);
             }
         }
+    }
+
+    /// Returns the lowest class of `access` that has capacity beside `entries` and the reservations.
+    fn select_class(&self, access: Access, entries: &[&Entry], limits: &Limits) -> Option<Class> {
+        let used_count = entries.len() + self.reservations.len();
+        [Class::Open, access.class].into_iter().find(|&class| {
+            used_count < limits.compute_capacity(Access { class, ..access }, entries)
+        })
     }
 
     fn reserve(&mut self, attempt: AttemptId, class: Class, now: Duration) {
@@ -245,11 +251,6 @@ impl Queue {
     }
 }
 
-/// Returns the lowest class up to `highest` that has capacity beside `used_count` others.
-fn select_class(used_count: usize, highest: Class, limits: &Limits) -> Option<Class> {
-    [Class::Open, highest].into_iter().find(|class| used_count < limits.get_capacity(*class))
-}
-
 #[cfg(test)]
 mod tests {
     use super::super::attempts::tests::{build_key, build_log};
@@ -261,7 +262,7 @@ mod tests {
         AdmissionRequest {
             key: build_key(index),
             timestamp,
-            class,
+            access: Access { class, generation: 1 },
             is_claim: false,
             needs_reservation: false,
         }
@@ -290,8 +291,29 @@ mod tests {
         let owner = build_request(9, Class::Owner);
         assert_eq!(admit(&mut queue, owner, &log), Some(Admission::Reserve));
         let claim = AdmissionRequest { is_claim: true, ..owner };
-        assert_eq!(admit(&mut queue, AdmissionRequest { class: Class::Open, ..claim }, &log), None);
+        assert_eq!(
+            admit(
+                &mut queue,
+                AdmissionRequest { access: Access { class: Class::Open, generation: 1 }, ..claim },
+                &log
+            ),
+            None
+        );
         assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Owner)));
+    }
+
+    #[test]
+    fn last_entry_admits_only_the_owner_of_a_new_password() {
+        let admit_at = |class, generation, log| {
+            let access = Access { class, generation };
+            let request = AdmissionRequest { access, ..build_request(20, class) };
+            admit(&mut Queue::default(), request, &log)
+        };
+        assert_eq!(admit_at(Class::Owner, 1, build_log(8, 2)), Some(Admission::Reserve));
+        assert_eq!(admit_at(Class::Owner, 1, build_log(8, 3)), None);
+        assert_eq!(admit_at(Class::Open, 2, build_log(8, 3)), None);
+        assert_eq!(admit_at(Class::Owner, 2, build_log(8, 3)), Some(Admission::Reserve));
+        assert_eq!(admit_at(Class::Owner, 2, build_log(8, 4)), None);
     }
 
     #[test]

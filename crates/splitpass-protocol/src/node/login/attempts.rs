@@ -21,6 +21,8 @@ pub(super) struct Limits {
     pub total: usize,
     /// The most entries of [`Class::Open`].
     pub open: usize,
+    /// How many of the last entries are held for the first login with a newly set password.
+    held: usize,
     /// Below this many entries and reservations, a start is evaluated without a reservation.
     pub immediate: usize,
     /// How long an entry counts after its latest answer.
@@ -36,6 +38,15 @@ pub(super) enum Class {
     Open,
     /// Available only with a signature by the device key or the recovery key.
     Owner,
+}
+
+/// What decides how much of the guess limit a start may use.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Access {
+    /// The highest class that the start has a verified proof for.
+    pub class: Class,
+    /// The version that set the account's password, or 0 without an account.
+    pub generation: u64,
 }
 
 /// Identifies an entry. Evaluations with equal keys test the same guess.
@@ -67,17 +78,29 @@ impl Limits {
         Self {
             total,
             open: total - total / 3,
+            // The owner's part must keep an entry for an unchanged password.
+            held: usize::from(total / 3 >= 2),
             immediate: (total / 4).max(1),
             attempt_lifetime: settings.get_attempt_lifetime(),
             context_lifetime: settings.get_context_lifetime(),
         }
     }
 
-    /// Returns the number of entries and reservations at which `class` has no capacity.
-    pub(super) fn get_capacity(&self, class: Class) -> usize {
-        match class {
+    /// Returns the number of entries and reservations at which `access` has no capacity beside
+    /// `entries`. It never exceeds what [`AttemptLog::permits`].
+    ///
+    /// An owner who fills the limit with typos and then resets must be able to log in. The held
+    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
+    pub(super) fn compute_capacity(&self, access: Access, entries: &[&Entry]) -> usize {
+        let is_previous = |entry: &&Entry| entry.key.version < access.generation;
+        let is_new_password = || {
+            entries.iter().any(is_previous)
+                && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous)
+        };
+        match access.class {
             Class::Open => self.open,
-            Class::Owner => self.total,
+            Class::Owner if is_new_password() => self.total,
+            Class::Owner => self.total - self.held,
         }
     }
 }

@@ -61,6 +61,9 @@ pub(in crate::node) async fn finish(
     }
     let credential = record.account.ok_or(Refusal::InvalidProof)?;
 
+    if matches!(handshake.purpose, Purpose::Write(_)) {
+        node.check_no_pending_reset(&handshake.account, &credential.recovery_key)?;
+    }
     let statement = match handshake.purpose {
         Purpose::Write(intent) => Statement::Write(Authorization {
             instance: Instance {

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use splitpass_crypto::{Digest, StartJob, Zeroizing};
+use splitpass_crypto::{Digest, Ke1, StartJob, Zeroizing};
 
 use super::admission::{self, Admission, AdmissionRequest};
-use super::attempts::{AttemptLog, Class, Entry, EntryKey, Limits};
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
 use super::proof::Proof;
 use super::{confirmation, credential};
@@ -104,6 +104,10 @@ async fn serve_start(
     let account = request.account;
     let blinded_element = request.ke1.get_blinded_element();
     let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
+    if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
+        let now = node.environment.get_monotonic_time();
+        node.login.refresh_limiter.check_refresh(&attempt, now)?;
+    }
     let (keys, progress, read_time) = (node.get_keys(), Progress::NothingToUndo, Duration::ZERO);
     let mut start = Start {
         node,
@@ -267,7 +271,10 @@ impl Start<'_> {
         let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
-            class: verification.map_or(Class::Open, |it| it.class),
+            access: Access {
+                class: verification.map_or(Class::Open, |it| it.class),
+                generation: record.account.as_ref().map_or(0, |real| real.generation),
+            },
             is_claim: request.claim_reservation,
             // The attempt proved another version's password, so its client may have finished.
             needs_reservation: confirmed_version.is_some() || self.needs_reservation,
@@ -283,7 +290,7 @@ impl Start<'_> {
 
         let mut log = self.load_log(admission_request.key)?;
         snapshot.has_entry = log.find_entry(&admission_request.key).is_some();
-        if admission_request.class == Class::Owner && log.resolve_proofs(limits) {
+        if admission_request.access.class == Class::Owner && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
         let now = node.environment.get_monotonic_time();
@@ -339,7 +346,7 @@ impl Start<'_> {
         };
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
-        let position = self.record_attempt(key, class, timestamp, proof, *epochs)?;
+        let position = self.record_attempt(&ke1, key, class, timestamp, proof, *epochs)?;
         self.node.store.wait_for_sync_start(position).await;
         let output = (environment.evaluate(job).await)
             .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
@@ -368,6 +375,7 @@ impl Start<'_> {
     /// Turns the capacity into an entry. Returns the position that must be durable before the answer.
     fn record_attempt(
         &mut self,
+        ke1: &Ke1,
         key: EntryKey,
         class: Class,
         timestamp: Timestamp,
@@ -382,6 +390,10 @@ impl Start<'_> {
         check_freshness(node, timestamp, limits)?;
 
         let mut log = self.load_log(key)?;
+        // A renewal cannot be rolled back, so it does not leave the validation to the evaluation.
+        if log.find_entry(&key).is_some() {
+            ke1.validate().map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+        }
         let (position, progress) =
             if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
                 (node.store.get_written_position(), Progress::NothingToUndo)

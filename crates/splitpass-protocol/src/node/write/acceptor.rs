@@ -8,7 +8,7 @@ use super::instance::AcceptorState;
 use super::proposal::{Accepted, Promise, SignedPromise, verify_authorization};
 use super::signatures::sign_statement;
 use super::{PeerResponse, Record};
-use crate::account::Instance;
+use crate::account::{Instance, WriteValue};
 use crate::cluster::KeyPolicy;
 use crate::message::Refusal;
 use crate::node::{Node, repair};
@@ -97,7 +97,12 @@ pub(super) async fn handle_accept(
     fetch_missing_predecessor(node, &instance, &ballot).await?;
 
     let response = update_instance(node, &instance, &ballot, |position| {
-        let (vote, _) = position.record.build_vote(ballot, request.proposal.value.as_ref())?;
+        let value = request.proposal.value.as_ref();
+        let (vote, _) = position.record.build_vote(ballot, value)?;
+        // A value that may have been chosen must stay proposable.
+        if let (None, Some(value)) = (&promises, value) {
+            check_first_proposal(node, &position.record, value)?;
+        }
         let state = position.state.unwrap_or_else(|| AcceptorState {
             authorization: request.proposal.authorization.clone(),
             opened_at: now,
@@ -121,6 +126,29 @@ pub(super) async fn handle_accept(
     let signature = sign_statement(node, &vote);
     durability.await?;
     Ok(PeerResponse::Accepted(signature))
+}
+
+/// Refuses a value that would end this operator's part in the account, or a pending reset.
+fn check_first_proposal(node: &Node, record: &Record, value: &WriteValue) -> Result<(), Refusal> {
+    match (value, &record.state.live) {
+        // A reset can follow any other write by password.
+        (WriteValue::Delete(_), Some(live)) => {
+            node.check_no_pending_reset(&record.account, &live.recovery_key)
+        }
+        _ => check_key_epoch(node, value),
+    }
+}
+
+/// Fails if this operator's share in `value` is sealed to a retired key, which it may erase at any time.
+///
+/// Other operators' epochs are theirs to check, so that one operator cannot block a write by rotating.
+pub(super) fn check_key_epoch(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
+    let Some(credential) = value.get_credential() else { return Ok(()) };
+    let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
+    if key_epoch < node.get_cluster().get_operator(node.operator).get_oldest_active_epoch() {
+        return Err(Refusal::NotReady(format!("the share's key epoch {key_epoch} is retired")));
+    }
+    Ok(())
 }
 
 /// Asks the proposer for the record that `instance` follows, if this node missed it.

@@ -88,10 +88,11 @@ pub(in crate::node) async fn authorize(
             let results = [live.as_ref().map(|live| live.recovery_key), approved_key].map(|key| {
                 is_signed_by(&key.unwrap_or(PLACEHOLDER_KEY), &message, proof) && key.is_some()
             });
-            if !results.contains(&true) {
+            let Some(live) = live.as_ref().filter(|_| results.contains(&true)) else {
                 node.environment.pad_duration(start_time).await;
                 return Err(Refusal::InvalidProof);
-            }
+            };
+            node.add_pending_reset(account, live.recovery_key);
             let is_approved = !results[0];
             tracing::info!(target: "audit", %account, is_approved, "authorized a reset");
         }

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use super::ballot::{SLOT_DURATION, get_next_slot_start, get_rank};
 use super::instance::{AcceptorState, export_instances};
 use super::proposer::{Candidate, Proposer};
-use crate::account::Instance;
+use crate::account::{Instance, WriteKind};
 use crate::message::Refusal;
 use crate::node::{Node, repair};
+use crate::statement::Authorization;
 use crate::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 /// The delay between the first ballots of successive ranks: the cost of one paused operator. It
@@ -67,7 +68,11 @@ pub(super) fn drive_instance(
     let deadline = node.environment.get_monotonic_time() + timeout;
     let mut instances = node.write.driven.0.lock();
     if let Some(driven) = instances.get_mut(&instance) {
-        let get_priority = |it: &Candidate| (it.value.is_some(), it.authorization.statement.expiry);
+        let now = node.get_time();
+        let get_priority = |it: &Candidate| {
+            let Authorization { intent, expiry, .. } = it.authorization.statement;
+            (it.value.is_some(), intent.kind == WriteKind::Reset && now < expiry, expiry)
+        };
         if get_priority(&candidate) > get_priority(&driven.candidate) {
             driven.candidate = candidate;
         }
@@ -102,6 +107,7 @@ pub(super) async fn sweep_instances(node: Arc<Node>) {
     let mut first_account = AccountId([0; 32]);
     loop {
         node.environment.sleep(SWEEP_INTERVAL).await;
+        node.remove_expired_resets();
         let accounts = first_account..=AccountId([0xff; 32]);
         let page = export_instances(&node, accounts, SWEEP_PAGE_SIZE).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the undecided instances");

@@ -1,6 +1,5 @@
 //! The Paxos proposer: one ballot, from prepare to commit.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use super::signatures::verify_signature;
 use super::{PeerRequest, PeerResponse, Record, handle_peer_request};
 use crate::account::WriteValue;
 use crate::cluster::KeyPolicy;
+use crate::epochs::EpochSelector;
 use crate::message::Refusal;
 use crate::node::repair::{self, Source};
 use crate::node::{self, Node, PeerError};
@@ -36,10 +36,9 @@ pub(super) struct Candidate {
 pub(super) struct Proposer<'a> {
     node: &'a Arc<Node>,
     ballot_count: u32,
-    /// The ownership epochs that each operator last said it had recorded.
-    reported_epochs: BTreeMap<OperatorIndex, Epochs>,
-    /// The number of ballots that failed with a refusal of their epochs.
-    stale_ballot_count: usize,
+    epoch_selector: EpochSelector,
+    /// The epochs that were selected after the latest refusal.
+    selected_epochs: Option<Epochs>,
     has_stale_epochs: bool,
 }
 
@@ -50,8 +49,8 @@ impl<'a> Proposer<'a> {
         Self {
             node,
             ballot_count: 0,
-            reported_epochs: BTreeMap::new(),
-            stale_ballot_count: 0,
+            epoch_selector: EpochSelector::default(),
+            selected_epochs: None,
             has_stale_epochs: false,
         }
     }
@@ -72,12 +71,14 @@ impl<'a> Proposer<'a> {
         candidate: Candidate,
         recorded_epochs: Epochs,
     ) -> Result<(), Refusal> {
-        self.stale_ballot_count += usize::from(std::mem::take(&mut self.has_stale_epochs));
-        self.reported_epochs.insert(self.node.operator, recorded_epochs);
+        self.epoch_selector.add_report(self.node.operator, recorded_epochs);
+        if std::mem::take(&mut self.has_stale_epochs) {
+            self.selected_epochs = self.epoch_selector.select_next(Some(self.node.operator));
+        }
         let ballot = Ballot {
             time: self.node.get_trusted_time()?,
             operator: self.node.operator,
-            epochs: self.choose_epochs().unwrap_or(recorded_epochs),
+            epochs: self.selected_epochs.unwrap_or(recorded_epochs),
         };
         self.ballot_count += 1;
         self.node.write.counters.count_ballot(self.ballot_count > 1);
@@ -168,12 +169,12 @@ impl<'a> Proposer<'a> {
                 }
                 Ok(PeerResponse::Preempted) => {}
                 Err(PeerError::Refused(Refusal::StaleEpochs(recorded))) => {
-                    self.reported_epochs.insert(acceptor, recorded);
+                    self.epoch_selector.add_report(acceptor, recorded);
                     self.has_stale_epochs = true;
                 }
                 Ok(response) => {
                     if let PeerResponse::Promised { recorded_epochs, .. } = response {
-                        self.reported_epochs.insert(acceptor, recorded_epochs);
+                        self.epoch_selector.add_report(acceptor, recorded_epochs);
                     }
                     if let Ok(output) = verify(acceptor, response) {
                         quorum.push(output);
@@ -193,30 +194,6 @@ impl<'a> Proposer<'a> {
             }
         }
         Err(Refusal::Undecided)
-    }
-
-    /// Returns the epochs for the next ballot after some were refused.
-    ///
-    /// Reports may be lies, so successive ballots try the largest consistent set of operators and then
-    /// each consistent triple. One of those is honest.
-    fn choose_epochs(&self) -> Option<Epochs> {
-        let attempt_index = self.stale_ballot_count.checked_sub(1)?;
-        let reports: Vec<_> = self.reported_epochs.clone().into_iter().collect();
-        let mut choices: Vec<(usize, Epochs)> = (0..1_u32 << reports.len())
-            .filter_map(|mask| {
-                let subset: Vec<_> = (0..reports.len())
-                    .filter(|offset| mask >> offset & 1 == 1)
-                    .map(|offset| reports[offset])
-                    .collect();
-                let has_self = subset.iter().any(|(operator, _)| *operator == self.node.operator);
-                let epochs = Epochs::reconcile(&subset)?;
-                (has_self && subset.len() >= THRESHOLD).then_some((subset.len(), epochs))
-            })
-            .collect();
-        let largest = choices.iter().copied().max()?;
-        choices.retain(|choice| choice.0 == THRESHOLD && *choice != largest);
-        choices.insert(0, largest);
-        Some(choices[attempt_index % choices.len()].1)
     }
 }
 

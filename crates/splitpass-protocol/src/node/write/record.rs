@@ -158,7 +158,11 @@ impl Record {
         } else if write_count == 0 {
             Some(WriteOutcome::Aborted)
         } else {
-            (write_count <= recent_writes.len()).then_some(WriteOutcome::Conflict)
+            let winner = recent_writes.get(write_count - 1)?;
+            Some(match intent.kind.overrides(winner.kind) {
+                true => WriteOutcome::Aborted,
+                false => WriteOutcome::Conflict,
+            })
         }
     }
 

@@ -43,6 +43,10 @@ pub(in crate::node) async fn submit(
     }
     if record.get_next_instance() <= instance {
         validate_value(node, &value)?;
+        // After the expiry the node proposes an abort, which tells the client to deal again.
+        if node.get_time() < authorization.statement.expiry {
+            super::acceptor::check_key_epoch(node, &value)?;
+        }
         // A node that lacks the predecessor leaves this check to the acceptors.
         if record.get_next_instance() == instance {
             record.state.apply_write(&instance.account, &value)?;

@@ -167,3 +167,15 @@ fn invalid_input_is_refused_before_any_request() {
     assert!(matches!(result, Err(ClientError::Unavailable(_))));
     assert!(fixture.requests.lock().is_empty());
 }
+
+#[test]
+fn password_below_a_known_minimum_length_is_refused_before_any_request_names_the_account() {
+    let mut config = SimulationConfig::default();
+    config.settings.min_password_length = 15;
+    let fixture = Fixture::with_config(7, config);
+    let client = fixture.client.with_config(ClientConfig::default());
+    let change = client.change_password(USERNAME, PASSWORD, "eleven-char", Default::default());
+    let result = fixture.block_on(change);
+    assert!(matches!(result, Err(ClientError::InvalidInput(_))), "{result:?}");
+    assert_eq!(fixture.list_receivers(|request| request.get_account().is_some()), [0; 0]);
+}

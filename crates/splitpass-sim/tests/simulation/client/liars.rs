@@ -207,7 +207,7 @@ fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
         fixture.log_in("wrong").0.unwrap_err();
         fixture.advance_time(TIMEOUT);
     }
-    for third_operator in [3, 4, 3, 4] {
+    for third_operator in [3, 4, 3] {
         let client = fixture.create_client_through(&[1, 2, third_operator]);
         let (result, _) = fixture.log_in_with(&client, "wrong", Some(&mut device.clone()));
         assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);

@@ -6,6 +6,8 @@ mod inputs;
 mod liars;
 mod lifecycle;
 mod login;
+mod precedence;
+mod sealing;
 mod shedding;
 mod verifier;
 mod writes;

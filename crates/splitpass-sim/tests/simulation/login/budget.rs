@@ -14,7 +14,8 @@ use splitpass_protocol::{account::WriteValue, message::FinishPayload};
 use splitpass_sim::guesser::{Guess, SUBSETS, Verdict};
 
 use super::{
-    ALL, CONTEXT_LIFETIME, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME, WINDOW,
+    ALL, CONTEXT_LIFETIME, DEVICE_LIMIT, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME,
+    WINDOW,
 };
 
 /// Finishes `guess` at the first three operators and returns their signatures.
@@ -324,5 +325,5 @@ fn reserved_part_needs_a_proof_for_the_same_element_and_timestamp() {
     assert!(!is_evaluated(&mut owner), "a renewal with another timestamp");
 
     (0..LIMIT).for_each(|_| fixture.block_on(fixture.guess(&ALL)));
-    assert_eq!(fixture.count_attempts(), [LIMIT; 5]);
+    assert_eq!(fixture.count_attempts(), [DEVICE_LIMIT; 5]);
 }

@@ -10,9 +10,10 @@ use splitpass_protocol::node::StoreOrigin;
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
 use splitpass_sim::{NodeName, SimulationConfig};
 
-use super::{ALL, CONTEXT_LIFETIME, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, WINDOW};
+use super::{ALL, CONTEXT_LIFETIME, DEVICE_LIMIT, Fixture, OPEN_LIMIT, PASSWORD, SECOND, WINDOW};
 
-const BOUND: usize = 5 * LIMIT / 3;
+/// The bound while the password is unchanged. `new_password` tests the held entry.
+const BOUND: usize = 5 * DEVICE_LIMIT / 3;
 const TWO_HOURS_MS: i64 = 2 * 3600 * 1000;
 
 /// Returns a cluster on which the whole budget has just been used.
@@ -95,7 +96,7 @@ fn answers_collected_early_cannot_be_completed_in_a_later_window() {
 fn guesses_completed_at_the_end_of_their_contexts_stay_within_the_bound() {
     let fixture = Fixture::new(6);
     // Operators 1 and 2 answer as early as the timestamp allows, and the others as late.
-    let mut guesses: Vec<_> = (0..LIMIT).map(|_| fixture.prepare_guess("wrong")).collect();
+    let mut guesses: Vec<_> = (0..DEVICE_LIMIT).map(|_| fixture.prepare_guess("wrong")).collect();
     for guess in &mut guesses {
         guess.request.timestamp = guess.request.timestamp + (CONTEXT_LIFETIME - SECOND);
         guess.add_device_proof(&fixture.device_key);
@@ -106,13 +107,13 @@ fn guesses_completed_at_the_end_of_their_contexts_stay_within_the_bound() {
         fixture.block_on(guess.request_evaluations(&ALL[2..3]));
         fixture.record_guess(guess);
     }
-    assert_eq!(fixture.count_guesses(), LIMIT);
+    assert_eq!(fixture.count_guesses(), DEVICE_LIMIT);
     // Operators 1 and 2 must still count those guesses at the end of the window that they opened.
     fixture.sleep(WINDOW - 2 * SECOND);
-    for _ in 0..LIMIT {
+    for _ in 0..DEVICE_LIMIT {
         fixture.block_on(fixture.guess(&[ALL[0], ALL[1], ALL[3]]));
     }
-    assert_eq!(fixture.count_guesses_in_worst_window(), LIMIT);
+    assert_eq!(fixture.count_guesses_in_worst_window(), DEVICE_LIMIT);
 }
 
 #[test]
@@ -128,17 +129,19 @@ fn power_loss_right_after_each_answer_frees_nothing() {
 #[test]
 fn forward_clock_steps_free_nothing() {
     let fixture = exhaust_budget(8);
+    let attempt_counts = fixture.count_attempts();
     for operator in ALL {
         fixture.simulation.get_clock(operator.into()).set_wall_offset(TWO_HOURS_MS);
         fixture.sleep(5 * SECOND);
     }
     fixture.block_on(fixture.simulation.wait_until_ready());
-    assert_eq!(fixture.count_attempts(), [LIMIT; 5]);
+    assert_eq!(fixture.count_attempts(), attempt_counts);
 }
 
 #[test]
 fn downtime_that_only_two_operators_claim_frees_nothing() {
     let fixture = exhaust_budget(9);
+    let attempt_counts = fixture.count_attempts();
     fixture.sleep(15 * SECOND);
     for name in [NodeName::new(1, 1), NodeName::new(2, 1)] {
         fixture.simulation.crash(name);
@@ -146,7 +149,7 @@ fn downtime_that_only_two_operators_claim_frees_nothing() {
         fixture.simulation.start(name);
     }
     fixture.sleep(15 * SECOND);
-    assert_eq!(fixture.count_attempts(), [LIMIT; 5]);
+    assert_eq!(fixture.count_attempts(), attempt_counts);
     assert_no_further_guess(&fixture);
 }
 
@@ -183,7 +186,7 @@ fn loss_of_each_disk_in_turn_frees_nothing() {
         fixture.simulation.start(operator.into());
         assert_no_further_guess(&fixture);
         fixture.block_on(fixture.simulation.wait_until_ready());
-        assert!(fixture.count_attempts()[operator.to_offset()] >= LIMIT);
+        assert!(fixture.count_attempts()[operator.to_offset()] >= DEVICE_LIMIT);
         assert_no_further_guess(&fixture);
     }
 }
@@ -196,10 +199,10 @@ fn rebuild_counts_guesses_that_only_the_lost_disk_held_in_the_reserved_part() {
     }
     // Operators 4 and 5 have open room for these, and need no proof.
     let subset = [ALL[0], ALL[3], ALL[4]];
-    (OPEN_LIMIT..LIMIT).for_each(|_| fixture.block_on(fixture.guess(&subset)));
+    (OPEN_LIMIT..DEVICE_LIMIT).for_each(|_| fixture.block_on(fixture.guess(&subset)));
     fixture.rebuild(ALL[0]);
     fixture.block_on(fixture.guess(&subset));
-    assert_eq!(fixture.count_guesses(), LIMIT - OPEN_LIMIT);
+    assert_eq!(fixture.count_guesses(), DEVICE_LIMIT - OPEN_LIMIT);
 }
 
 #[test]
@@ -218,15 +221,15 @@ fn disk_from_before_the_guesses_frees_nothing() {
         let fixture = Fixture::new(13);
         let name = NodeName::new(1, 1);
         let image = fixture.simulation.get_disk(name).copy_image();
-        (0..LIMIT).for_each(|_| fixture.block_on(fixture.guess(&ALL[..3])));
+        (0..DEVICE_LIMIT).for_each(|_| fixture.block_on(fixture.guess(&ALL[..3])));
         fixture.sleep(15 * SECOND);
         fixture.simulation.replace_disk(name, image, origin);
         fixture.simulation.start(name);
-        for _ in 0..2 * LIMIT {
+        for _ in 0..2 * DEVICE_LIMIT {
             fixture.block_on(fixture.guess(&[ALL[0], ALL[3], ALL[4]]));
             fixture.sleep(SECOND / 4);
         }
-        assert_eq!(fixture.count_guesses(), LIMIT, "{origin:?}");
+        assert_eq!(fixture.count_guesses(), DEVICE_LIMIT, "{origin:?}");
     }
 }
 

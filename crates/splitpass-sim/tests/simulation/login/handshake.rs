@@ -173,3 +173,15 @@ fn operators_shed_the_same_starts() {
     assert!(rows.iter().all(|row| row.is_sorted() && !row[0] && row[1] == row[2] && row[4]));
     assert!((40..80).contains(&rows.iter().filter(|row| row[1]).count()));
 }
+
+#[test]
+fn overlapping_starts_with_an_invalid_ke1_record_nothing() {
+    let fixture = Fixture::new(17);
+    let mut request = fixture.prepare_guess(PASSWORD).request;
+    request.ke1.0[64..].fill(0);
+    let (node, request) = (fixture.simulation.get_node(ALL[0].into()), Request::Start(request));
+    let replies =
+        fixture.block_on(join_all([(); 2].map(|()| node.handle_request(request.clone()))));
+    assert!(replies.iter().all(|reply| matches!(reply.result, Err(Refusal::InvalidRequest(_)))));
+    assert_eq!(fixture.count_attempts(), [0; 5]);
+}

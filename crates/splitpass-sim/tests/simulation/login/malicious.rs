@@ -12,7 +12,7 @@ use splitpass_protocol::message::Request;
 use splitpass_sim::malicious::{Behavior, Coalition};
 use splitpass_sim::{Host, NetworkConditions, NodeName};
 
-use super::{ALL, CONTEXT_LIFETIME, Fixture, LIMIT, PASSWORD, SECOND, USERNAME};
+use super::{ALL, CONTEXT_LIFETIME, DEVICE_LIMIT, Fixture, LIMIT, PASSWORD, SECOND, USERNAME};
 
 fn build_forgery(password: &str) -> Behavior {
     Behavior::ForgedEnvelope { username: USERNAME.to_owned(), password: password.to_owned() }
@@ -60,7 +60,7 @@ fn two_operators_without_a_limit_allow_exactly_three_times_the_limit() {
         fixture.block_on(fixture.guess(&[ALL[0], ALL[1], *honest]));
         fixture.sleep(2 * SECOND);
     }
-    assert_eq!(fixture.count_guesses(), 3 * LIMIT);
+    assert_eq!(fixture.count_guesses(), 3 * DEVICE_LIMIT);
 }
 
 #[test]

@@ -7,6 +7,8 @@ mod guess_bound;
 mod handshake;
 mod lockout;
 mod malicious;
+mod new_password;
+mod refresh;
 mod reserve;
 mod reset;
 
@@ -31,6 +33,8 @@ const ALL: [OperatorIndex; OPERATOR_COUNT] = OperatorIndex::ALL;
 
 /// The default L.
 const LIMIT: usize = 12;
+/// The part of L that is not held for a newly set password.
+const DEVICE_LIMIT: usize = 11;
 /// The part of L that needs no device key.
 const OPEN_LIMIT: usize = 8;
 /// The shortest guess window that has the default context lifetime.

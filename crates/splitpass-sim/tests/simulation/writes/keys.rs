@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{Cluster, EpochKeys, OperatorChange, OperatorKeys, SignedUpdate};
+use splitpass_protocol::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, WriteOutcome};
 use splitpass_protocol::node::write::{self, AcceptedDigest, Promise, Record, SignedPromise};
 
 use super::fixture::*;
@@ -143,4 +144,23 @@ fn a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm() {
     });
     assert_eq!(fixture.offer(4, &[held.apply_decision(&vote, state, signatures)]), Ok(1));
     assert_eq!(count_retired_key_writes(&fixture, 4), 1);
+}
+
+#[test]
+fn value_that_is_sealed_to_retired_keys_is_refused_and_then_aborted() {
+    let fixture = Fixture::new(9);
+    let value = WriteValue::Change(fixture.deal_credential(NEW_PASSWORD));
+    fixture.rotate_keys();
+    let request = fixture.authorize(value);
+    let is_refused = |refusal: &Refusal| refusal.to_string().contains("key epoch 0 is retired");
+    for outcome in fixture.submit(&ALL_OPERATORS, &request) {
+        assert!(outcome.as_ref().is_err_and(is_refused), "{outcome:?}");
+    }
+    // A proposer with an older cluster.json does not refuse it.
+    let proposal = fixture.build_proposal(&request, fixture.build_ballot(1), [1, 2, 3]);
+    let response = fixture.accept(2, &proposal);
+    assert!(response.as_ref().is_err_and(is_refused), "{response:?}");
+
+    fixture.advance_time(MAX_AUTHORIZATION_LIFETIME);
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &request), vec![Ok(WriteOutcome::Aborted); 5]);
 }
