@@ -3,12 +3,14 @@
 //! None may violate a promise. `scripts/check-injected-faults` shows that each does once the rule
 //! that stops it is removed.
 
+mod owner;
+
 use std::cell::RefCell;
 use std::time::Duration;
 
 use futures::future::join;
 use splitpass_crypto::Backend;
-use splitpass_history::{Action, History, Outage, OutageKind, check};
+use splitpass_history::{Action, History, Operation, Outage, OutageKind, check};
 use splitpass_protocol::node::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -45,15 +47,21 @@ pub enum Attack {
     HeldHandshake,
     /// Uses up the guess limit once. An owner without a device key retries until after the window.
     Lockout,
+    /// The owner fills the guess limit with typos, resets, and logs in.
+    TyposBeforeReset,
+    /// Submits a registration that was dealt before three operators erased their keys.
+    OutdatedRegistration,
 }
 
 struct Attacker {
     simulation: Simulation,
     workload: Workload,
     outages: RefCell<Vec<Outage>>,
+    /// The operations that did not run through `workload`.
+    operations: RefCell<Vec<Operation>>,
 }
 
-/// Runs the attack at index `seed % 8` of [`Attack::ALL`]. `seed` also determines all delays.
+/// Runs the attack at index `seed % 10` of [`Attack::ALL`]. `seed` also determines all delays.
 pub fn run_attack(seed: u64) -> ScenarioResult {
     let attack = Attack::ALL[seed as usize % Attack::ALL.len()];
     let mut config = SimulationConfig::default();
@@ -61,10 +69,16 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
     Backend::get_fastest().run_with(|| {
         let simulation = Simulation::with_config(seed, config);
         let workload = Workload::for_simulation(&simulation, ROUND_COUNT);
-        let attacker = Attacker { simulation, workload, outages: RefCell::default() };
+        let attacker = Attacker {
+            simulation,
+            workload,
+            outages: RefCell::default(),
+            operations: RefCell::default(),
+        };
         attacker.simulation.block_on(attacker.run(attack));
         let mut history = History::new(attacker.simulation.get_cluster().get_settings(), None);
         history.operations = attacker.workload.take_operations();
+        history.operations.extend(attacker.operations.take());
         history.outages = attacker.outages.take();
         ScenarioResult { report: check(&mut history), history, events: vec![format!("{attack:?}")] }
     })
@@ -72,7 +86,7 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::GuessesAcrossPowerLoss,
         Self::BurstsAcrossLogins,
         Self::BurstsAcrossDiskLoss,
@@ -81,6 +95,8 @@ impl Attack {
         Self::SplitCommit,
         Self::HeldHandshake,
         Self::Lockout,
+        Self::TyposBeforeReset,
+        Self::OutdatedRegistration,
     ];
 }
 
@@ -114,6 +130,8 @@ impl Attacker {
                 Attack::SplitCommit => self.split_commit(round).await,
                 Attack::HeldHandshake => self.hold_handshake(round).await,
                 Attack::Lockout => return self.retry_through_lockout().await,
+                Attack::TyposBeforeReset => return self.reset_after_typos().await,
+                Attack::OutdatedRegistration => return self.submit_outdated_registration().await,
             }
         }
     }

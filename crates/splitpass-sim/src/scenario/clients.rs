@@ -60,7 +60,7 @@ impl Scenario {
             } else {
                 Duration::MAX
             };
-            let account = self.draw_range(0..self.workload.count_accounts());
+            let account = self.draw_range(0..super::ACCOUNT_COUNT);
             let action = match may_fail {
                 true => self.workload.draw_action(account, &*driver),
                 false => self.workload.draw_valid_action(account, &*driver),

@@ -3,6 +3,7 @@
 mod clients;
 mod faults;
 mod reconfiguration;
+mod thief;
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -28,6 +29,7 @@ const LONG_SCENARIO_PROBABILITY: f64 = 0.25;
 const POST_EXPIRY_DURATION: Duration = Duration::from_secs(30);
 /// How long after the last fault every write must be decided and stored at every operator.
 const SETTLING_DURATION: Duration = Duration::from_secs(10);
+/// The accounts of the random owners. One more is the thief's victim.
 const ACCOUNT_COUNT: usize = 3;
 
 /// What [`run_scenario`] recorded and found.
@@ -107,7 +109,7 @@ impl Scenario {
         }
         let outages = operators.iter().copied().map(Outage::build_permanent);
         Self {
-            workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT),
+            workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT + 1),
             simulation,
             is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
             lost_disk_count: Cell::new(0),
@@ -123,7 +125,7 @@ impl Scenario {
 
     async fn run(&self) {
         let fault_loops = join_all((0..self.draw_range(1..=4)).map(|_| self.run_faults()));
-        join(fault_loops, self.run_clients()).await;
+        join(fault_loops, join(self.run_clients(), self.run_thief())).await;
         self.simulation.sleep(SETTLING_DURATION).await;
         let names = self.simulation.list_nodes();
         for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {

@@ -15,8 +15,7 @@ fn log_in(fixture: &Fixture, password: &str, device: &mut DeviceState) -> Result
 }
 
 fn reset(fixture: &Fixture, code: &RecoveryCode, device: &mut DeviceState) -> RecoveryCode {
-    let mut options = WriteOptions::default();
-    options.device = Some(device);
+    let options = WriteOptions { device: Some(device) };
     let receipt = fixture.block_on(fixture.client.reset(USERNAME, code, NEW_PASSWORD, options));
     receipt.expect("the code is correct").recovery_code.expect("a reset replaces the code")
 }
