@@ -20,6 +20,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The node cannot write and refuses logins. Free disk space or replace the disk."
+      - alert: SplitpassAuditLogFailing
+        expr: splitpass_audit_log_healthy == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node cannot write its audit log, and refuses resets and administration. Free disk space, or replace the file and reload."
+      - alert: SplitpassAuditLinesDropped
+        expr: increase(splitpass_audit_log_dropped_lines_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The audit log has a gap. The other operators' logs have the committed writes."
       - alert: SplitpassStoreRolledBack
         expr: increase(splitpass_rollbacks_total[1h]) > 0
         labels: { severity: critical }

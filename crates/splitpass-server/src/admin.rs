@@ -26,7 +26,8 @@ pub enum AdminRequest {
     /// Merges a `cluster.json`, which the node then passes on to its peers. Answered by
     /// [`AdminResponse::Cluster`].
     UpdateCluster(Box<ClusterDocument>),
-    /// Reads `cluster.json`, keys and certificates again. Answered by [`AdminResponse::Done`].
+    /// Reopens the audit log, and reads `cluster.json`, keys and certificates again. Answered by
+    /// [`AdminResponse::Done`].
     Reload,
     /// Gives this operator's approval of a reset. The node must own the account. Answered by
     /// [`AdminResponse::Done`].
@@ -101,15 +102,20 @@ pub(crate) async fn handle_admin_request(
     address: SocketAddr,
     request: Result<AdminRequest, DecodeError>,
 ) -> Vec<u8> {
-    let request = request.map_err(|error| error.to_string());
     let action = request.as_ref().map_or(Some("invalid"), AdminRequest::get_audited_action);
-    let result = match request {
-        Ok(request) => serve_request(server, request).await.map_err(|error| error.to_string()),
-        Err(reason) => Err(reason),
+    let emit_event = || tracing::info!(target: "audit", action, %address, "administrative request");
+    let serve = async {
+        match (&request, action) {
+            // A reload is how an administrator repairs the audit log.
+            (Ok(AdminRequest::Reload), _) => emit_event(),
+            (_, Some(_)) => server.audit_log.write_event(&emit_event).await?,
+            (_, None) => {}
+        }
+        serve_request(server, request?).await
     };
-    if let Some(action) = action {
-        let error = result.as_ref().err();
-        tracing::info!(target: "audit", action, %address, error, "administrative request");
+    let result = serve.await.map_err(|error| error.to_string());
+    if let (Some(action), Err(error)) = (action, &result) {
+        tracing::info!(target: "audit", action, %address, error, "administrative request failed");
     }
     encode(&result)
 }

@@ -1,5 +1,6 @@
 //! The real clock, randomness, tasks and network behind a node.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
@@ -9,10 +10,11 @@ use splitpass_crypto::{
     CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
 };
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::node::{Environment, NetworkError, PeerRequestClass};
+use splitpass_protocol::node::{AuditError, Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::PeerClient;
+use crate::audit_log::AuditLog;
 use crate::batch::Batcher;
 
 /// Exceeds the time to read a record from a solid-state disk. See `journal/fake-credential-timing.md`.
@@ -28,11 +30,12 @@ thread_local! {
 pub(crate) struct SystemEnvironment {
     start_time: Instant,
     peers: PeerClient,
+    audit_log: Arc<AuditLog>,
 }
 
 impl SystemEnvironment {
-    pub(crate) fn new(peers: PeerClient) -> Self {
-        Self { start_time: Instant::now(), peers }
+    pub(crate) fn new(peers: PeerClient, audit_log: Arc<AuditLog>) -> Self {
+        Self { start_time: Instant::now(), peers, audit_log }
     }
 }
 
@@ -72,6 +75,13 @@ impl Environment for SystemEnvironment {
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
         self.peers.call(operator, node, class, request)
+    }
+
+    fn write_audit_event(
+        &self,
+        emit_event: &dyn Fn(),
+    ) -> BoxFuture<'static, Result<(), AuditError>> {
+        self.audit_log.write_event(emit_event).boxed()
     }
 
     fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {

@@ -6,6 +6,7 @@
 
 mod admin;
 mod anonymous_connections;
+mod audit_log;
 mod batch;
 mod config;
 mod environment;

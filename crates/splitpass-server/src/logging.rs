@@ -1,6 +1,6 @@
 //! The diagnostic log and the audit log. Each has its own thread, so no request waits for a write.
 
-use std::os::unix::fs::OpenOptionsExt;
+use std::sync::Arc;
 
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -8,36 +8,35 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::{Layer, fmt};
 
-use crate::{LogConfig, LogFormat, NodeConfig, ServerError};
+use crate::audit_log::AuditLog;
+use crate::{LogConfig, LogFormat, ServerError};
 
 /// Overrides `log.level`.
 const LEVEL_VARIABLE: &str = "SPLITPASS_LOG";
-/// Beyond this backlog, diagnostic lines are dropped and audit lines block.
+/// Beyond this backlog, diagnostic lines are dropped.
 const MAX_BUFFERED_LINES: usize = 16_384;
 
-/// Installs the process's subscriber. Dropping the result flushes both logs.
-pub(crate) fn install_subscriber(config: &NodeConfig) -> Result<[WorkerGuard; 2], ServerError> {
-    let filter = parse_filter(&config.log)?;
-    let audit_path = &config.files.audit_log;
-    let audit_file = (std::fs::File::options().append(true).create(true).mode(0o600))
-        .open(audit_path)
-        .map_err(ServerError::for_file(audit_path))?;
-    let builder = || NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
-    let (audit_writer, audit_guard) = builder().lossy(false).finish(audit_file);
-    let (writer, guard) = builder().finish(std::io::stderr());
+/// Installs the process's subscriber. Dropping the result flushes the diagnostic log.
+pub(crate) fn install_subscriber(
+    config: &LogConfig,
+    audit_log: Arc<AuditLog>,
+) -> Result<WorkerGuard, ServerError> {
+    let filter = parse_filter(config)?;
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
+    let (writer, guard) = builder.finish(std::io::stderr());
 
-    let diagnostic_layer = match config.log.format {
+    let diagnostic_layer = match config.format {
         LogFormat::Json => fmt::layer().json().flatten_event(true).with_writer(writer).boxed(),
         LogFormat::Text => fmt::layer().with_writer(writer).boxed(),
     };
     let audit_layer =
-        fmt::layer().json().flatten_event(true).with_target(false).with_writer(audit_writer);
+        fmt::layer().json().flatten_event(true).with_target(false).with_writer(audit_log);
     let subscriber = tracing_subscriber::registry()
         .with(diagnostic_layer.with_filter(filter))
         .with(audit_layer.with_filter(Targets::new().with_target("audit", Level::INFO)));
     tracing::subscriber::set_global_default(subscriber)
         .map_err(|error| ServerError::Runtime(std::io::Error::other(error)))?;
-    Ok([audit_guard, guard])
+    Ok(guard)
 }
 
 /// Routine audit events stay out of the diagnostic log unless a directive names `audit`.

@@ -10,6 +10,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use crate::audit_log::AuditLog;
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::serve_clients;
@@ -40,28 +41,41 @@ pub(crate) struct Server {
     pub(crate) overload: Arc<OverloadControl>,
     pub(crate) shutdown: Shutdown,
     pub(crate) metrics: Metrics,
+    pub(crate) audit_log: Arc<AuditLog>,
 }
 
 /// Serves until SIGTERM or SIGINT, and reloads keys and certificates on SIGHUP.
 ///
 /// Blocks, and installs the process's `tracing` subscriber. Must not be called inside a runtime.
 pub fn run(config: NodeConfig) -> Result<(), ServerError> {
-    let _log_guards = crate::logging::install_subscriber(&config)?;
+    let audit_log = AuditLog::open(&config.files.audit_log)?;
+    let _log_guard = crate::logging::install_subscriber(&config.log, Arc::clone(&audit_log))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
     let runtimes = Runtimes::start(worker_count, config.limits.get_busy_poll_interval())
         .map_err(ServerError::Runtime)?;
-    let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
+    let result = runtimes.background.block_on(serve_until_signal(
+        config,
+        runtimes.get_executors(),
+        Arc::clone(&audit_log),
+    ));
+    if let Err(error) = runtimes.background.block_on(audit_log.sync()) {
+        tracing::error!(%error, "the last audit lines are lost");
+    }
     runtimes.stop();
     result
 }
 
-async fn serve_until_signal(config: NodeConfig, executors: Executors) -> Result<(), ServerError> {
+async fn serve_until_signal(
+    config: NodeConfig,
+    executors: Executors,
+    audit_log: Arc<AuditLog>,
+) -> Result<(), ServerError> {
     let listen_for = |kind| signal(kind).map_err(ServerError::Runtime);
     let mut terminate = listen_for(SignalKind::terminate())?;
     let mut interrupt = listen_for(SignalKind::interrupt())?;
     let mut hangup = listen_for(SignalKind::hangup())?;
-    let server = Server::start(config, executors)?;
+    let server = Server::start(config, executors, audit_log)?;
     loop {
         tokio::select! {
             _ = terminate.recv() => break,
@@ -82,7 +96,11 @@ async fn serve_until_signal(config: NodeConfig, executors: Executors) -> Result<
 
 impl Server {
     /// Must be called inside the background runtime, which then runs the node's own tasks.
-    fn start(config: NodeConfig, executors: Executors) -> Result<Arc<Self>, ServerError> {
+    fn start(
+        config: NodeConfig,
+        executors: Executors,
+        audit_log: Arc<AuditLog>,
+    ) -> Result<Arc<Self>, ServerError> {
         let pinned_cluster = load_cluster(&config)?;
         let credentials = Credentials::load(&config)?;
         credentials.verify_keys(&config, &pinned_cluster)?;
@@ -106,7 +124,7 @@ impl Server {
             keys: Arc::clone(&credentials.keys),
             store_origin: store.get_origin(),
             store: Arc::clone(&store) as _,
-            environment: Arc::new(SystemEnvironment::new(peers)),
+            environment: Arc::new(SystemEnvironment::new(peers, Arc::clone(&audit_log))),
         })
         .map_err(ServerError::for_file(&config.files.data_directory))?;
         store.acknowledge_origin()?;
@@ -119,6 +137,7 @@ impl Server {
             overload: OverloadControl::new(worker_count, config.limits.get_target_queueing_delay()),
             shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
             metrics: Metrics::default(),
+            audit_log,
             config,
             node,
             store,
@@ -149,9 +168,10 @@ impl Server {
         Ok(server)
     }
 
-    /// Reads `cluster.json`, the private keys and the certificates again. After an error the node
-    /// keeps its keys and certificates.
+    /// Reopens the audit log, and reads `cluster.json`, the private keys and the certificates again.
+    /// After an error the node keeps its keys and certificates.
     pub(crate) fn reload(&self) -> Result<(), ServerError> {
+        self.audit_log.reopen();
         let result = self.replace_credentials();
         self.metrics.has_reload_failed.set(result.is_err().into());
         match &result {

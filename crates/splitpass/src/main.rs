@@ -1,8 +1,8 @@
 //! The `splitpass` command.
 
-// These macros ignore a closed pipe, on which those of `std` panic.
-#[macro_use(eprintln, println)]
-extern crate anstream;
+// First, so that its macros replace those of `std` in the other modules.
+#[macro_use]
+mod process;
 
 mod arguments;
 mod client_commands;
@@ -58,7 +58,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    if let Err(error) = process::disable_core_dumps() {
+        eprintln!("error: cannot disable core dumps: {error}");
+        return ExitCode::FAILURE;
+    }
+    process::check_output(run_command(Arguments::parse().command))
+}
+
+fn run_command(command: Command) -> ExitCode {
+    let result = match command {
         Command::Client(command) => return client_commands::run(command),
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::RequestReset(arguments) => enrollment::request_reset(arguments),

@@ -89,6 +89,8 @@ impl FaultInjector {
     /// Starts a cluster whose guess window slides many times in a run.
     pub(super) fn start_cluster(runtime: &Handle) -> Result<Self> {
         let mut options = ClusterOptions { node_counts: [2, 1, 1, 2, 1], ..Default::default() };
+        // The proxies find a connection's node in `/proc/PID/fd`.
+        options.environment.push(("SPLITPASS_ALLOW_DEBUGGING".to_owned(), "1".to_owned()));
         (options.settings.guess_limit, options.settings.guess_window_s) = (30, 60);
         let injector = Self {
             cluster: TestCluster::create(options),

@@ -9,6 +9,7 @@ use splitpass_crypto::{
 
 use super::PeerRequestClass;
 use crate::cluster::NodeAddress;
+use crate::message::Refusal;
 use crate::{OperatorIndex, Timestamp};
 
 /// The largest encoded request or response between nodes.
@@ -47,6 +48,17 @@ pub trait Environment: Send + Sync + 'static {
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>>;
 
+    /// Calls `emit_event`, which emits a `tracing` event with the target `audit`, and completes when
+    /// that line is durable. After an error the caller must not carry out the action that it records.
+    /// A driver that has an audit log overrides this.
+    fn write_audit_event(
+        &self,
+        emit_event: &dyn Fn(),
+    ) -> BoxFuture<'static, Result<(), AuditError>> {
+        emit_event();
+        Box::pin(ready(Ok(())))
+    }
+
     /// Computes one `KE2`. A driver overrides this to batch the jobs of concurrent requests.
     fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {
         Box::pin(ready(evaluate_batch(&[job]).swap_remove(0)))
@@ -62,6 +74,18 @@ pub trait Environment: Send + Sync + 'static {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct NetworkError(pub String);
+
+/// A line of the audit log is not durable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot write the audit log: {0}")]
+pub struct AuditError(pub String);
+
+/// The cause names a path, which clients must not learn.
+impl From<AuditError> for Refusal {
+    fn from(_: AuditError) -> Self {
+        Self::NotReady("cannot write the audit log".to_owned())
+    }
+}
 
 impl dyn Environment {
     /// Returns `N` random bytes.

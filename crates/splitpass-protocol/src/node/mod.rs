@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
-pub use self::environment::{Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
+pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 pub use self::store::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
 use crate::cluster::{Cluster, OperatorKeys};

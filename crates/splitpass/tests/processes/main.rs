@@ -3,6 +3,7 @@
 
 mod accounts;
 mod administration;
+mod audit_log;
 mod background_load;
 mod client_library;
 mod crashes;

@@ -2,13 +2,18 @@
 
 use std::fs::Permissions;
 use std::io::Write;
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_server::{AdminError, AdminRequest, AdminResponse, PeerClient};
-use splitpass_testkit::{Signal, TestCluster, build_command, run_command, wait_until};
+use splitpass_testkit::{
+    Signal, TestCluster, build_command, get_binary_path, run_command, wait_until,
+};
 
 use crate::raw_http::{RawConnection, build_start, connect_tcp, read_metric, start_single_node};
 
@@ -74,9 +79,11 @@ fn only_the_own_operator_administers_a_node() {
     assert!(matches!(administer(&cluster, 1, relative_backup), Err(AdminError::Refused(_))));
     administer(&cluster, 1, backup).unwrap();
     assert!(std::fs::read_dir(destination).unwrap().count() > 0);
-    wait_until("both backups are audited", || {
-        read_audit_log(&cluster).matches(r#""action":"backup""#).count() == 2
-    });
+    let text = read_audit_log(&cluster);
+    for (message, expected_count) in [("request", 2), ("request failed", 1)] {
+        let event = format!(r#""administrative {message}","action":"backup""#);
+        assert_eq!(text.matches(&event).count(), expected_count, "{text}");
+    }
 }
 
 #[test]
@@ -158,4 +165,35 @@ fn a_resumed_node_discards_abandoned_connections_without_a_handshake() {
         RawConnection::open(&cluster).unwrap().post_request(&Request::GetStatus).status,
         200
     );
+}
+
+#[test]
+fn a_command_reports_a_full_standard_output() {
+    let cluster = TestCluster::create(Default::default());
+    let open_full_device = || std::fs::File::create("/dev/full").unwrap();
+    for mut command in
+        [cluster.build_command(&["status"]), cluster.build_node_command(1, 1, &["check"])]
+    {
+        let output = command.stdout(open_full_device()).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.starts_with("error: cannot write to standard output"), "{message}");
+        assert_eq!(output.status.code(), Some(1));
+        assert_eq!(command.stderr(open_full_device()).status().unwrap().code(), Some(1));
+    }
+}
+
+#[test]
+fn a_command_that_holds_a_password_dumps_no_core() {
+    let cluster = TestCluster::create(Default::default());
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -c "$(ulimit -H -c)"; exec "$0" "$@""#]).arg(get_binary_path());
+    command.args(["login", "alice", "--password-stdin", "--state-dir", ".", "--cluster"]);
+    command.arg(cluster.get_directory().get_cluster_path()).current_dir(cluster.build_path(""));
+    let mut child = command.stdin(Stdio::piped()).spawn().unwrap();
+    let listener = TcpListener::bind(cluster.read_config(1, 1).listen.client).unwrap();
+    child.stdin.take().unwrap().write_all(b"correct horse battery\n").unwrap();
+    let _connection = listener.accept().unwrap();
+    rustix::process::kill_process(rustix::process::Pid::from_child(&child), Signal::ABORT).unwrap();
+    let status = child.wait().unwrap();
+    assert!(status.signal().is_some() && !status.core_dumped(), "{status}");
 }

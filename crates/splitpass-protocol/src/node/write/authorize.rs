@@ -94,7 +94,9 @@ pub(in crate::node) async fn authorize(
             };
             node.add_pending_reset(account, live.recovery_key);
             let is_approved = !results[0];
-            tracing::info!(target: "audit", %account, is_approved, "authorized a reset");
+            let emit_event =
+                || tracing::info!(target: "audit", %account, is_approved, "authorized a reset");
+            node.environment.write_audit_event(&emit_event).await?;
         }
     }
     let instance =
@@ -123,23 +125,29 @@ impl Node {
         }
         repair::sync_account(self, account).await;
         let expiry = self.get_trusted_time()? + lifetime;
-        let generation = {
+        let record: Option<LoginRecord> = {
             let guard = self.lock_account(&account);
             guard.check_serving()?;
-            let record: Option<LoginRecord> = self.store.read(Table::Logins, &account.0)?;
-            let live = record.and_then(|record| record.account).ok_or_else(|| {
-                Refusal::InvalidRequest(format!("account {account} is not registered"))
-            })?;
-            let approval = Approval { reset_key, generation: live.generation, expiry };
-            let mut batch = WriteBatch::default();
-            batch.put(Table::Approvals, &account.0, &approval);
-            self.store.write(batch)?;
-            live.generation
+            self.store.read(Table::Logins, &account.0)?
         };
-        tracing::info!(
-            target: "audit",
-            %account, %reset_key, generation, expiry_ms = expiry.0, "approved a reset"
-        );
+        let live = record.and_then(|record| record.account).ok_or_else(|| {
+            Refusal::InvalidRequest(format!("account {account} is not registered"))
+        })?;
+        let generation = live.generation;
+        let emit_event = || {
+            tracing::info!(
+                target: "audit",
+                %account, %reset_key, generation, expiry_ms = expiry.0, "approved a reset"
+            );
+        };
+        self.environment.write_audit_event(&emit_event).await?;
+        {
+            let guard = self.lock_account(&account);
+            guard.check_serving()?;
+            let mut batch = WriteBatch::default();
+            batch.put(Table::Approvals, &account.0, &Approval { reset_key, generation, expiry });
+            self.store.write(batch)?;
+        }
         Ok(self.store.flush().await?)
     }
 }

@@ -1,0 +1,243 @@
+//! The audit log's file. One thread writes it, so a full or stalled disk delays no login.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use splitpass_protocol::node::AuditError;
+use tokio::sync::oneshot;
+
+use crate::ServerError;
+
+/// Beyond this backlog, lines are dropped and counted.
+const MAX_QUEUED_LINES: usize = 65_536;
+const MAX_BATCH_LINES: usize = 1024;
+/// A write or a sync that takes longer has stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a line that nothing waits for may stay unsynced.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The queue of the audit log. Each [`Write::write`] adds one line and never blocks.
+pub(crate) struct AuditLog {
+    commands: SyncSender<Command>,
+    state: Arc<State>,
+}
+
+enum Command {
+    Append(Vec<u8>),
+    /// Answered when the earlier lines are durable.
+    Sync(oneshot::Sender<()>),
+}
+
+#[derive(Default)]
+struct State {
+    needs_reopen: AtomicBool,
+    dropped_count: AtomicU64,
+    /// The start of the write or sync in progress, and the error of its latest try.
+    operation: Mutex<Option<(Instant, Option<String>)>>,
+}
+
+struct Writer {
+    path: PathBuf,
+    file: File,
+    state: Arc<State>,
+}
+
+impl AuditLog {
+    pub(crate) fn open(path: &Path) -> Result<Arc<Self>, ServerError> {
+        let file = open_file(path).map_err(ServerError::for_file(path))?;
+        let (commands, receiver) = sync_channel(MAX_QUEUED_LINES);
+        let state = Arc::<State>::default();
+        let writer = Writer { path: path.to_owned(), file, state: Arc::clone(&state) };
+        let builder = std::thread::Builder::new().name("audit-log".to_owned());
+        builder.spawn(move || writer.run(&receiver)).map_err(ServerError::Runtime)?;
+        Ok(Arc::new(Self { commands, state }))
+    }
+
+    /// Makes later lines go to the file that now has the log's path.
+    pub(crate) fn reopen(&self) {
+        self.state.needs_reopen.store(true, SeqCst);
+    }
+
+    /// Fails while the file cannot be written, or a write has stalled.
+    pub(crate) fn check_health(&self) -> Result<(), AuditError> {
+        match &*self.state.operation.lock() {
+            Some((_, Some(error))) => Err(AuditError(error.clone())),
+            Some((start_time, None)) if start_time.elapsed() >= STALL_TIMEOUT => {
+                Err(build_stall_error())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_dropped_count(&self) -> u64 {
+        self.state.dropped_count.load(SeqCst)
+    }
+
+    /// Implements [`splitpass_protocol::node::Environment::write_audit_event`].
+    pub(crate) fn write_event(
+        self: &Arc<Self>,
+        emit_event: &dyn Fn(),
+    ) -> impl Future<Output = Result<(), AuditError>> + use<> {
+        let (log, dropped_count) = (Arc::clone(self), self.get_dropped_count());
+        let emission = self.check_health().map(|()| emit_event());
+        async move {
+            emission?;
+            let is_queued = log.get_dropped_count() == dropped_count;
+            let result = if is_queued { log.sync().await } else { Err(build_full_error()) };
+            result.inspect_err(|error| {
+                tracing::error!(target: "audit", %error, "a logged action was not carried out");
+            })
+        }
+    }
+
+    /// Completes when all queued lines are durable.
+    pub(crate) async fn sync(&self) -> Result<(), AuditError> {
+        let (sender, receiver) = oneshot::channel();
+        self.commands.try_send(Command::Sync(sender)).map_err(|_| build_full_error())?;
+        match tokio::time::timeout(STALL_TIMEOUT, receiver).await {
+            Ok(Ok(())) => Ok(()),
+            _ => self.check_health().and(Err(build_stall_error())),
+        }
+    }
+}
+
+impl Write for &AuditLog {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if self.commands.try_send(Command::Append(line.to_vec())).is_err() {
+            self.state.dropped_count.fetch_add(1, SeqCst);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Writer {
+    fn run(mut self, commands: &Receiver<Command>) {
+        let (mut sync_time, mut is_dirty, mut reported_count) = (Instant::now(), false, 0);
+        loop {
+            let first = match commands.recv_timeout(SYNC_INTERVAL) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                result => result.ok(),
+            };
+            let (mut lines, mut waiters) = (Vec::new(), Vec::new());
+            for command in first.into_iter().chain(commands.try_iter()).take(MAX_BATCH_LINES) {
+                match command {
+                    Command::Append(line) => lines.extend(line),
+                    Command::Sync(waiter) => waiters.push(waiter),
+                }
+            }
+            is_dirty |= !lines.is_empty();
+            let needs_sync =
+                is_dirty && (!waiters.is_empty() || sync_time.elapsed() >= SYNC_INTERVAL);
+            self.write_until_success(&lines, needs_sync);
+            if needs_sync {
+                (sync_time, is_dirty) = (Instant::now(), false);
+                let dropped_count = self.state.dropped_count.load(SeqCst);
+                let count = dropped_count - std::mem::replace(&mut reported_count, dropped_count);
+                if count > 0 {
+                    tracing::error!(target: "audit", count, "audit lines were dropped");
+                }
+            }
+            waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+        }
+    }
+
+    fn write_until_success(&mut self, lines: &[u8], needs_sync: bool) {
+        let (start_time, mut offset) = (Instant::now(), 0);
+        *self.state.operation.lock() = Some((start_time, None));
+        while let Err(error) = self.write_lines(lines, &mut offset, needs_sync) {
+            let error = format!("{}: {error}", self.path.display());
+            let previous = self.state.operation.lock().replace((start_time, Some(error.clone())));
+            if let Some((_, None)) = previous {
+                tracing::error!(error, "cannot write the audit log");
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+        *self.state.operation.lock() = None;
+    }
+
+    /// Writes `lines` from `offset`, which it advances.
+    fn write_lines(
+        &mut self,
+        lines: &[u8],
+        offset: &mut usize,
+        needs_sync: bool,
+    ) -> io::Result<()> {
+        if self.state.needs_reopen.swap(false, SeqCst) {
+            // The old file may be the reason for the reopening.
+            let _ = sync_file(&self.file);
+            self.file = (open_file(&self.path))
+                .inspect_err(|_| self.state.needs_reopen.store(true, SeqCst))?;
+            *offset = 0;
+        }
+        while *offset < lines.len() {
+            match self.file.write(&lines[*offset..])? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                length => *offset += length,
+            }
+        }
+        // A failed sync may have discarded the pages, and a second one would not report that.
+        if needs_sync { sync_file(&self.file).inspect_err(|_| *offset = 0) } else { Ok(()) }
+    }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    let is_new = !path.exists();
+    let file = File::options().append(true).create(true).mode(0o600).open(path)?;
+    if let Some(directory) = path.parent().filter(|_| is_new) {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(file)
+}
+
+/// A pipe or a device, such as a container's standard output, has nothing to sync.
+fn sync_file(file: &File) -> io::Result<()> {
+    if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
+}
+
+fn build_stall_error() -> AuditError {
+    AuditError(format!("a write has stalled for {STALL_TIMEOUT:?}"))
+}
+
+fn build_full_error() -> AuditError {
+    AuditError(format!("{MAX_QUEUED_LINES} lines are queued"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stalled_file_blocks_no_caller_and_every_line_is_written_or_counted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("audit.log");
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let pipe = File::options().read(true).write(true).open(&path).unwrap();
+        let log = AuditLog::open(&path).unwrap();
+        let append_line = || (&*log).write_all(b"a line of the audit log\n").unwrap();
+        let line_count = 2 * MAX_QUEUED_LINES;
+        (0..line_count).for_each(|_| append_line());
+        while log.check_health().is_ok() {
+            std::thread::sleep(RETRY_DELAY);
+        }
+        assert_eq!(log.write_event(&append_line).await, Err(build_stall_error()));
+
+        let written_count = line_count - log.get_dropped_count() as usize;
+        assert!((MAX_QUEUED_LINES..line_count).contains(&written_count), "{written_count}");
+        let lines = io::BufRead::lines(io::BufReader::new(&pipe));
+        assert_eq!(lines.take(written_count).count(), written_count);
+        log.sync().await.unwrap();
+        assert_eq!(log.write_event(&append_line).await, Ok(()));
+    }
+}
