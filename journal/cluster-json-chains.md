@@ -81,8 +81,33 @@ the operator's index and the enumeration key. Matching against `forked_keys` wou
 With forked keys ignored, 6 of the 11 tests in `cluster::tests::forks` and `writes::keys` fail. With the proposer's own head as
 the predecessor, `three_operators_replace_one_whose_fork_splits_them_two_against_two` fails.
 
+## Documents that only one party sees
+
+A client used to merge any document that chained. One operator could therefore give it a key that no application knew (10 of
+10 logins half-accepted), or its own retirement without the settings that it had signed (no write, ever again). A chain proves
+who signed an update, and nothing about who else has it.
+
+The options were only reasoned about, except the last two.
+
+| Option | Verdict |
+|---|---|
+| The client passes documents on to the nodes | A document exceeds a request, and anyone with an old key could then inject a fork. |
+| Nodes converge on one branch by a fixed order | A thief of a retired key wins the order by grinding. If retired keys may not win, the forker retires the key on both branches. |
+| Fetch each signer's document before using its signature | One operator that keeps publishing updates delays logins by the limit of one download a second. |
+| Adopt what three operators hold | Not enough by itself: two liars and one honest node on each branch confirm both, and an outdated client still uses a key that its owner has publicly retired. |
+| That, and each reply states the accepted key epochs (chosen) | 40 bytes per reply and no round trip. Every quorum has an honest signer, whose retirements and fork proofs count at once. |
+
+My first guess was that verifiers should follow the same rule. They must not for new keys: two liars and one operator that is
+down would hide an honest rotation from them. Accepting a key that chains binds nobody, so a verifier tries provisional documents.
+
+Healing a saved document needs the one rollback in the system. It is limited to updates that this process never saw confirmed,
+because reports age: a liar could otherwise join two old reports against a retirement.
+
+The proof of a fork is a whole update, which can be as large as a chain, so the limit of a reply rose from 4 to 7 MiB. A smaller
+limit on proofs would have let the forker choose updates above it.
+
 ## What remains
 
-- An operator that signs two different updates splits the nodes over its own entry until three replace it.
+- An operator that signs two different updates is left out of all quorums until three replace it.
 - Two settings proposals with three signatures each, applied at the same moment, fork the settings until a
   further update extends one.

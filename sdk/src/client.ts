@@ -28,7 +28,7 @@ interface Outcome<T> {
 export abstract class BaseClient {
   readonly #runtime: Runtime;
   readonly #storage: DeviceStorage;
-  #savedRevision = 0;
+  #savedDigest = "";
   #lastPreconnect = { username: "", time: 0 };
 
   /** @internal */
@@ -47,7 +47,7 @@ export abstract class BaseClient {
     const client = construct(runtime, options.storage ?? environment.createStorage());
     const savedCluster = await client.#loadItem(CLUSTER_ITEM);
     if (savedCluster) runtime.core.restoreCluster(savedCluster);
-    client.#savedRevision = runtime.core.getClusterRevision();
+    client.#savedDigest = runtime.core.getClusterDigest();
     runtime.workers.prepareWorker(runtime.core.getArgon2MemoryKib());
     return client;
   }
@@ -162,8 +162,8 @@ export abstract class BaseClient {
 
     const outcome = await waitForOutcome<T>(operation, signal);
     if (outcome.deviceState) await this.#saveItem(deviceItem, outcome.deviceState);
-    if (core.getClusterRevision() > this.#savedRevision) {
-      this.#savedRevision = core.getClusterRevision();
+    if (core.getClusterDigest() !== this.#savedDigest) {
+      this.#savedDigest = core.getClusterDigest();
       await this.#saveItem(CLUSTER_ITEM, core.encodeCluster());
     }
     if (outcome.error?.code === "invalid_input" && host.workerError !== earlierWorkerError) {

@@ -162,7 +162,7 @@ test("the verifier and the client follow a key rotation, and the client saves it
     (await Verifier.create({ ...options, applicationKey })).verify(oldSession);
   await verifyOldSession();
   const signerDirectory = join(cluster.directory, `operator-${oldSession.operators[0]}`);
-  runCommand(BINARY, ["operator", "--dir", signerDirectory, "rotate", "retire"]);
+  runCommand(BINARY, ["operator", "--dir", signerDirectory, "rotate", "retire", "--immediately"]);
   await expectRejection(verifyOldSession(), /retired/);
 });
 

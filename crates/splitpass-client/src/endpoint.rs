@@ -22,8 +22,8 @@ use crate::{ConnectionMode, NativeOptions};
 const FREE_PERMIT_RATIO: usize = 8;
 
 pub(crate) struct Endpoint {
-    /// The revision of the operator's entry in `cluster.json`.
-    pub revision: u64,
+    /// The last update to the operator's entry in `cluster.json`.
+    pub head: splitpass_crypto::Digest,
     address: Arc<str>,
     server_name: ServerName<'static>,
     connector: TlsConnector,
@@ -73,7 +73,7 @@ impl Endpoint {
         }
         config.resumption = rustls::client::Resumption::disabled();
         Self {
-            revision: entry.get_revision(),
+            head: *entry.get_head(),
             address: node.client_address.as_str().into(),
             server_name: (build_operator_tls_name(operator).try_into())
                 .expect("an operator's TLS name is a DNS name"),

@@ -63,7 +63,9 @@ impl NativePlatform {
         }
     }
 
-    /// Replaces the operator's endpoints, and with them the pools, when its entry has been updated.
+    /// Replaces the operator's endpoints, and with them the pools, when its entry has changed.
+    ///
+    /// A higher revision takes no precedence, because it may be a provisional one.
     fn get_endpoint(
         &self,
         cluster: &Cluster,
@@ -72,7 +74,7 @@ impl NativePlatform {
     ) -> Arc<Endpoint> {
         let key = (*cluster.get_id(), operator, node.id);
         if let Some(endpoint) = self.endpoints.read().get(&key)
-            && endpoint.revision >= cluster.get_operator(operator).get_revision()
+            && endpoint.head == *cluster.get_operator(operator).get_head()
         {
             return Arc::clone(endpoint);
         }
@@ -81,8 +83,7 @@ impl NativePlatform {
         let mut endpoints = self.endpoints.write();
         // The idle connections to a removed node would otherwise hold their permits forever.
         endpoints.retain(|(cluster_id, other_operator, _), other| {
-            (*cluster_id, *other_operator) != (key.0, operator)
-                || other.revision >= endpoint.revision
+            (*cluster_id, *other_operator) != (key.0, operator) || other.head == endpoint.head
         });
         endpoints.insert(key, Arc::clone(&endpoint));
         endpoint

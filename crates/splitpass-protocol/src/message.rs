@@ -8,7 +8,7 @@ use splitpass_crypto::{
 };
 
 use crate::account::{WriteIntent, WriteValue};
-use crate::cluster::ClusterDocument;
+use crate::cluster::{AcceptedEpochs, ClusterDocument};
 use crate::encoding::{DecodeError, decode, encode};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
@@ -18,7 +18,7 @@ pub const REQUEST_PATH: &str = "/v1/request";
 /// The largest encoded [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 4096;
 /// The largest encoded [`Reply`]. Only [`Response::Cluster`] exceeds 1 KiB.
-pub const MAX_REPLY_BYTES: usize = 4 << 20;
+pub const MAX_REPLY_BYTES: usize = 7 << 20;
 /// The longest audience of a session.
 pub const MAX_AUDIENCE_BYTES: usize = 255;
 /// The furthest that an authorization's expiry may be ahead of an operator's time.
@@ -180,6 +180,8 @@ pub struct Reply {
     pub cluster_revision: u64,
     /// Its digest. Clients compare this, because one operator can raise a client's revision at will.
     pub cluster_digest: Digest,
+    /// The signing keys that it accepts.
+    pub accepted_epochs: AcceptedEpochs,
     /// The outcome.
     pub result: Result<Response, Refusal>,
 }

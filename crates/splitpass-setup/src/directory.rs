@@ -2,14 +2,16 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::{
     Cluster, ClusterDocument, EpochKeys, KeyPolicy, NodeAddress, OperatorChange, OperatorKeys,
-    build_node_tls_name, build_operator_tls_name, parse_versioned_json,
+    Reports, build_node_tls_name, build_operator_tls_name, parse_versioned_json,
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 
+use crate::activation::record_activation;
 use crate::authority::Authority;
 use crate::backup::{BACKUP_FILE, write_backup};
 use crate::files::{
@@ -82,6 +84,20 @@ impl OperatorDirectory {
     pub fn merge_document(&mut self, document: &ClusterDocument) -> Result<()> {
         let _lock = self.lock()?;
         self.cluster.merge(document)?.map_or(Ok(()), |cluster| self.save_cluster(cluster))
+    }
+
+    /// Stores the updates that three operators hold, even if their signers' keys are retired by now.
+    pub fn merge_reports(&mut self, reports: &Reports<'_>) -> Result<()> {
+        let _lock = self.lock()?;
+        self.cluster.merge_reports(reports).map_or(Ok(()), |cluster| self.save_cluster(cluster))
+    }
+
+    /// Records that the nodes use the current key epoch, unless that is already recorded.
+    ///
+    /// Returns the time since the record was made.
+    pub fn record_activation(&mut self) -> Result<Duration> {
+        let _lock = self.lock()?;
+        record_activation(&self.path, self.get_entry().get_key_epoch())
     }
 
     /// Signs and stores `change` to the operator's own entry.

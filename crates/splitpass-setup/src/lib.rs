@@ -4,6 +4,7 @@
 //! sealed files. The result is an [`OperatorDirectory`] with one self-contained directory per node.
 //! [`development`] runs the same steps for all five operators. `docs/runbook.md` is the procedure.
 
+mod activation;
 mod authority;
 mod backup;
 pub mod ceremony;

@@ -7,6 +7,7 @@ pub mod attack;
 mod clock;
 mod disk;
 mod driver;
+pub mod equivocation;
 pub mod guesser;
 pub mod hooks;
 pub mod malicious;

@@ -70,9 +70,11 @@ impl Verifier {
             self.update_cluster(UPDATE_INTERVAL, now).await;
         }
         let verify = || {
-            OfflineVerifier::new(self.client.get_cluster(), &self.audience)
-                .with_clock_tolerance(self.clock_tolerance)
-                .verify(token, proof, application_key, expected_nonce, now)
+            self.client.verify_with_provisional_keys(|cluster| {
+                OfflineVerifier::new(cluster, &self.audience)
+                    .with_clock_tolerance(self.clock_tolerance)
+                    .verify(token, proof, application_key, expected_nonce, now)
+            })
         };
         match verify() {
             Err(error) if error.may_need_cluster_update() => {

@@ -83,10 +83,10 @@ impl Core {
         self.client.get_cluster().get_id().to_string()
     }
 
-    /// Returns the number of updates in the latest `cluster.json`.
-    #[wasm_bindgen(js_name = getClusterRevision)]
-    pub fn get_cluster_revision(&self) -> f64 {
-        self.client.get_cluster().get_revision() as f64
+    /// Returns the digest of the latest `cluster.json` in hexadecimal.
+    #[wasm_bindgen(js_name = getClusterDigest)]
+    pub fn get_cluster_digest(&self) -> String {
+        self.client.get_cluster().get_digest().to_string()
     }
 
     /// Returns the memory size of new credentials' Argon2 profile.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use splitpass_client::{NativeOptions, NativePlatform, Platform};
-use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
+use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress, Reports};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Reply, Request, Response};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_QUERIES: usize = 128;
@@ -65,31 +65,53 @@ pub async fn fetch_documents(
         .collect()
 }
 
-/// Returns the valid `cluster.json` of each node that replies, with the node's operator.
-pub async fn fetch_views(cluster: &Cluster) -> Vec<(OperatorIndex, Cluster)> {
-    let targets = list_targets(cluster, usize::MAX);
+/// Returns the valid `cluster.json` of each of the first `limit` nodes of each operator that replies.
+pub async fn fetch_views(cluster: &Cluster, limit: usize) -> Vec<(OperatorIndex, Cluster)> {
+    let targets = list_targets(cluster, limit);
     let mut documents: Vec<_> = std::iter::zip(&targets, fetch_documents(cluster, &targets).await)
         .filter_map(|((operator, _), document)| Some((*operator, document.ok()?)))
         .collect();
     documents.dedup();
-    let verify =
-        |(operator, document): (_, Box<_>)| Some((operator, Cluster::verify(*document).ok()?));
+    let verify = |(operator, document): (_, Box<_>)| {
+        let result = cluster.verify_report(*document);
+        let warn = |error: &_| eprintln!("warning: operator {operator}: {error}");
+        Some((operator, result.inspect_err(warn).ok()?))
+    };
     documents.into_iter().filter_map(verify).collect()
 }
 
-/// Returns `cluster` with the updates that chain from it. Fails if no node replies.
-pub async fn fetch_updates(cluster: &Cluster) -> Result<Cluster> {
-    let targets = list_targets(cluster, SAMPLED_NODE_COUNT);
-    let (mut merged, mut reply_count) = (cluster.clone(), 0);
-    for ((operator, node), document) in targets.iter().zip(fetch_documents(cluster, &targets).await)
-    {
-        let Ok(document) = document else { continue };
-        reply_count += 1;
-        match merged.merge(&document) {
+/// Returns `cluster` with every update that chains from it, even if only one node holds it.
+///
+/// Also returns the nodes' documents. Fails if no node replies.
+pub async fn fetch_updates(cluster: &Cluster) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
+    let views = fetch_views(cluster, SAMPLED_NODE_COUNT).await;
+    ensure!(!views.is_empty(), "no node of any operator is reachable");
+    let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
+    for (operator, view) in &views {
+        match merged.merge(view.get_document()) {
             Ok(update) => merged = update.unwrap_or(merged),
-            Err(error) => eprintln!("warning: node {} of operator {operator}: {error}", node.id.0),
+            Err(error) => eprintln!("warning: operator {operator}: {error}"),
         }
     }
-    ensure!(reply_count > 0, "no node of any operator is reachable");
-    Ok(merged)
+    Ok((merged, views))
+}
+
+/// Returns `cluster` as three operators hold it. Fails if fewer reply.
+pub async fn fetch_confirmed_updates(cluster: &Cluster) -> Result<Cluster> {
+    let (merged, mut views) = fetch_updates(cluster).await?;
+    if merged.get_digest() != cluster.get_digest() {
+        views.extend(fetch_views(&merged, SAMPLED_NODE_COUNT).await);
+    }
+    let reports = select_reports(&views);
+    let count = reports.0.iter().flatten().count();
+    ensure!(count >= THRESHOLD, "only {count} operators replied; an update needs {THRESHOLD}");
+    Ok(cluster.follow_reports(&reports, &[0; OPERATOR_COUNT]).unwrap_or(cluster.clone()))
+}
+
+/// Returns the newest of each operator's `views`.
+pub fn select_reports(views: &[(OperatorIndex, Cluster)]) -> Reports<'_> {
+    Reports(OperatorIndex::ALL.map(|operator| {
+        let own_views = views.iter().filter(|view| view.0 == operator).map(|view| &view.1);
+        own_views.max_by_key(|cluster| cluster.get_revision())
+    }))
 }

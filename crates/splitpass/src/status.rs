@@ -8,7 +8,7 @@ use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
 use splitpass_setup::files::write_cluster;
 
 use crate::arguments::ClusterFile;
-use crate::probe::{fetch_updates, list_targets, query_nodes};
+use crate::probe::{fetch_confirmed_updates, fetch_updates, list_targets, query_nodes};
 
 /// The options of `splitpass status`.
 #[derive(clap::Args)]
@@ -52,7 +52,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     let cluster = arguments.cluster.load()?;
     let (mut status, newest_revision) = query_status(&cluster).await;
     if newest_revision > cluster.get_revision()
-        && let Ok(updated) = fetch_updates(&cluster).await
+        && let Ok((updated, _)) = fetch_updates(&cluster).await
     {
         status = query_status(&updated).await.0;
     }
@@ -75,10 +75,10 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     Ok(())
 }
 
-/// Rewrites `cluster.json` with the updates that the nodes hold.
+/// Rewrites `cluster.json` with the updates that three operators hold.
 pub async fn update_cluster(file: ClusterFile) -> Result<()> {
     let pinned = file.load()?;
-    let cluster = fetch_updates(&pinned).await?;
+    let cluster = fetch_confirmed_updates(&pinned).await?;
     if cluster.get_digest() != pinned.get_digest() {
         write_cluster(&file.get_path(), &cluster)?;
     }

@@ -248,8 +248,8 @@ impl FaultInjector {
                 self.remove_node(operator, node);
             }
             Fault::KeyRotation => {
-                for step in ["prepare", "activate", "retire"] {
-                    self.administer(operator, &["rotate", step]);
+                for step in [&["prepare"][..], &["activate"], &["retire", "--immediately"]] {
+                    self.administer(operator, &[&["rotate"], step].concat());
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 mod credential;
 mod device;
+mod documents;
 mod error;
 mod exchange;
 mod grant;
@@ -131,7 +132,7 @@ pub struct WriteReceipt {
 }
 
 impl Client {
-    /// Creates a client that trusts `cluster` and every update that chains from it.
+    /// Creates a client that trusts `cluster` and the updates to it that three operators confirm.
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>, config: ClientConfig) -> Self {
         Self { shared: Arc::new(Shared::new(cluster, platform)), config: Arc::new(config) }
     }
@@ -141,21 +142,46 @@ impl Client {
         Self { shared: Arc::clone(&self.shared), config: Arc::new(config) }
     }
 
-    /// Returns the latest `cluster.json`. Save it when its revision has increased.
+    /// Returns the latest `cluster.json`. Save it when its digest has changed.
     pub fn get_cluster(&self) -> Arc<Cluster> {
         self.shared.get_cluster()
     }
 
-    /// Fetches the operators' `cluster.json` and returns the latest that chains from the client's.
+    /// Calls `verify` with [`Self::get_cluster`], and after an error with each extension of it that
+    /// fewer than three operators have confirmed. Returns the first success, or the first error.
     ///
-    /// Other operations do this by themselves when a reply shows a newer revision.
+    /// A key that chains is its operator's, whoever showed it. Only a retirement needs three reports.
+    pub fn verify_with_provisional_keys<T, E>(
+        &self,
+        verify: impl Fn(Arc<Cluster>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        verify(self.get_cluster()).or_else(|error| {
+            let clusters = self.shared.list_provisional_clusters();
+            clusters.into_iter().find_map(|cluster| verify(cluster).ok()).ok_or(error)
+        })
+    }
+
+    /// Fetches the operators' `cluster.json` and adopts the updates that three of them hold.
+    ///
+    /// Other operations do this by themselves when a reply names another document.
     pub async fn update_cluster(&self) -> Arc<Cluster> {
         let account = AccountId(self.shared.platform.generate_bytes());
         let mut exchange = Exchange::new(Operation::new(self, account));
-        for operator in exchange.list_due().iter() {
-            exchange.send(operator, encode(&Request::GetCluster), ());
+        loop {
+            for operator in exchange.operation.list_silent_operators().iter() {
+                exchange.send(operator, encode(&Request::GetCluster), ());
+            }
+            while let Event::Reply(_) = exchange.wait_for_event().await {}
+            // One reply may have shown where the others' nodes are now.
+            let operation = &mut exchange.operation;
+            if operation.has_quorum_without(operation.list_silent_operators())
+                || !operation.has_newer_cluster()
+                || self.shared.platform.get_monotonic_time() >= operation.deadline
+            {
+                break;
+            }
+            operation.adopt_cluster();
         }
-        while let Event::Reply(_) = exchange.wait_for_event().await {}
         exchange.linger();
         self.get_cluster()
     }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use splitpass_crypto::Digest;
 
+use super::documents::ClusterView;
 use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
-use crate::cluster::{Cluster, NodeAddress};
+use crate::cluster::{AcceptedEpochs, Cluster, NodeAddress};
 use crate::encoding::{DecodeError, decode};
 use crate::epochs::EpochSelector;
 use crate::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
@@ -54,6 +55,8 @@ pub(super) struct Operation {
     extension_count: usize,
     id: u32,
     epoch_selector: EpochSelector,
+    /// The source of `cluster`, and of the routes to the operators.
+    view: Arc<ClusterView>,
     is_clock_refused: bool,
     channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
     reports: [Report; OPERATOR_COUNT],
@@ -65,14 +68,16 @@ struct Report {
     /// Its time minus the client's monotonic time, in milliseconds.
     clock_offset: Option<i64>,
     cluster_digest: Option<Digest>,
+    accepted_epochs: Option<AcceptedEpochs>,
 }
 
 impl Operation {
     pub fn new(client: &Client, account: AccountId) -> Self {
-        let platform = &client.shared.platform;
+        let (platform, view) = (&client.shared.platform, client.shared.get_view());
         Self {
             client: client.clone(),
-            cluster: client.get_cluster(),
+            cluster: Arc::clone(&view.cluster),
+            view,
             account,
             deadline: platform.get_monotonic_time().saturating_add(client.config.timeout),
             epochs: None,
@@ -122,14 +127,14 @@ impl Operation {
     }
 
     pub fn open_channel(&self, operator: OperatorIndex, node: &NodeAddress) -> Box<dyn Channel> {
-        self.get_platform().open_channel(&self.cluster, operator, node, self.id)
+        self.get_platform().open_channel(self.get_route(operator), operator, node, self.id)
     }
 
     /// Returns a node of `operator` that does not own the account. Successive values of `index`
     /// give all such nodes, starting at a random one.
     pub fn select_other_node(&self, operator: OperatorIndex, index: usize) -> Option<&NodeAddress> {
         let owner = self.get_owner(operator).id;
-        let nodes = self.cluster.get_operator(operator).iter_nodes();
+        let nodes = self.get_route(operator).get_operator(operator).iter_nodes();
         let index = (self.id as usize).wrapping_add(index).checked_rem(nodes.len() - 1)?;
         nodes.filter(|node| node.id != owner).nth(index)
     }
@@ -158,15 +163,23 @@ impl Operation {
         let report = &mut self.reports[operator.to_offset()];
         report.clock_offset = Some(clock_offset);
         report.cluster_digest = Some(reply.cluster_digest);
+        report.accepted_epochs = Some(reply.accepted_epochs);
+        let shared = &self.client.shared;
+        shared.record_digest(operator, reply.cluster_digest);
         match &reply.result {
             Err(Refusal::StaleEpochs(recorded)) => self.record_epochs(operator, *recorded),
             Err(Refusal::ClockSkew) => self.is_clock_refused = true,
             Ok(Response::Cluster(document)) => {
-                self.client.shared.merge_cluster(operator, reply.cluster_digest, document);
+                shared.record_document(operator, reply.cluster_digest, document);
             }
             _ => {}
         }
         Ok(reply.result?)
+    }
+
+    /// Returns the signing keys that `operator` accepted at its last reply.
+    pub fn get_accepted_epochs(&self, operator: OperatorIndex) -> Option<AcceptedEpochs> {
+        self.reports[operator.to_offset()].accepted_epochs
     }
 
     /// Records the epochs in the answer to a request that named none.
@@ -216,28 +229,33 @@ impl Operation {
         OperatorSet::from_fn(|operator| self.has_cluster_update(operator))
     }
 
-    /// Returns whether `operator` has reported a `cluster.json` that the client has not merged.
+    /// Returns whether `operator` has reported a `cluster.json` that the client has not fetched.
     pub fn has_cluster_update(&self, operator: OperatorIndex) -> bool {
-        self.reports[operator.to_offset()].cluster_digest.is_some_and(|digest| {
-            digest != *self.cluster.get_digest() && !self.client.shared.has_merged(operator, digest)
-        })
+        self.reports[operator.to_offset()]
+            .cluster_digest
+            .is_some_and(|digest| !self.client.shared.has_document(operator, &digest))
     }
 
-    /// Returns whether the client has merged a `cluster.json` that this operation does not use yet.
+    /// Returns whether the client has a `cluster.json` or a route that this operation does not use yet.
     pub fn has_newer_cluster(&self) -> bool {
-        !Arc::ptr_eq(&self.client.get_cluster(), &self.cluster)
+        !Arc::ptr_eq(&self.client.shared.get_view(), &self.view)
     }
 
     /// Switches to the client's latest `cluster.json`, and routes further requests by it.
     pub fn adopt_cluster(&mut self) {
         if self.has_newer_cluster() {
-            self.cluster = self.client.get_cluster();
+            self.view = self.client.shared.get_view();
+            self.cluster = Arc::clone(&self.view.cluster);
             self.channels = Default::default();
         }
     }
 
+    fn get_route(&self, operator: OperatorIndex) -> &Arc<Cluster> {
+        &self.view.routes[operator.to_offset()]
+    }
+
     fn get_owner(&self, operator: OperatorIndex) -> &NodeAddress {
-        self.cluster.get_owner(operator, self.cluster.get_partition(&self.account))
+        self.get_route(operator).get_owner(operator, self.cluster.get_partition(&self.account))
     }
 
     fn get_monotonic_ms(&self) -> i64 {

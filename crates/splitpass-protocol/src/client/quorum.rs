@@ -2,12 +2,12 @@
 
 use super::ThreadSafe;
 use super::exchange::{Event, Exchange, OperatorReply};
-use super::operation::Failure;
-use crate::cluster::KeyPolicy;
+use super::operation::{Failure, Operation};
+use crate::cluster::{AcceptedEpochs, KeyPolicy};
 use crate::encoding::encode;
 use crate::message::{Refusal, Request, Response};
 use crate::statement::{Certified, OperatorSignature, Signable};
-use crate::subsets::iter_subsets;
+use crate::subsets::{OperatorSet, iter_subsets};
 use crate::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// Each operator's latest statement, with unsigned details `D` that must also agree.
@@ -42,13 +42,14 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
         self.entries.iter().flatten().count()
     }
 
-    /// Returns a statement with three valid signatures. Invalid ones are discarded.
+    /// Returns a statement with three valid signatures that nodes and verifiers will accept too.
+    /// Invalid ones are discarded.
     pub fn find_quorum<T: ThreadSafe + 'static>(
         &mut self,
         exchange: &mut Exchange<T>,
     ) -> Option<(Certified<S>, D)> {
         loop {
-            let (certified, details) = self.find_equal_entries()?;
+            let (certified, details) = self.find_equal_entries(&exchange.operation)?;
             let cluster = exchange.operation.client.get_cluster();
             if cluster.verify_quorum(&certified, KeyPolicy::Active).is_ok() {
                 return Some((certified, details));
@@ -63,13 +64,24 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
         }
     }
 
-    fn find_equal_entries(&self) -> Option<(Certified<S>, D)> {
-        self.entries.iter().flatten().find_map(|(statement, details, _)| {
-            let mut signatures = (self.entries.iter().flatten())
-                .filter(|other| other.0 == *statement && other.1 == *details)
-                .map(|other| other.2);
-            let signatures = [signatures.next()?, signatures.next()?, signatures.next()?];
-            Some((Certified { statement: statement.clone(), signatures }, details.clone()))
+    fn find_equal_entries(&self, operation: &Operation) -> Option<(Certified<S>, D)> {
+        let signers = OperatorSet::from_fn(|it| self.entries[it.to_offset()].is_some());
+        iter_subsets(signers, THRESHOLD).find_map(|members| {
+            let mut members = members.iter().filter_map(|operator| {
+                let entry = self.entries[operator.to_offset()].as_ref();
+                entry.zip(operation.get_accepted_epochs(operator))
+            });
+            let members = [members.next()?, members.next()?, members.next()?];
+            let (entries, reports) = (members.map(|it| it.0), members.map(|it| it.1));
+            let (statement, details, _) = entries[0];
+            let is_usable = entries.iter().all(|other| {
+                other.0 == *statement
+                    && other.1 == *details
+                    && AcceptedEpochs::accept_signature(&reports, &other.2)
+            });
+            let signatures = entries.map(|entry| entry.2);
+            is_usable
+                .then(|| (Certified { statement: statement.clone(), signatures }, details.clone()))
         })
     }
 }

@@ -8,7 +8,8 @@ use parking_lot::{Mutex, RwLock};
 use splitpass_crypto::Digest;
 
 use super::Platform;
-use crate::cluster::{Cluster, ClusterDocument, ClusterError};
+use super::documents::{ClusterView, Documents};
+use crate::cluster::{Cluster, ClusterDocument};
 use crate::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
@@ -18,7 +19,7 @@ const MAX_REFRESH_COUNT: usize = 16;
 
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
-    cluster: RwLock<Arc<Cluster>>,
+    documents: RwLock<Documents>,
     state: Mutex<State>,
 }
 
@@ -27,8 +28,6 @@ struct State {
     /// The operators' time minus the wall clock, in milliseconds.
     clock_correction: i64,
     next_update_times: [Duration; OPERATOR_COUNT],
-    /// The digest of each operator's last document that left nothing to adopt.
-    merged_digests: [Option<Digest>; OPERATOR_COUNT],
     refreshing_accounts: Vec<AccountId>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
@@ -42,18 +41,24 @@ pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
 
 impl Shared {
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
-        Self { platform, cluster: RwLock::new(cluster), state: Mutex::default() }
+        Self { platform, documents: RwLock::new(Documents::new(cluster)), state: Mutex::default() }
+    }
+
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        Arc::clone(self.documents.read().get_view())
     }
 
     pub fn get_cluster(&self) -> Arc<Cluster> {
-        Arc::clone(&self.cluster.read())
+        Arc::clone(&self.documents.read().get_view().cluster)
     }
 
-    /// Returns whether the document that `operator` names by `digest` has nothing more to adopt.
-    pub fn has_merged(&self, operator: OperatorIndex, digest: Digest) -> bool {
-        let own_digest = *self.cluster.read().get_digest();
-        digest == own_digest
-            || self.state.lock().merged_digests[operator.to_offset()] == Some(digest)
+    pub fn list_provisional_clusters(&self) -> Vec<Arc<Cluster>> {
+        self.documents.read().iter_provisional().cloned().collect()
+    }
+
+    /// Returns whether the client has the document that `operator` names by `digest`.
+    pub fn has_document(&self, operator: OperatorIndex, digest: &Digest) -> bool {
+        self.documents.read().is_known(operator, digest)
     }
 
     /// Returns whether to ask `operator` for its `cluster.json` now.
@@ -67,29 +72,23 @@ impl Shared {
         is_due
     }
 
-    /// Adopts the updates in `document` that chain from the pinned `cluster.json`.
-    ///
-    /// A fork counts as merged: one operator could otherwise block a client's writes with one.
-    pub fn merge_cluster(
+    /// Records that an authenticated reply of `operator` names its `cluster.json` by `digest`.
+    pub fn record_digest(&self, operator: OperatorIndex, digest: Digest) {
+        if !self.documents.read().has_recorded(operator, &digest) {
+            self.documents.write().record_digest(operator, digest);
+        }
+    }
+
+    /// As [`Self::record_digest`], for a reply that holds the `document`.
+    pub fn record_document(
         &self,
         operator: OperatorIndex,
         digest: Digest,
         document: &ClusterDocument,
     ) {
-        let cluster = self.cluster.upgradable_read();
-        match cluster.merge(document) {
-            Ok(Some(merged)) => {
-                *parking_lot::RwLockUpgradableReadGuard::upgrade(cluster) = Arc::new(merged);
-            }
-            Ok(None) => {}
-            Err(error) => {
-                tracing::warn!(%operator, %error, "ignoring an operator's cluster.json");
-                if !matches!(error, ClusterError::Fork(_)) {
-                    return;
-                }
-            }
+        if let Err(error) = self.documents.write().record_document(operator, digest, document) {
+            tracing::warn!(%operator, %error, "ignoring an operator's cluster.json");
         }
-        self.state.lock().merged_digests[operator.to_offset()] = Some(digest);
     }
 
     pub fn get_clock_correction(&self) -> i64 {

@@ -25,7 +25,8 @@ pub struct ClusterDocument {
     pub operator_updates: [Vec<SignedUpdate<OperatorUpdate>>; OPERATOR_COUNT],
     /// The updates to the settings, oldest first.
     pub settings_updates: Vec<SignedUpdate<SettingsUpdate>>,
-    /// The [`OperatorChange::AddKeys`] updates of branches that fork from `operator_updates`.
+    /// The [`OperatorChange::AddKeys`] updates of branches that fork from `operator_updates`, and for
+    /// each operator at most one other update, which proves a fork.
     pub forked_keys: Vec<SignedUpdate<OperatorUpdate>>,
 }
 

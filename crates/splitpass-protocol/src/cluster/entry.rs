@@ -140,9 +140,20 @@ impl Operator {
         active_keys.map(|(_, (keys, _))| keys.tls_root.as_slice())
     }
 
-    /// Returns the number of known keys that the operator added on forked chains.
+    /// Returns the number of known keys that the operator added on forked chains, and at least 1
+    /// if [`Self::is_forked`].
     pub fn count_forked_keys(&self) -> usize {
         self.forked_keys.count_keys()
+    }
+
+    /// Returns whether the operator has signed contradicting updates since its last replacement.
+    pub fn is_forked(&self) -> bool {
+        self.forked_keys.has_proof
+    }
+
+    /// Returns the hash of the last update to this entry, or the cluster's identifier.
+    pub fn get_head(&self) -> &Digest {
+        &self.head
     }
 
     pub(super) fn iter_signing_keys(&self) -> impl Iterator<Item = PublicSigningKey> {

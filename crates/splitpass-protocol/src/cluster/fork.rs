@@ -1,11 +1,15 @@
-//! Signing keys that an operator added on a branch other than its pinned chain.
+//! Branches of an operator's chain other than the pinned one: their keys, and the proof of the fork.
 //!
 //! Honest nodes that followed that branch hold certificates and claims under those keys, which every
 //! other node must be able to verify. Documents therefore keep the keys of all branches.
+//!
+//! Nodes on different branches disagree on the operator's keys, so nobody builds a quorum with its
+//! signature until it is replaced. One signed update from another branch proves the fork.
 
 use splitpass_crypto::{PublicSigningKey, Signature, VerifyingKey};
 
 use super::entry::parse_keys;
+use super::merge::{MAX_PART_BYTES, count_common_updates, needs_quorum, validate_size};
 use super::{Cluster, ClusterDocument, KeyPolicy, OperatorChange, OperatorUpdate, SignedUpdate};
 use crate::OperatorIndex;
 use crate::statement::Signable;
@@ -22,11 +26,13 @@ pub(super) struct ForkedKeys {
     /// Whether the newest listed key added one. These may then be the operator's regular next keys,
     /// which a malicious peer presented to an outdated node without their chain.
     extends_chain: bool,
+    /// Whether the operator has signed two successors of one link since its last replacement.
+    pub(super) has_proof: bool,
 }
 
 impl ForkedKeys {
     pub(super) fn count_keys(&self) -> usize {
-        self.keys.len()
+        self.keys.len().max(self.has_proof.into())
     }
 
     /// Returns whether a stored `signature` counts although no listed key verifies it.
@@ -98,6 +104,53 @@ impl Cluster {
         updates
     }
 
+    /// Adds to `document` the first update of each of its chains that contradicts this cluster's, so
+    /// that [`Self::merge`] keeps it as the proof of a fork.
+    pub fn attach_fork_proofs(&self, document: &mut ClusterDocument) {
+        for (own, other) in
+            std::iter::zip(&self.document.operator_updates, &document.operator_updates)
+        {
+            let index = count_common_updates(own, other);
+            document.forked_keys.extend(own.get(index).and(other.get(index)).cloned());
+        }
+    }
+
+    /// Returns whether `source` may prove a fork that this cluster does not record.
+    pub(super) fn lacks_fork_proof(&self, source: &ClusterDocument) -> bool {
+        source.forked_keys.iter().any(|signed| {
+            !self.get_operator(signed.update.operator).is_forked()
+                && self.document.is_forked_by(signed)
+        })
+    }
+
+    /// Marks the operators whose chains in `document` an update in `kept` or a proof in `sources`
+    /// contradicts. Adds such a proof to `kept`.
+    pub(super) fn collect_fork_proofs(
+        &mut self,
+        document: &ClusterDocument,
+        sources: &[&ClusterDocument],
+        kept: &mut Vec<SignedUpdate<OperatorUpdate>>,
+    ) {
+        for operator in OperatorIndex::ALL {
+            let is_candidate = |signed: &&SignedUpdate<OperatorUpdate>| {
+                signed.update.operator == operator && document.is_forked_by(signed)
+            };
+            let is_valid = |signed: &&SignedUpdate<OperatorUpdate>| {
+                let SignedUpdate { update, signatures } = signed;
+                validate_size("a proof", signed, MAX_PART_BYTES).is_ok()
+                    && self
+                        .verify_distinct_signatures(update, signatures, KeyPolicy::Listed)
+                        .is_ok()
+            };
+            let candidates = kept.iter().chain(sources.iter().flat_map(|it| &it.forked_keys));
+            let proof = candidates.filter(is_candidate).take(MAX_CANDIDATE_COUNT).find(is_valid);
+            if let Some(proof) = proof.cloned() {
+                self.operators[operator.to_offset()].forked_keys.has_proof = true;
+                kept.extend((!kept.contains(&proof)).then_some(proof));
+            }
+        }
+    }
+
     fn is_unknown_key(&self, update: &OperatorUpdate) -> bool {
         let OperatorChange::AddKeys(keys) = &update.change else { return false };
         let entry = self.get_operator(update.operator);
@@ -126,8 +179,24 @@ impl Cluster {
 }
 
 impl ClusterDocument {
+    /// Returns whether `signed` names the same predecessor and signer as another update that its
+    /// operator has made since its last replacement. The signature is not verified.
+    fn is_forked_by(&self, signed: &SignedUpdate<OperatorUpdate>) -> bool {
+        let get_signer = |it: &SignedUpdate<OperatorUpdate>| match it.signatures[..] {
+            [signature] => Some((signature.operator, signature.key_epoch)),
+            _ => None,
+        };
+        let chain = self.operator_updates[signed.update.operator.to_offset()].iter().rev();
+        chain.take_while(|own| !needs_quorum(&own.update)).any(|own| {
+            own.update.predecessor == signed.update.predecessor
+                && own.update != signed.update
+                && !needs_quorum(&signed.update)
+                && get_signer(own) == get_signer(signed)
+        })
+    }
+
     /// Iterates over the chains' updates and then the forked ones: each after its signer's addition.
-    fn iter_updates(&self) -> impl Iterator<Item = &SignedUpdate<OperatorUpdate>> {
+    pub(super) fn iter_updates(&self) -> impl Iterator<Item = &SignedUpdate<OperatorUpdate>> {
         self.operator_updates.iter().flatten().chain(&self.forked_keys)
     }
 }

@@ -16,9 +16,9 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The largest encoding of the genesis and of each chain, so that no operator can make the document
 /// too large to transmit.
-const MAX_PART_BYTES: usize = 448 << 10;
+pub(super) const MAX_PART_BYTES: usize = 448 << 10;
 const MAX_REPLACEMENT_BYTES: usize = 128 << 10;
-const MAX_FORKED_BYTES: usize = MAX_FORKED_KEY_COUNT * (MAX_TLS_ROOT_BYTES + 256);
+const MAX_FORKED_BYTES: usize = MAX_FORKED_KEY_COUNT * (MAX_TLS_ROOT_BYTES + 256) + MAX_PART_BYTES;
 const _: () = assert!(
     2 * MAX_PART_BYTES
         + OPERATOR_COUNT * (MAX_PART_BYTES + MAX_REPLACEMENT_BYTES + MAX_FORKED_BYTES)
@@ -26,6 +26,13 @@ const _: () = assert!(
         < crate::message::MAX_REPLY_BYTES
 );
 const SETTINGS_CHAIN: &str = "the settings";
+
+/// Who states that a document's updates were signed while their keys were active.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Vouching {
+    Nobody,
+    ThreeOperators,
+}
 
 impl Cluster {
     /// Verifies that every update in `document` chains from its genesis.
@@ -59,7 +66,10 @@ impl Cluster {
                 cluster.apply_operator_update(operator, signed)?;
             }
         }
-        document.forked_keys = cluster.collect_forked_keys(&[branches, &[&document]].concat());
+        let sources = [branches, &[&document]].concat();
+        let mut forked_updates = cluster.collect_forked_keys(&sources);
+        cluster.collect_fork_proofs(&document, &sources, &mut forked_updates);
+        document.forked_keys = forked_updates;
         for signed in &document.settings_updates {
             cluster.apply_settings_update(signed)?;
         }
@@ -69,6 +79,11 @@ impl Cluster {
         let heads = cluster.operators.each_ref().map(|it| (it.head, it.forked_keys.summarize()));
         let heads = (heads, cluster.settings_head);
         cluster.digest = hash_with_domain("splitpass/1/cluster-heads", &heads);
+        let forks = cluster.operators.each_ref().map(Operator::is_forked);
+        if forks.contains(&true) {
+            cluster.digest =
+                hash_with_domain("splitpass/1/cluster-forks", &(cluster.digest, forks));
+        }
         cluster.document = document;
         Ok(cluster)
     }
@@ -81,10 +96,27 @@ impl Cluster {
     /// updates, and is an error if nothing else is new. The keys of both branches are kept. A key that
     /// this cluster has retired, or a forked one, cannot sign a new update, whatever `document` claims.
     pub fn merge(&self, document: &ClusterDocument) -> Result<Option<Self>, ClusterError> {
+        self.merge_vouched(document, Vouching::Nobody)
+    }
+
+    pub(super) fn check_genesis(&self, document: &ClusterDocument) -> Result<(), ClusterError> {
         if document.genesis != self.document.genesis {
             let actual = document.genesis.compute_cluster_id();
             return Err(ClusterError::DifferentCluster { expected: self.id, actual });
         }
+        Ok(())
+    }
+
+    pub(super) fn merge_vouched(
+        &self,
+        document: &ClusterDocument,
+        vouching: Vouching,
+    ) -> Result<Option<Self>, ClusterError> {
+        self.check_genesis(document)?;
+        let reject_retired_keys = |signatures: &[OperatorSignature]| match vouching {
+            Vouching::Nobody => self.reject_retired_keys(signatures),
+            Vouching::ThreeOperators => Ok(()),
+        };
         let mut merged = self.document.clone();
         merged.format_version = document.format_version;
         let mut refusal = Ok(None);
@@ -94,23 +126,23 @@ impl Cluster {
                 (&mut merged.operator_updates[offset], &document.operator_updates[offset]);
             let result = merge_chain(name_chain(operator), chain, candidate, needs_quorum, |new| {
                 let mut replacements = new.iter().filter(|signed| needs_quorum(&signed.update));
-                replacements.try_for_each(|signed| self.reject_retired_keys(&signed.signatures))
+                replacements.try_for_each(|signed| reject_retired_keys(&signed.signatures))
             });
             refusal = result.and(refusal);
         }
         let mut cluster = None;
-        if merged != self.document || self.lacks_keys(document) {
+        if merged != self.document || self.lacks_keys(document) || self.lacks_fork_proof(document) {
             let verified = Self::verify_with_forks(merged, &[&self.document, document])?;
             merged = verified.document.clone();
             cluster = Some(verified);
         }
 
         // The last update vouches for those before it. A node that saw a signer's retirement before
-        // an update therefore catches up at the next one.
+        // an update catches up at the next one, or once three operators hold it.
         let signers = cluster.as_ref().unwrap_or(self);
         let check_signers = |new: &[SignedUpdate<SettingsUpdate>]| {
             new.last().map_or(Ok(()), |SignedUpdate { update, signatures }| {
-                self.reject_retired_keys(signatures)?;
+                reject_retired_keys(signatures)?;
                 Ok(signers.verify_distinct_signatures(update, signatures, KeyPolicy::Listed)?)
             })
         };
@@ -309,8 +341,7 @@ fn merge_chain<T: Clone + PartialEq>(
     needs_quorum: impl Fn(&T) -> bool,
     check_signers: impl FnOnce(&[SignedUpdate<T>]) -> Result<(), ClusterError>,
 ) -> Result<(), ClusterError> {
-    let common_length =
-        pinned.iter().zip(candidate).take_while(|(old, new)| old.update == new.update).count();
+    let common_length = count_common_updates(pinned, candidate);
     let (old_branch, new_branch) = (&pinned[common_length..], &candidate[common_length..]);
     if new_branch.is_empty() {
         return Ok(());
@@ -327,7 +358,21 @@ fn merge_chain<T: Clone + PartialEq>(
     Ok(())
 }
 
-fn needs_quorum(update: &OperatorUpdate) -> bool {
+/// Returns the length of the longest common prefix of two chains.
+pub(super) fn count_common_updates<T: PartialEq>(
+    first: &[SignedUpdate<T>],
+    second: &[SignedUpdate<T>],
+) -> usize {
+    std::iter::zip(first, second)
+        .take_while(|(first, second)| first.update == second.update)
+        .count()
+}
+
+pub(super) fn count_replacements(chain: &[SignedUpdate<OperatorUpdate>]) -> usize {
+    chain.iter().filter(|signed| needs_quorum(&signed.update)).count()
+}
+
+pub(super) fn needs_quorum(update: &OperatorUpdate) -> bool {
     matches!(update.change, OperatorChange::Replace(_))
 }
 
@@ -335,7 +380,7 @@ fn name_chain(operator: OperatorIndex) -> String {
     format!("the entry of operator {operator}")
 }
 
-fn validate_size(
+pub(super) fn validate_size(
     name: &str,
     part: &impl BorshSerialize,
     max_bytes: usize,

@@ -5,6 +5,7 @@
 //! [`Cluster`] is the result of verifying and applying all of them. The chains are independent, so
 //! operators update their entries concurrently and [`Cluster::merge`] takes the union.
 
+mod agreement;
 mod document;
 mod entry;
 mod error;
@@ -18,6 +19,7 @@ mod shard_map;
 #[cfg(test)]
 mod tests;
 
+pub use self::agreement::{AcceptedEpochs, Reports};
 pub use self::document::{
     ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
     parse_versioned_json,

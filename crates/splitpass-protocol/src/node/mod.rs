@@ -112,6 +112,7 @@ impl Node {
             time,
             cluster_revision: cluster.get_revision(),
             cluster_digest: *cluster.get_digest(),
+            accepted_epochs: cluster.get_accepted_epochs(),
             result,
         }
     }

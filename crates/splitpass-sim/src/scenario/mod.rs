@@ -1,6 +1,7 @@
 //! One random run: clients and guessers under random faults, checked against the promises.
 
 mod clients;
+mod documents;
 mod faults;
 mod reconfiguration;
 mod thief;
@@ -68,6 +69,7 @@ struct Scenario {
 pub fn run_scenario(seed: u64) -> ScenarioResult {
     Backend::get_fastest().run_with(|| {
         let scenario = Scenario::new(seed);
+        scenario.draw_equivocation();
         scenario.simulation.block_on(scenario.run());
         let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
         history.parameters.malicious_count = scenario.malicious_operators.len() as u8;

@@ -1,8 +1,11 @@
 //! Rotation of an operator's signing, 3DH, HPKE and TLS keys. Every step may be repeated.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::OperatorChange;
 use splitpass_server::{AdminRequest, NodeStatus};
+use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
 
 use super::session::{AdminSession, report_failures};
 
@@ -13,8 +16,13 @@ pub enum RotateCommand {
     Prepare,
     /// Step 2: once every node has the new files, use the new keys
     Activate,
-    /// Step 3: end the acceptance of the old signing, 3DH and TLS keys, and delete them
-    Retire,
+    /// Step 3: wait until the old key's tokens have expired, then end the acceptance of the old
+    /// signing, 3DH and TLS keys and delete them
+    Retire {
+        /// Do not wait, because the old keys are stolen. Unexpired tokens that they signed fail
+        #[arg(long)]
+        immediately: bool,
+    },
     /// Step 4: delete each retired HPKE key to which no account's share is sealed any more
     Erase,
 }
@@ -23,7 +31,7 @@ pub(super) async fn run(mut session: AdminSession, command: RotateCommand) -> Re
     match command {
         RotateCommand::Prepare => prepare_keys(&mut session).await,
         RotateCommand::Activate => activate_keys(&mut session).await,
-        RotateCommand::Retire => retire_keys(&mut session).await,
+        RotateCommand::Retire { immediately } => retire_keys(&mut session, immediately).await,
         RotateCommand::Erase => erase_sealing_keys(&mut session).await,
     }
 }
@@ -60,13 +68,24 @@ async fn activate_keys(session: &mut AdminSession) -> Result<()> {
     }
     session.propagate_cluster().await?;
     println!("Key epoch {key_epoch} is in use. Accounts move to it as they log in.");
-    let lifetime_s = session.directory.get_cluster().get_settings().token_lifetime_s;
-    println!("Tokens signed with the old key expire within {lifetime_s} s.");
-    println!("After that, run `splitpass operator rotate retire`.");
+    let delay_s = compute_retirement_delay(session)?.as_secs_f64().ceil();
+    println!("Tokens signed with the old key expire within {delay_s} s.");
+    println!("Run `splitpass operator rotate retire`, which waits for that.");
     Ok(())
 }
 
-async fn retire_keys(session: &mut AdminSession) -> Result<()> {
+/// Returns how much longer a verifier may accept a token under an earlier key epoch.
+///
+/// Call it once the nodes use the current epoch. The first call starts the period.
+fn compute_retirement_delay(session: &mut AdminSession) -> Result<Duration> {
+    let elapsed = session.directory.record_activation()?;
+    let settings = session.directory.get_cluster().get_settings();
+    // A token's lifetime starts at its login's timestamp, which may be ahead of the operator's time.
+    let validity = settings.get_context_lifetime() + settings.get_token_lifetime();
+    Ok((validity + DEFAULT_CLOCK_TOLERANCE).saturating_sub(elapsed))
+}
+
+async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<()> {
     let entry = session.directory.get_entry();
     let key_epoch = entry.get_key_epoch();
     ensure!(key_epoch > 0, "key epoch 0 is still in use; run `operator rotate activate`");
@@ -80,6 +99,12 @@ async fn retire_keys(session: &mut AdminSession) -> Result<()> {
         fetch_all_statuses(session)
             .await
             .context("every node must serve its new node.pem first")?;
+        let delay = compute_retirement_delay(session)?;
+        if !is_immediate && !delay.is_zero() {
+            let delay_s = delay.as_secs_f64().ceil();
+            println!("Waiting {delay_s} s for the tokens signed with the old key to expire.");
+            tokio::time::sleep(delay).await;
+        }
         session.directory.change_entry(change)?;
     }
     session.propagate_cluster().await?;

@@ -10,7 +10,7 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
-use crate::probe::{fetch_documents, fetch_updates, list_targets};
+use crate::probe::{fetch_documents, fetch_updates, list_targets, select_reports};
 
 /// How long a command waits for all reachable nodes to learn of an update.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -145,7 +145,8 @@ impl AdminSession {
 /// A directory from an old backup would otherwise sign a fork of the operator's chain.
 pub(super) async fn open_directory(path: &Path) -> Result<OperatorDirectory> {
     let mut directory = OperatorDirectory::open(path)?;
-    let cluster = fetch_updates(directory.get_cluster()).await?;
+    let (cluster, views) = fetch_updates(directory.get_cluster()).await?;
+    directory.merge_reports(&select_reports(&views))?;
     directory.merge_document(cluster.get_document())?;
     Ok(directory)
 }

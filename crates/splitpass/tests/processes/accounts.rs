@@ -234,9 +234,9 @@ fn verify_rejects_retired_keys_that_its_cluster_json_still_lists() {
     let login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
     cluster.kill_operator(5);
     for (step, expected) in
-        [("prepare", "ok"), ("activate", "ok"), ("retire", "invalid_credentials")]
+        std::iter::zip(crate::operations::ROTATION_STEPS, ["ok", "ok", "invalid_credentials"])
     {
-        cluster.run_operator(1, &["rotate", step]).assert_success();
+        cluster.run_operator(1, step).assert_success();
         verify_login(&cluster, &login, &[]).assert_result(expected);
     }
     let new_login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");

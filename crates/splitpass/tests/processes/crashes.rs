@@ -10,8 +10,8 @@ use splitpass_store::{DiskStore, StoreOptions, is_complete_backup};
 use splitpass_testkit::{ClusterOptions, Signal, TIMEOUT, TestCluster, run_command, wait_until};
 
 use crate::operations::{
-    NEW_PASSWORD, PASSWORD, administer, fetch_node_status, iter_crash_delays, run_until_killed,
-    run_with_crashes, wait_for_records,
+    NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, fetch_node_status, iter_crash_delays,
+    run_until_killed, run_with_crashes, wait_for_records,
 };
 use crate::raw_http::{RawConnection, build_start, parse_metric, read_metric};
 
@@ -194,8 +194,8 @@ fn an_interrupted_renewal_leaves_files_that_reload_and_start() {
 fn interrupted_approvals_and_erasures_can_be_repeated() {
     let cluster = start_four_operators();
     cluster.register("alice", PASSWORD).assert_result("ok");
-    for step in ["prepare", "activate", "retire"] {
-        administer(&cluster, 1, &["rotate", step]);
+    for step in ROTATION_STEPS {
+        administer(&cluster, 1, step);
     }
     let request =
         run_command(&mut cluster.build_command(&["request-reset", "alice", "--json"]), "");

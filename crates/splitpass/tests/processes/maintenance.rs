@@ -6,7 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use splitpass_setup::development::BACKUP_PASSPHRASE;
 use splitpass_testkit::{ClusterOptions, TestCluster, build_command, run_command};
 
-use crate::operations::{NEW_PASSWORD, PASSWORD, administer, fetch_node_status, wait_for_records};
+use crate::operations::{
+    NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, fetch_node_status, wait_for_records,
+};
 
 #[test]
 fn a_restored_backup_revives_no_password_account_or_guess_budget() {
@@ -70,8 +72,8 @@ fn a_forced_rebuild_waits_for_three_peers() {
 fn the_key_backup_follows_rotations_and_restores_a_lost_operator() {
     let cluster = TestCluster::start();
     cluster.register("dormant", PASSWORD).assert_result("ok");
-    for step in ["prepare", "activate", "retire"] {
-        administer(&cluster, 1, &["rotate", step]);
+    for step in ROTATION_STEPS {
+        administer(&cluster, 1, step);
     }
     let (directory, backup) = (cluster.open_operator(1), cluster.build_path("keys.backup"));
     fs::copy(directory.get_backup_path(), &backup).unwrap();

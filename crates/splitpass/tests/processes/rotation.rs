@@ -1,16 +1,19 @@
 //! Key rotation, certificate renewal and rolling restarts.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use splitpass_protocol::OperatorIndex;
 use splitpass_testkit::{TestCluster, wait_until};
 
 use crate::background_load::BackgroundLoad;
 use crate::operations::{
-    PASSWORD, administer, fetch_node_status, run_with_crashes, wait_for_records,
+    PASSWORD, ROTATION_STEPS, administer, fetch_node_status, run_with_crashes, wait_for_records,
 };
 
 fn rotate_keys(cluster: &TestCluster, operator: u8) {
-    for step in ["prepare", "activate", "retire"] {
-        administer(cluster, operator, &["rotate", step]);
+    for step in ROTATION_STEPS {
+        administer(cluster, operator, step);
     }
 }
 
@@ -49,8 +52,8 @@ fn rotation_resumes_after_crashes_while_another_operator_is_down() {
     let cluster = TestCluster::start();
     cluster.register("alice", PASSWORD).assert_result("ok");
     cluster.kill_operator(5);
-    for step in ["prepare", "activate", "retire"] {
-        assert!(run_with_crashes(&cluster, 1, &["rotate", step]) > 0);
+    for step in ROTATION_STEPS {
+        assert!(run_with_crashes(&cluster, 1, step) > 0);
         cluster.kill_operator(1);
         cluster.start_node(1, 1);
         cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
@@ -86,7 +89,34 @@ fn steps_wait_for_the_nodes_to_have_the_new_files() {
     assert_eq!(cluster.open_operator(1).get_entry().get_oldest_active_epoch(), 0);
     std::fs::write(&paths[1], &new_files[1]).unwrap();
     cluster.run_node_command(1, 1, &["reload"]).assert_success();
-    administer(&cluster, 1, &["rotate", "retire"]);
+    administer(&cluster, 1, &["rotate", "retire", "--immediately"]);
+}
+
+#[test]
+fn retirement_waits_until_the_old_keys_tokens_have_expired() {
+    let cluster = TestCluster::start();
+    ROTATION_STEPS[..2].iter().for_each(|step| drop(administer(&cluster, 1, step)));
+    let get_oldest_epoch = || cluster.open_operator(1).get_entry().get_oldest_active_epoch();
+    let mut command = cluster.build_operator_command(1, &["rotate", "retire"]);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut line = String::new();
+    BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let delay_s: u64 = line.split(' ').nth(1).and_then(|it| it.parse().ok()).expect(&line);
+    // The lifetime, the lead of a login's timestamp and the verifier's tolerance.
+    let validity_s = 300 + 30 + 35;
+    assert!((300..=validity_s).contains(&delay_s), "{line}");
+    assert_eq!(get_oldest_epoch(), 0);
+
+    // A repetition waits only for the rest of the period.
+    let path = cluster.get_operator_path(1).join("activation.json");
+    let mut record: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    record["time_ms"] = (record["time_ms"].as_u64().unwrap() - 1000 * validity_s).into();
+    std::fs::write(&path, record.to_string()).unwrap();
+    assert!(!administer(&cluster, 1, &["rotate", "retire"]).contains("Waiting"));
+    assert_eq!(get_oldest_epoch(), 1);
 }
 
 #[test]

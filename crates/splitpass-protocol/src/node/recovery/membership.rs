@@ -3,21 +3,39 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::{PeerRequest, PeerResponse, build_variant_error, call};
-use crate::OperatorIndex;
-use crate::cluster::{Cluster, ClusterDocument, ClusterError, NodeAddress};
+use crate::cluster::{
+    Cluster, ClusterDocument, ClusterError, NodeAddress, Reports, SignatureError,
+};
 use crate::message::Refusal;
 use crate::node::{Node, NodeParameters, PeerError, StoreError, Table, WriteBatch};
+use crate::{OPERATOR_COUNT, OperatorIndex};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Membership {
+    update_lock: Mutex<()>,
+    /// Each operator's last document of which this node could not take every update.
+    reports: Mutex<[Option<Cluster>; OPERATOR_COUNT]>,
+}
 
 impl Node {
     /// Accepts the updates in `document` that chain from the current `cluster.json`, and persists
     /// them.
     pub fn update_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
-        let _update_guard = self.recovery.cluster_update_lock.lock();
-        let merged = self.get_cluster().merge(document).map_err(|error| {
+        self.advance_cluster(|cluster| cluster.merge(document))
+    }
+
+    fn advance_cluster(
+        &self,
+        advance: impl FnOnce(&Cluster) -> Result<Option<Cluster>, ClusterError>,
+    ) -> Result<(), Refusal> {
+        let _update_guard = self.recovery.membership.update_lock.lock();
+        let merged = advance(&self.get_cluster()).map_err(|error| {
             Refusal::InvalidRequest(format!("cluster.json is not accepted: {error}"))
         })?;
         if let Some(merged) = merged {
@@ -60,16 +78,50 @@ pub(super) async fn exchange_cluster(
     address: &NodeAddress,
 ) -> Result<(), PeerError> {
     let request = PeerRequest::ExchangeCluster(Box::new(node.get_cluster().get_document().clone()));
-    match call(node, operator, address, request, EXCHANGE_TIMEOUT).await? {
-        PeerResponse::Cluster(document) => Ok(node.update_cluster(&document)?),
-        _ => Err(build_variant_error()),
+    let PeerResponse::Cluster(document) =
+        call(node, operator, address, request, EXCHANGE_TIMEOUT).await?
+    else {
+        return Err(build_variant_error());
+    };
+    merge_peer_document(node, (*document).clone())?;
+    if node.get_cluster().lacks_quorum_updates(&document) {
+        record_report(node, operator, *document)?;
     }
+    Ok(())
 }
 
 pub(super) fn answer_exchange(
     node: &Node,
-    document: &ClusterDocument,
+    document: ClusterDocument,
 ) -> Result<PeerResponse, Refusal> {
-    node.update_cluster(document)?;
+    merge_peer_document(node, document)?;
     Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
+}
+
+/// Merges a peer's document, and keeps the proof of any fork between it and this node's.
+fn merge_peer_document(node: &Node, mut document: ClusterDocument) -> Result<(), Refusal> {
+    node.advance_cluster(|cluster| {
+        cluster.attach_fork_proofs(&mut document);
+        match cluster.merge(&document) {
+            Err(
+                ClusterError::Fork(_)
+                | ClusterError::Signature(SignatureError::RetiredKeyEpoch(..)),
+            ) => Ok(None),
+            result => result,
+        }
+    })
+}
+
+/// Takes the refused updates once three operators hold them. A signer could otherwise make this node
+/// refuse one for ever, by showing it the retirement of the signing key first.
+fn record_report(
+    node: &Node,
+    operator: OperatorIndex,
+    document: ClusterDocument,
+) -> Result<(), Refusal> {
+    node.advance_cluster(|cluster| {
+        let mut reports = node.recovery.membership.reports.lock();
+        reports[operator.to_offset()] = Some(cluster.verify_report(document)?);
+        Ok(cluster.merge_reports(&Reports(reports.each_ref().map(Option::as_ref))))
+    })
 }

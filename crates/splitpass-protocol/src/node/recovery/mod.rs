@@ -19,8 +19,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
 pub use self::claim::{Claim, PartitionRange, SignedClaim};
 pub use self::clock::ClockReport;
 pub(super) use self::membership::load_cluster;
@@ -41,7 +39,7 @@ pub(super) struct State {
     ownership: ownership::Ownership,
     clock: clock::Clock,
     /// Held during an update of `cluster.json`, so that concurrent updates merge.
-    cluster_update_lock: Mutex<()>,
+    membership: membership::Membership,
     positions: position::Positions,
     links: heartbeat::Links,
     takeovers: takeover::Takeovers,
@@ -59,7 +57,7 @@ impl State {
             positions: position::Positions::load(parameters)?,
             ownership: ownership::Ownership::load(parameters)?,
             clock: clock::Clock::load(parameters)?,
-            cluster_update_lock: Mutex::new(()),
+            membership: membership::Membership::default(),
             links: heartbeat::Links::default(),
             takeovers: takeover::Takeovers::default(),
             process_nonce: parameters.environment.generate_bytes(),
@@ -81,7 +79,7 @@ pub(super) async fn handle_peer_request(
     match request {
         PeerRequest::ExportInstances(request) => source::export_instances(node, request),
         PeerRequest::ExportAttempts(request) => source::export_attempts(node, request),
-        PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, &document),
+        PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, *document),
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
         PeerRequest::Identify => Ok(PeerResponse::Identity(node.recovery.process_nonce)),
         PeerRequest::Probe(partition, rule) => {

@@ -118,17 +118,18 @@ pub(super) fn sign_statement(node: &Node, statement: &impl Signable) -> Operator
     signature
 }
 
-/// Verifies that `signer` made `signature` with an active key.
+/// Verifies that `signer` made `signature` with an active key, and has not forked its chain.
 pub(super) fn verify_signature(
     node: &Node,
     statement: &impl Signable,
     signer: OperatorIndex,
     signature: &OperatorSignature,
 ) -> Result<(), Refusal> {
-    if signature.operator != signer {
+    let cluster = node.get_cluster();
+    // Nodes on another branch of a forked chain would refuse a quorum with this signature.
+    if signature.operator != signer || cluster.get_operator(signer).is_forked() {
         return Err(Refusal::InvalidProof);
     }
-    let cluster = node.get_cluster();
     let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Active);
     checks.add_signature(statement, signature)?;
     checks.verify()

@@ -157,7 +157,7 @@ fn updates_that_one_operator_shows_only_to_a_client_hide_no_rotation_and_block_n
         fixture.rotate_keys();
         let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
         assert!(fixture.block_on(change).is_ok(), "{update_count} updates");
-        assert_eq!(list_written_key_epochs(&fixture), [[1, 1, 1, 1, 0]]);
+        assert_eq!(list_written_key_epochs(&fixture), [[1; 5]]);
     }
 }
 

@@ -1,0 +1,183 @@
+//! The part of `cluster.json` that three operators hold, and how a pinned document follows it.
+//!
+//! An update that chains proves who signed it, but not that anyone else has seen it. Of three
+//! operators that hold it one is honest, and passes it on to all others.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::merge::{Vouching, count_common_updates, count_replacements, needs_quorum};
+use super::{Cluster, ClusterDocument, ClusterError, SignedUpdate};
+use crate::statement::OperatorSignature;
+use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+/// The `cluster.json` that each operator has reported over an authenticated channel.
+#[derive(Clone, Copy)]
+pub struct Reports<'a>(pub [Option<&'a Cluster>; OPERATOR_COUNT]);
+
+/// For each operator, the first and last key epoch whose signatures one `cluster.json` accepts.
+///
+/// The range of an operator that has forked its chain is empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptedEpochs(pub [(u32, u32); OPERATOR_COUNT]);
+
+impl AcceptedEpochs {
+    /// Returns whether every honest operator will accept `signature`, given what the three signers
+    /// of a statement report.
+    ///
+    /// One of them is honest, so any one's retirement or proof of a fork counts. A new key may be
+    /// unknown to one of them, which may have been cut off during the rotation.
+    pub fn accept_signature(reports: &[Self; THRESHOLD], signature: &OperatorSignature) -> bool {
+        let ranges = reports.map(|report| report.0[signature.operator.to_offset()]);
+        ranges.iter().all(|(first, _)| *first <= signature.key_epoch)
+            && ranges.iter().filter(|(_, last)| *last < signature.key_epoch).count() <= 1
+    }
+}
+
+impl Reports<'_> {
+    /// Returns how many of the updates to the entry of `operator` in `document` three operators hold.
+    pub fn count_confirmed_updates(
+        &self,
+        document: &ClusterDocument,
+        operator: OperatorIndex,
+    ) -> usize {
+        self.measure_confirmed_prefix(document, |it| &it.operator_updates[operator.to_offset()])
+    }
+
+    fn measure_confirmed_prefix<T: PartialEq>(
+        &self,
+        document: &ClusterDocument,
+        get_chain: impl Fn(&ClusterDocument) -> &Vec<SignedUpdate<T>>,
+    ) -> usize {
+        let count =
+            |it: &Cluster| count_common_updates(get_chain(document), get_chain(&it.document));
+        let mut lengths = self.0.map(|report| report.map_or(0, count));
+        lengths.sort_unstable();
+        lengths[OPERATOR_COUNT - THRESHOLD]
+    }
+
+    /// Iterates over the distinct reports, each without the updates that fewer than three hold.
+    ///
+    /// Copies of an update may differ in their signatures, so one that does not verify hides no other.
+    fn iter_confirmed_documents(&self) -> impl Iterator<Item = ClusterDocument> {
+        let reports: Vec<_> = self.0.into_iter().flatten().map(Cluster::get_document).collect();
+        let count = if reports.len() < THRESHOLD { 0 } else { reports.len() };
+        (0..count).filter_map(move |index| {
+            let source = reports[index];
+            if reports[..index].contains(&source) {
+                return None;
+            }
+            let mut document = source.clone();
+            for (operator, chain) in
+                std::iter::zip(OperatorIndex::ALL, &mut document.operator_updates)
+            {
+                chain.truncate(self.count_confirmed_updates(source, operator));
+            }
+            let settings_count = self.measure_confirmed_prefix(source, |it| &it.settings_updates);
+            document.settings_updates.truncate(settings_count);
+            document.forked_keys.retain(|signed| {
+                let has_update = |report: &&&ClusterDocument| {
+                    report.iter_updates().any(|other| other.update == signed.update)
+                };
+                reports.iter().filter(has_update).count() >= THRESHOLD
+            });
+            Some(document)
+        })
+    }
+
+    /// Returns the length to which three other operators contradict or lack the chain of `operator`
+    /// in `document`. A replacement has three signatures, and is never dropped.
+    fn count_undisputed_updates(
+        &self,
+        document: &ClusterDocument,
+        operator: OperatorIndex,
+    ) -> usize {
+        let offset = operator.to_offset();
+        let chain = &document.operator_updates[offset];
+        let mut lengths = self.0.map(|report| {
+            let count =
+                |it: &Cluster| count_common_updates(chain, &it.document.operator_updates[offset]);
+            report.map_or(chain.len(), count)
+        });
+        lengths[offset] = chain.len();
+        lengths.sort_unstable();
+        let replacement_index = chain.iter().rposition(|signed| needs_quorum(&signed.update));
+        lengths[THRESHOLD - 1].max(replacement_index.map_or(0, |index| index + 1))
+    }
+}
+
+impl Cluster {
+    /// Returns what this cluster accepts of each operator in a new statement.
+    pub fn get_accepted_epochs(&self) -> AcceptedEpochs {
+        AcceptedEpochs(self.operators.each_ref().map(|entry| match entry.is_forked() {
+            true => (u32::MAX, 0),
+            false => (entry.get_oldest_active_epoch(), entry.get_newest_key_epoch()),
+        }))
+    }
+
+    /// Returns a client's next `cluster.json`, or `None` if `reports` leave this one as it is.
+    ///
+    /// It takes the updates that three operators hold. It drops an operator's own updates that three
+    /// others lack, except the first `confirmed_counts` of each chain: a saved document may hold
+    /// updates that their signer showed to nobody else.
+    pub fn follow_reports(
+        &self,
+        reports: &Reports<'_>,
+        confirmed_counts: &[usize; OPERATOR_COUNT],
+    ) -> Option<Self> {
+        if reports.0.iter().flatten().all(|report| report.digest == self.digest) {
+            return None;
+        }
+        let mut latest = None;
+        for confirmed in reports.iter_confirmed_documents() {
+            let current: &Self = latest.as_ref().unwrap_or(self);
+            let mut document = current.document.clone();
+            for (operator, candidate) in
+                std::iter::zip(OperatorIndex::ALL, confirmed.operator_updates)
+            {
+                let length = reports.count_undisputed_updates(&current.document, operator);
+                let chain = &mut document.operator_updates[operator.to_offset()];
+                chain.truncate(length.max(confirmed_counts[operator.to_offset()]));
+                if count_common_updates(chain, &candidate) < candidate.len()
+                    && count_replacements(&candidate) >= count_replacements(chain)
+                {
+                    *chain = candidate;
+                }
+            }
+            let (chain, candidate) = (&mut document.settings_updates, confirmed.settings_updates);
+            if count_common_updates(chain, &candidate) < candidate.len()
+                && candidate.len() >= chain.len()
+            {
+                *chain = candidate;
+            }
+            document.forked_keys = confirmed.forked_keys;
+            if document != current.document {
+                latest = Self::verify(document).ok().or(latest);
+            }
+        }
+        latest.filter(|cluster| cluster.digest != self.digest)
+    }
+
+    /// As [`Self::merge`], for the updates that three operators hold.
+    ///
+    /// Their signers' keys may be retired by now: an honest operator took them while they were not.
+    pub fn merge_reports(&self, reports: &Reports<'_>) -> Option<Self> {
+        reports.iter_confirmed_documents().fold(None, |latest: Option<Self>, document| {
+            let current = latest.as_ref().unwrap_or(self);
+            current.merge_vouched(&document, Vouching::ThreeOperators).ok().flatten().or(latest)
+        })
+    }
+
+    /// Returns whether `document` has more settings updates or replacements than this cluster.
+    pub fn lacks_quorum_updates(&self, document: &ClusterDocument) -> bool {
+        let mut chains =
+            std::iter::zip(&document.operator_updates, &self.document.operator_updates);
+        document.settings_updates.len() > self.document.settings_updates.len()
+            || chains.any(|(other, own)| count_replacements(other) > count_replacements(own))
+    }
+
+    /// Verifies `document` by itself, and that it has this cluster's genesis.
+    pub fn verify_report(&self, document: ClusterDocument) -> Result<Self, ClusterError> {
+        self.check_genesis(&document)?;
+        Self::verify(document)
+    }
+}
