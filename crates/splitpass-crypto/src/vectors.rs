@@ -2,14 +2,14 @@
 //!
 //! The files are not part of the repository: `docs/cryptography.md` says where to put them.
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
 
 use curve25519_dalek::Scalar;
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 use serde_json::Value;
+use splitpass_prerequisites::{get_vectors_directory, requires_vectors};
 use zeroize::Zeroizing;
 
 use crate::opaque::{Identities, derive_private_key};
@@ -20,9 +20,10 @@ use crate::share::Polynomials;
 use crate::wire::concatenate;
 use crate::*;
 
+#[requires_vectors]
 #[test]
 fn rfc_9497_vectors_pass_unsplit_and_on_every_subset_of_three() {
-    let Some(suites) = load_vectors("oprf-allVectors.json") else { return };
+    let suites = load_vectors("oprf-allVectors.json");
     let is_selected =
         |suite: &&Value| suite["identifier"] == "ristretto255-SHA512" && suite["mode"] == 0;
     let suite = suites.iter().find(is_selected).unwrap();
@@ -35,9 +36,10 @@ fn rfc_9497_vectors_pass_unsplit_and_on_every_subset_of_three() {
     }
 }
 
+#[requires_vectors]
 #[test]
 fn rfc_9807_vectors_pass() {
-    let Some(mut vectors) = load_vectors("opaque-vectors.json") else { return };
+    let mut vectors = load_vectors("opaque-vectors.json");
     vectors.retain(|vector| vector["config"]["Group"] == "ristretto255");
     assert_eq!(vectors.len(), 3);
     for backend in Backend::list_supported() {
@@ -179,19 +181,10 @@ fn derive_oprf_key(seed: &[u8], info: &[u8]) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&expand_messages(&[[seed, &suffix]], tag)[0])
 }
 
-/// Returns `None` only if the default directory is absent: a configured one must exist.
-fn load_vectors(file_name: &str) -> Option<Vec<Value>> {
-    let default = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../shared/vectors");
-    let configured = std::env::var_os("SPLITPASS_VECTORS_DIRECTORY").map(PathBuf::from);
-    if configured.is_none() && !default.exists() {
-        // Unlike `eprintln!`, this is not captured by the test harness.
-        let message = format!("SKIPPED: no {file_name}; set SPLITPASS_VECTORS_DIRECTORY\n");
-        std::io::stderr().write_all(message.as_bytes()).unwrap();
-        return None;
-    }
-    let path = configured.unwrap_or(default).join(file_name);
+fn load_vectors(file_name: &str) -> Vec<Value> {
+    let path = Path::new(get_vectors_directory!()).join(file_name);
     let bytes = std::fs::read(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
-    Some(serde_json::from_slice(&bytes).unwrap())
+    serde_json::from_slice(&bytes).unwrap()
 }
 
 fn read_bytes(object: &Value, name: &str) -> Vec<u8> {

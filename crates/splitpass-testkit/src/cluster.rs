@@ -1,7 +1,7 @@
 //! A development cluster in a temporary directory, whose nodes a test starts and stops.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
@@ -96,6 +96,22 @@ impl TestCluster {
             port_ranges: Mutex::new(vec![ports]),
             environment: options.environment,
             directory,
+            temporary_directory,
+        }
+    }
+
+    /// Unpacks a `.tar.gz` archive whose directory `cluster` is a development cluster, and starts
+    /// nothing. [`Self::build_path`] locates its other files. The caller reserves its ports.
+    pub fn extract(archive_path: &Path) -> Self {
+        let temporary_directory = require(TempDir::with_prefix("splitpass-test-"));
+        let mut command = Command::new("tar");
+        command.args(["--extract", "--gzip", "--file"]).arg(archive_path);
+        run_command(command.current_dir(&temporary_directory), "").assert_success();
+        Self {
+            nodes: Mutex::default(),
+            port_ranges: Mutex::default(),
+            environment: Vec::new(),
+            directory: DevelopmentDirectory(temporary_directory.path().join("cluster")),
             temporary_directory,
         }
     }

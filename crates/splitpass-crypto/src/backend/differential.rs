@@ -247,10 +247,12 @@ mod tests {
     use proptest::prelude::*;
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng as _;
+    use splitpass_prerequisites::requires_ifma;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(1500))]
 
+        #[requires_ifma]
         #[test]
         fn backends_agree_on_random_batches(seed: u64) {
             let mut data = [0; 8192];
@@ -260,6 +262,7 @@ mod tests {
     }
 
     /// Random batches rarely contain any one of these, such as p - 1, which decodes to `y = 0`.
+    #[requires_ifma]
     #[test]
     fn backends_agree_on_every_encoding_near_a_multiple_of_p() {
         let mut batch = super::GroupBatch::default();
@@ -274,6 +277,7 @@ mod tests {
         super::assert_backends_agree(|| batch.compute().to_vec());
     }
 
+    #[requires_ifma]
     #[test]
     fn backends_agree_on_constant_and_truncated_inputs() {
         for byte in 0..=u8::MAX {

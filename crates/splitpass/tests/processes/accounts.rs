@@ -19,7 +19,11 @@ fn start_cluster(edit: impl FnOnce(&mut Settings)) -> TestCluster {
     TestCluster::start_with(options)
 }
 
-fn verify_login(cluster: &TestCluster, login: &CommandOutput, options: &[&str]) -> CommandOutput {
+pub fn verify_login(
+    cluster: &TestCluster,
+    login: &CommandOutput,
+    options: &[&str],
+) -> CommandOutput {
     let mut command = cluster.build_command(&["verify", "--json", "--timeout", "60"]);
     command.args(options).args(["--state-dir", &cluster.build_path("application")]);
     command.arg("--application-key").arg(cluster.get_directory().get_application_key_path());

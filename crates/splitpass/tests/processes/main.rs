@@ -21,3 +21,4 @@ mod resharding;
 mod rotation;
 mod runbook;
 mod server;
+mod upgrade;

@@ -4,6 +4,7 @@ use std::array;
 
 use num_bigint::BigUint;
 use proptest::prelude::*;
+use splitpass_prerequisites::requires_ifma;
 
 use super::Ifma;
 use super::edwards::Point;
@@ -45,58 +46,50 @@ fn assert_result(result: [Vector; 5], bound: u64, expected: impl Fn(usize) -> Bi
     assert_eq!(get_values(result), array::from_fn(|lane| expected(lane) % get_modulus()));
 }
 
-fn is_skipped() -> bool {
-    let is_unsupported = Ifma::detect().is_none();
-    if is_unsupported {
-        eprintln!("skipped: the processor does not support AVX-512 IFMA");
-    }
-    is_unsupported
+fn assert_supported() {
+    assert!(Ifma::detect().is_some(), "the processor does not support AVX-512 IFMA");
 }
 
 proptest! {
+    #[requires_ifma]
     #[test]
     fn products_stay_below_their_bound(
         left in generate_limbs(REDUCED_BOUND - 1),
         right in generate_limbs(REDUCED_BOUND - 1),
     ) {
-        if is_skipped() {
-            return Ok(());
-        }
+        assert_supported();
         let [left, right] = [left, right].map(|limbs| Field(limbs.map(Vector::from_lanes)));
         let (x, y) = (get_values(left.0), get_values(right.0));
         assert_result(left.multiply_unreduced(right).0, PRODUCT_BOUND, |lane| &x[lane] * &y[lane]);
         assert_result(left.square_unreduced().0, PRODUCT_BOUND, |lane| &x[lane] * &x[lane]);
     }
 
+    #[requires_ifma]
     #[test]
     fn reduction_accepts_every_limb(limbs in generate_limbs(u64::MAX)) {
-        if is_skipped() {
-            return Ok(());
-        }
+        assert_supported();
         let input = Unreduced(limbs.map(Vector::from_lanes));
         let values = get_values(input.0);
         assert_result(input.reduce().0, REDUCED_BOUND, |lane| values[lane].clone());
     }
 
+    #[requires_ifma]
     #[test]
     fn subtraction_does_not_underflow(
         left in generate_limbs(SUBTRAHEND_BOUND - 1),
         right in generate_limbs(SUBTRAHEND_BOUND - 1),
     ) {
-        if is_skipped() {
-            return Ok(());
-        }
+        assert_supported();
         let [left, right] = [left, right].map(|limbs| Unreduced(limbs.map(Vector::from_lanes)));
         let (x, y) = (get_values(left.0), get_values(right.0));
         let bound = SUBTRAHEND_BOUND + (1 << 61);
         assert_result((left - right).0, bound, |lane| &x[lane] + get_modulus() - &y[lane]);
     }
 
+    #[requires_ifma]
     #[test]
     fn encoding_is_canonical(limbs in generate_limbs(REDUCED_BOUND - 1)) {
-        if is_skipped() {
-            return Ok(());
-        }
+        assert_supported();
         let field = Field(limbs.map(Vector::from_lanes));
         let values = get_values(field.0);
         let strings = store_strings(&field.to_words());
@@ -106,17 +99,16 @@ proptest! {
     }
 
     /// The formulas are polynomials, so coordinates that are off the curve test them as well.
+    #[requires_ifma]
     #[test]
     #[allow(unsafe_code)]
     fn point_formulas_accept_the_largest_limbs(
         limbs in prop::array::uniform8(generate_limbs(PRODUCT_BOUND - 1)),
     ) {
-        if is_skipped() {
-            return Ok(());
-        }
+        assert_supported();
         let apply_formulas = |[x, y, z, t, x2, y2, z2, t2]: [Unreduced; 8]| {
             let mut point = Point { x, y, z, t };
-            // SAFETY: `is_skipped` detected the callee's target features.
+            // SAFETY: `assert_supported` detected the callee's target features.
             let sum = unsafe { point.add(&Point { x: x2, y: y2, z: z2, t: t2 }) };
             // SAFETY: as above.
             unsafe { point.double_repeatedly(2) };
