@@ -87,6 +87,14 @@ test("the archive has at most 320 KB", () => {
   assert.ok(size <= MAX_PACKAGE_BYTES, `the archive has ${size} bytes`);
 });
 
+test("the archive has its README and licences", () => {
+  const readFile = (name) => readFileSync(join(cwd, "node_modules/splitpass", name), "utf8");
+  assert.match(readFile("README.md"), /^# splitpass/);
+  assert.match(readFile("LICENSE-APACHE"), /Apache License/);
+  assert.match(readFile("LICENSE-MIT"), /Permission is hereby granted/);
+  assert.match(readFile("dist/THIRD-PARTY-LICENSES"), /^# .*curve25519-dalek/m);
+});
+
 test("the guide's Vite production build reaches a verified login", async () => {
   assert.match(await signUpAndLogIn(pageUrl, "alice"), /^Logged in as [0-9a-f]{32}$/);
 });
