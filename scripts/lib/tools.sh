@@ -5,24 +5,18 @@
 tools_directory=${SPLITPASS_TOOLS_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/splitpass/tools}
 
 # Usage: install_once NAME COMMAND...
-# Runs COMMAND with the new directory $tools_directory/NAME as its last argument, unless it has
-# succeeded before. Then puts that directory's bin on PATH.
+# Unless NAME is installed, runs COMMAND with a new directory's path as its last argument. Then puts
+# that directory's bin on PATH. A link marks success, so interrupted and concurrent runs are safe.
 install_once() {
-    local directory=$tools_directory/$1
-    if [[ ! -e "$directory/.complete" ]]; then
+    local link=$tools_directory/$1 directory
+    if [[ ! -e "$link" ]]; then
+        echo "Installing $1 in $tools_directory" >&2
         mkdir -p "$tools_directory"
-        # Concurrent callers take turns. macOS has Perl, but no flock(1).
-        {
-            perl -e 'flock(STDIN, 2) or die "cannot lock: $!"' <&9
-            if [[ ! -e "$directory/.complete" ]]; then
-                echo "Installing $1 in $tools_directory"
-                rm -rf "$directory"
-                "${@:2}" "$directory"
-                touch "$directory/.complete"
-            fi
-        } 9<>"$directory.lock" >&2
+        directory=$(mktemp -d "$link.XXXXXX")
+        "${@:2}" "$directory/files" >&2
+        ln -sn "$directory/files" "$link" || rm -rf "$directory"
     fi
-    export PATH="$directory/bin:$PATH"
+    export PATH="$link/bin:$PATH"
 }
 
 # Usage: require_crate NAME VERSION [CARGO_INSTALL_OPTION...]
@@ -30,12 +24,81 @@ require_crate() {
     install_once "$1-$2" cargo install "$1" --version "$2" --locked --debug --quiet "${@:3}" --root
 }
 
+# Usage: install_from_conda_forge PACKAGE... --prefix DIRECTORY
+install_from_conda_forge() {
+    micromamba create --yes --quiet --channel conda-forge "$@"
+}
+
 # Adds the WebAssembly target to the active Rust toolchain. If rustup is absent or cannot download
 # it, the toolchain comes from conda-forge.
 require_wasm_target() {
     local target=wasm32-unknown-unknown version=1.96.0
     [[ -d "$(rustc --print target-libdir --target $target)" ]] && return
-    rustup target add $target && return
-    install_once "rust-$version" micromamba create --yes --quiet --channel conda-forge \
-        rust=$version rust-std-$target=$version --prefix
+    [[ ! -e "$tools_directory/rust-$version" ]] && rustup target add $target && return
+    install_once "rust-$version" install_from_conda_forge rust=$version rust-std-$target=$version --prefix
+}
+
+# Provides npm, and a version of Node.js that the bundlers support.
+require_node() {
+    local pattern='^v(20\.(19|2[0-9])|22\.(1[2-9]|[2-9][0-9])|2[3-9]|[3-9][0-9])\.'
+    if ! command -v npm >/dev/null || [[ ! "$(node --version 2>/dev/null)" =~ $pattern ]]; then
+        install_once nodejs-22.22.3 download_node 22.22.3
+    fi
+}
+
+# Usage: download_node VERSION DIRECTORY
+# Takes conda-forge's build if micromamba is installed, and otherwise the official one.
+download_node() {
+    if command -v micromamba >/dev/null; then
+        install_from_conda_forge "nodejs=$1" --prefix "$2"
+        return
+    fi
+    local platform
+    platform=$(uname -sm | tr 'A-Z ' 'a-z-' | sed 's/x86_64/x64/; s/aarch64/arm64/')
+    mkdir -p "$2"
+    curl --fail --location "${NODEJS_ORG_MIRROR:-https://nodejs.org/dist}/v$1/node-v$1-$platform.tar.gz" |
+        tar --extract --gzip --file - --strip-components 1 --directory "$2"
+}
+
+# Sets CHROMIUM to a browser: an installed one, Debian's package, or Playwright's download.
+# The last needs sdk/node_modules, and the repository's root as the working directory.
+require_chromium() {
+    CHROMIUM=${CHROMIUM:-$(type -P chromium chromium-browser google-chrome | head -n 1 || true)}
+    if [[ -z "$CHROMIUM" ]] && grep -qsx ID=debian /etc/os-release; then
+        install_once chromium unpack_debian_chromium
+        CHROMIUM=$tools_directory/chromium/bin/chromium
+    elif [[ -z "$CHROMIUM" ]]; then
+        sdk/node_modules/.bin/playwright-core install --no-shell chromium
+        CHROMIUM=$(cd sdk && node --print 'require("playwright-core").chromium.executablePath()')
+    fi
+    export CHROMIUM
+}
+
+# Usage: unpack_debian_packages DIRECTORY PACKAGE...
+# Unpacks the packages, and those of their dependencies that the system lacks, without installing them.
+unpack_debian_packages() {
+    local state=$1/apt archive
+    local options=(-qq -o "Dir::State::Lists=$state/lists" -o "Dir::Cache=$state" -o Debug::NoLocking=true
+        -o "APT::Sandbox::User=$(id -un)")
+    mkdir -p "$state"/{lists,archives}/partial
+    apt-get "${options[@]}" update
+    apt-get "${options[@]}" install --download-only --reinstall --no-install-recommends "${@:2}"
+    for archive in "$state"/archives/*.deb; do dpkg --extract "$archive" "$1"; done
+    rm -rf "$state"
+}
+
+# Usage: unpack_debian_chromium DIRECTORY
+unpack_debian_chromium() {
+    local triplet
+    triplet=$(uname -m)-linux-gnu
+    unpack_debian_packages "$1" chromium-headless-shell chromium-common fonts-dejavu-core
+    echo "<fontconfig><dir>$1/usr/share/fonts</dir><cachedir>$1/cache</cachedir></fontconfig>" >"$1/fonts.conf"
+    mkdir -p "$1/bin"
+    cat >"$1/bin/chromium" <<SCRIPT
+#!/bin/sh
+export FONTCONFIG_FILE="$1/fonts.conf"
+export LD_LIBRARY_PATH="$1/lib/$triplet:$1/usr/lib/$triplet:$1/usr/lib/$triplet/pulseaudio"
+exec "$1/usr/lib/chromium/chromium-headless-shell" "\$@"
+SCRIPT
+    chmod +x "$1/bin/chromium"
 }
