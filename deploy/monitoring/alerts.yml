@@ -111,6 +111,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node's certificate expires within 30 days. Issue a new one and reload."
+      - alert: SplitpassCertificateExpiring
+        expr: time() + 3 * 86400 > splitpass_certificate_expiry_timestamp_seconds
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate expires within 3 days. Renew it and reload."
       - alert: SplitpassReloadFailed
         expr: splitpass_reload_failed == 1
         for: 5m

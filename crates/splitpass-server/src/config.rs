@@ -90,7 +90,7 @@ pub struct PublicCertificateConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct LimitConfig {
-    /// Open client connections. The descriptor limit may lower it.
+    /// Open client connections. The descriptor limit and the memory limit may lower it.
     pub max_connections: NonZeroUsize,
     /// Time to complete a TLS handshake, and to send one request.
     pub request_timeout_ms: NonZeroU32,
@@ -228,6 +228,19 @@ impl NodeConfig {
                 ));
             }
         }
+        let ListenConfig { client, peer, metrics } = self.listen;
+        let addresses: Vec<_> = [client, peer].into_iter().chain(metrics).collect();
+        for (index, first) in addresses.iter().enumerate() {
+            let is_conflict = |second: &&SocketAddr| {
+                let is_wildcard = first.ip().is_unspecified() || second.ip().is_unspecified();
+                first.port() == second.port()
+                    && first.port() != 0
+                    && (is_wildcard || first.ip() == second.ip())
+            };
+            if let Some(second) = addresses[..index].iter().find(is_conflict) {
+                return Err(format!("listen: {second} and {first} use the same port"));
+            }
+        }
         match self.cors_origins.iter().find(|origin| !is_valid_origin(origin)) {
             Some(origin) => Err(format!(
                 "cors_origins: {origin:?} is not \"*\" or a lowercase scheme://host[:port] without a path"
@@ -328,10 +341,10 @@ fn is_valid_origin(origin: &str) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    const MINIMAL_TEXT: &str = r#"operator = 2
+    pub(crate) const MINIMAL_TEXT: &str = r#"operator = 2
 node = 1
 [files]
 cluster = "../cluster.json"

@@ -8,6 +8,7 @@ mod admin;
 mod anonymous_connections;
 mod audit_log;
 mod batch;
+mod check;
 mod config;
 mod environment;
 mod error;
@@ -16,6 +17,7 @@ mod files;
 pub mod fuzzing;
 mod https;
 mod logging;
+mod memory;
 mod moderation;
 mod monitoring;
 mod overload;
@@ -28,12 +30,13 @@ mod sockets;
 mod tls;
 
 pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
+pub use self::check::{check_config, check_credentials};
 pub use self::config::{
     FileConfig, LimitConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
     PublicCertificateConfig, RateLimitConfig, StorageConfig,
 };
 pub use self::error::ServerError;
-pub use self::files::{check_config, force_rebuild, initialize_data_directory, read_private_file};
+pub use self::files::{force_rebuild, initialize_data_directory, read_private_file};
 pub use self::peer::PeerClient;
 pub use self::server::run;
 pub use self::sockets::reserve_descriptors;

@@ -24,7 +24,7 @@ use crate::sockets::{
     ConnectionLimit, bind_listener, bind_listeners, register_listener, reserve_client_descriptors,
 };
 use crate::tls::TlsContext;
-use crate::{NodeConfig, PeerClient, ServerError};
+use crate::{NodeConfig, PeerClient, ServerError, memory};
 
 /// How often the TLS roots are compared with the node's `cluster.json`, which peers update.
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,7 +47,11 @@ pub(crate) struct Server {
 /// Serves until SIGTERM or SIGINT, and reloads keys and certificates on SIGHUP.
 ///
 /// Blocks, and installs the process's `tracing` subscriber. Must not be called inside a runtime.
-pub fn run(config: NodeConfig) -> Result<(), ServerError> {
+pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
+    memory::check_address_space()?;
+    if let Some(limit_bytes) = memory::read_memory_limit_bytes() {
+        memory::apply_memory_limit(&mut config, limit_bytes);
+    }
     let audit_log = AuditLog::open(&config.files.audit_log)?;
     let _log_guard = crate::logging::install_subscriber(&config.log, Arc::clone(&audit_log))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
@@ -158,12 +162,12 @@ impl Server {
             background.spawn(serve_monitoring(Arc::clone(&server), listener));
         }
 
-        let NodeConfig { operator, node, listen, .. } = &server.config;
+        let NodeConfig { operator, node, listen, storage, .. } = &server.config;
         let origin = server.store.get_origin();
         tracing::info!(target: "audit", version = env!("CARGO_PKG_VERSION"), ?origin, "node started");
         tracing::info!(
             %operator, node = node.0, client_address = %listen.client, peer_address = %listen.peer,
-            worker_count, max_connections, "listening"
+            worker_count, max_connections, memory_budget_mib = storage.memory_budget_mib, "listening"
         );
         Ok(server)
     }

@@ -58,14 +58,17 @@ impl Drop for ConnectionPermit {
     }
 }
 
-/// Makes room for up to `count` descriptors in this process, and returns how many it may open.
+/// Raises the limit to up to `count` descriptors in this process, and returns how many it may open.
 ///
 /// Linux doubles a descriptor table on demand, and every thread that opens a socket meanwhile waits
 /// for an RCU grace period. Growing the table here keeps those stalls out of a burst of connections.
 pub fn reserve_descriptors(count: u64) -> io::Result<u64> {
     let count = rlimit::increase_nofile_limit(count)?.min(count);
-    let highest_descriptor = i32::try_from(count - 1).map_err(io::Error::other)?;
-    rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor)?;
+    // Other systems refuse a descriptor above a maximum of their own, whatever the limit is.
+    if cfg!(target_os = "linux") {
+        let highest_descriptor = i32::try_from(count - 1).map_err(io::Error::other)?;
+        rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor)?;
+    }
     Ok(count)
 }
 

@@ -6,7 +6,6 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use splitpass_crypto::Argon2Profile;
 use splitpass_protocol::cluster::{Cluster, Settings, SignUp};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
@@ -275,11 +274,19 @@ impl TestCluster {
     }
 
     /// Makes every file write of a running node fail, or succeed again.
+    #[cfg(target_os = "linux")]
     pub fn set_disk_full(&self, operator: u8, node: u16, is_full: bool) {
+        use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
         let process_id = self.with_node(operator, node, |process| Ok(process.get_id()));
         let limit = getrlimit(Resource::Fsize);
         let limit = Rlimit { current: is_full.then_some(0).or(limit.current), ..limit };
         require(prlimit(Pid::from_raw(process_id as i32), Resource::Fsize, limit));
+    }
+
+    /// Panics, because only Linux can change the limits of a running process.
+    #[cfg(not(target_os = "linux"))]
+    pub fn set_disk_full(&self, _operator: u8, _node: u16, _is_full: bool) {
+        panic!("set_disk_full needs Linux");
     }
 
     /// Kills a node if it is running, and deletes its data directory.

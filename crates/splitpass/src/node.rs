@@ -69,7 +69,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     match command {
         NodeCommand::Init(config) => {
             let config = config.load()?;
-            splitpass_server::check_config(&config)?;
+            splitpass_server::check_credentials(&config)?;
             ensure!(
                 read_cluster(&config.files.cluster)?.get_revision() == 0
                     && !config.files.high_water_mark.exists(),

@@ -8,9 +8,8 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
-use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_server::ListenConfig;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
@@ -158,7 +157,11 @@ impl Network {
 
 /// Asks Linux's `sock_diag` for one loopback TCP socket. Reading `/proc/net/tcp` instead takes a
 /// tenth of a second per connection on a busy machine.
+#[cfg(target_os = "linux")]
 fn find_socket_inode([local_port, remote_port]: [u16; 2]) -> Result<u32> {
+    use anyhow::Context;
+    use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+
     const REQUEST_BYTES: u32 = 72;
     const SOCK_DIAG_BY_FAMILY: u16 = 20;
     const NLM_F_REQUEST: u16 = 1;
@@ -194,4 +197,9 @@ fn find_socket_inode([local_port, remote_port]: [u16; 2]) -> Result<u32> {
     let is_found = response[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
     let inode = response[INODE_OFFSET..].first_chunk().filter(|_| is_found);
     Ok(u32::from_ne_bytes(*inode.context("the socket is closed")?))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn find_socket_inode(_: [u16; 2]) -> Result<u32> {
+    anyhow::bail!("finding the process of a connection needs Linux")
 }

@@ -85,6 +85,11 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         registry.register(name, help, ConstGauge::new(value));
     }
 
+    let expiry_times = Family::<Label<&str>, Gauge>::default();
+    for (name, time) in server.tls.borrow().identity.list_expiry_times() {
+        expiry_times.get_or_create(&[("certificate", name)]).set(time);
+    }
+    registry.register("certificate_expiry_timestamp_seconds", "The end of the certificate's validity", expiry_times);
     let account_counts = repair.account_counts_by_key_epoch.into_iter();
     registry.register("accounts", "Registered accounts", build_gauges("key_epoch", account_counts));
     let cluster = server.node.get_cluster();

@@ -1,5 +1,6 @@
 //! TLS 1.3 configurations for clients and for other nodes.
 
+mod certificates;
 mod key_exchange;
 mod key_schedule;
 

@@ -12,6 +12,7 @@ mod floods;
 mod https;
 mod maintenance;
 mod monitoring;
+mod node_check;
 mod operations;
 mod peer_port;
 mod prompt;
