@@ -7,7 +7,7 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use crate::entries::{Entries, EntryKind, EntryModel};
 use crate::outages::Outages;
 use crate::writes::Writes;
-use crate::{Action, Operation, Outcome, Parameters};
+use crate::{Action, Operation, OperatorSet, Outcome, Parameters};
 
 /// How long after an outage a client may need to retry and finish. An earlier outage is no excuse.
 const RETRY_DELAY_US: u64 = 6_000_000;
@@ -36,16 +36,50 @@ impl<'a> Obligations<'a> {
     /// Returns whether three of the operation's operators worked and were certainly under the limit.
     pub(crate) fn must_serve(&self, operation: &Operation) -> bool {
         // A write that was sent has passed the guess limit.
-        let needs_room = operation.action.is_attempt()
+        let needs_capacity = operation.action.is_attempt()
             && !matches!(operation.outcome, Outcome::Unknown | Outcome::Conflict);
-        let can_serve =
-            |operator: &OperatorIndex| !needs_room || self.has_room(*operator, operation);
-        let start_us =
-            operation.get_call_time().max(operation.end_us.saturating_sub(RETRY_DELAY_US));
-        let working = operation.operators & self.outages.list_working(start_us, operation.end_us);
+        let can_serve = |operator: &OperatorIndex| {
+            !needs_capacity || self.has_capacity(*operator, operation, operation.has_device_key)
+        };
         operation.action != Action::Guess
-            && !self.may_await_reset(operation, start_us)
-            && working.iter().filter(can_serve).count() >= THRESHOLD
+            && !self.may_await_reset(operation, compute_retry_time(operation))
+            && self.list_working(operation).iter().filter(can_serve).count() >= THRESHOLD
+    }
+
+    /// Returns whether `operation` is throttled although three operators had to evaluate it,
+    /// because another may have throttled it. That is right only if its password is wrong.
+    pub(crate) fn is_throttled_rejection(&self, operation: &Operation) -> bool {
+        if operation.outcome != Outcome::Throttled
+            || operation.operators.count() == THRESHOLD
+            || !self.must_serve(operation)
+        {
+            return false;
+        }
+        let writes = Writes::new(self.outages, self.operations);
+        let may_throttle = |operator| {
+            // A stale operator does not know the device key.
+            let is_stale = writes.list_divergent(operation).contains(operator);
+            self.outages.list_permanent().contains(operator)
+                || !self.has_capacity(operator, operation, operation.has_device_key && !is_stale)
+        };
+        let password = writes.find_password(operation, self.parameters.initial_password);
+        password != operation.action.get_password() && operation.operators.iter().any(may_throttle)
+    }
+
+    /// Returns whether a malicious operator may have made a correct password look wrong, because
+    /// fewer than three honest operators replied.
+    pub(crate) fn may_be_false_rejection(&self, operation: &Operation) -> bool {
+        self.parameters.malicious_count > 0
+            && operation.action.is_attempt()
+            && operation.outcome == Outcome::Rejected
+            && operation.operators & self.outages.list_permanent() != OperatorSet::EMPTY
+            && (operation.action == Action::Guess
+                || self.list_working(operation).count() < THRESHOLD)
+    }
+
+    /// Returns the operation's operators that worked for long enough before its end.
+    fn list_working(&self, operation: &Operation) -> OperatorSet {
+        operation.operators & self.outages.list_working(compute_retry_time(operation), operation.end_us)
     }
 
     /// Returns whether `operation` is a write by password that a reset which did not succeed may have
@@ -81,7 +115,12 @@ impl<'a> Obligations<'a> {
 
     /// Returns whether attempts cannot have filled the part of the limit of `operator`
     /// that is open to `operation`.
-    fn has_room(&self, operator: OperatorIndex, operation: &Operation) -> bool {
+    fn has_capacity(
+        &self,
+        operator: OperatorIndex,
+        operation: &Operation,
+        has_device_key: bool,
+    ) -> bool {
         let count_entries = |kind| -> usize {
             (self.entries.get_or_init(|| self.list_entries()).iter())
                 .filter(|it| it.kind == kind)
@@ -95,7 +134,7 @@ impl<'a> Obligations<'a> {
         let open_count = (count_entries(EntryKind::Guess) + unreserved_count).min(open_limit);
         let entry_count = open_count + count_entries(EntryKind::Owner);
         let held_count = usize::from(guess_limit / 3 >= 2);
-        match operation.has_device_key {
+        match has_device_key {
             true => {
                 entry_count < guess_limit - held_count
                     || held_count > 0 && self.is_first_with_new_password(operation)
@@ -110,4 +149,9 @@ impl<'a> Obligations<'a> {
         let attempts = self.operations.iter().filter(|operation| operation.action.is_attempt());
         attempts.flat_map(|attempt| model.list_entries(attempt)).collect()
     }
+}
+
+/// Returns the time from which working operators suffice to serve `operation`.
+fn compute_retry_time(operation: &Operation) -> u64 {
+    operation.get_call_time().max(operation.end_us.saturating_sub(RETRY_DELAY_US))
 }

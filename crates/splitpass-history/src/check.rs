@@ -92,7 +92,7 @@ pub fn check(history: &mut History) -> Report {
             let is_refused = matches!(
                 operation.outcome,
                 Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
-            );
+            ) && !obligations.is_throttled_rejection(operation);
             let must_serve = obligations.must_serve(operation);
             let is_false_conflict = || {
                 operation.outcome == Outcome::Conflict
@@ -106,14 +106,13 @@ pub fn check(history: &mut History) -> Report {
         for (write, operation) in list_revoked_successes(operations) {
             add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
         }
-        // Without three honest answers, a malicious operator's evaluation looks like a wrong password.
-        let is_conclusive = |operation: &&Operation| {
-            parameters.malicious_count == 0
-                || !(operation.action.is_attempt() && operation.outcome == Outcome::Rejected)
-                || operation.operators & outages.list_permanent() == OperatorSet::EMPTY
-                || obligations.must_serve(operation)
-        };
-        let operations: Vec<_> = operations.iter().filter(is_conclusive).copied().collect();
+        let operations: Vec<_> = (operations.iter())
+            .filter(|operation| !obligations.may_be_false_rejection(operation))
+            .map(|operation| match obligations.is_throttled_rejection(operation) {
+                true => Operation { outcome: Outcome::Rejected, ..*operation },
+                false => *operation,
+            })
+            .collect();
         if let Err(detail) = linearizability::check_account(parameters, &operations) {
             add_violation(Promise::Linearizability, detail);
         }

@@ -5,7 +5,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::outages::Outages;
 use crate::writes::{SYNC_DELAY_US, Writes};
-use crate::{Action, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters};
+use crate::{Action, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters, PasswordId};
 
 /// How long after a client's result a working operator may still answer one of its starts.
 const ANSWER_DELAY_US: u64 = 1_000_000;
@@ -44,6 +44,7 @@ pub(crate) struct Entries<'a> {
 pub(crate) struct EntryModel<'a> {
     outages: &'a Outages,
     writes: &'a Writes,
+    initial_password: Option<PasswordId>,
     context_lifetime_us: u64,
     /// W + 3C. It does not come from `Settings::get_attempt_lifetime`, which it checks.
     attempt_lifetime_us: u64,
@@ -69,7 +70,8 @@ impl<'a> EntryModel<'a> {
         let context_lifetime_us = settings.get_context_lifetime().as_micros() as u64;
         let window_us = settings.get_guess_window().as_micros() as u64;
         let attempt_lifetime_us = window_us + 3 * context_lifetime_us;
-        Self { outages, writes, context_lifetime_us, attempt_lifetime_us }
+        let initial_password = parameters.initial_password;
+        Self { outages, writes, initial_password, context_lifetime_us, attempt_lifetime_us }
     }
 
     /// Returns the entries that `attempt` may have left.
@@ -78,10 +80,6 @@ impl<'a> EntryModel<'a> {
             if attempt.action == Action::Guess { EntryKind::Guess } else { EntryKind::Owner };
         // An attempt leaves one entry for each version at which it is evaluated.
         let write_count = self.writes.count_overlapping(attempt);
-        let has_failed = attempt.action == Action::Guess
-            || matches!(attempt.outcome, Outcome::Rejected | Outcome::Abandoned)
-            || attempt.outcome == Outcome::Unavailable
-                && self.outages.list_participants(attempt).count() < THRESHOLD;
         let build_entries = |kind, count, own_count, end_times| Entries {
             attempt,
             kind,
@@ -90,7 +88,13 @@ impl<'a> EntryModel<'a> {
             end_times,
         };
         let compute_expiries = |holders| self.compute_expiries(attempt, holders);
-        let (entries, unreserved_holders) = if has_failed {
+        let (entries, unreserved_holders) = if self.outages.list_responsive(attempt).count()
+            < THRESHOLD
+            && attempt.action != Action::Guess
+        {
+            // A client claims no reservation without three answers, whatever its password.
+            (build_entries(kind, 0, 0, EndTimes::default()), attempt.operators)
+        } else if self.may_have_failed(attempt) {
             let expiries = compute_expiries(attempt.operators);
             let entries = build_entries(kind, 1 + write_count, write_count, expiries);
             (entries, self.writes.list_divergent(attempt))
@@ -106,6 +110,22 @@ impl<'a> EntryModel<'a> {
             build_entries(EntryKind::Unreserved, 1, 0, compute_expiries(unreserved_holders));
         let may_exist = |it: &Entries<'_>| it.count > 0 && it.end_times.iter().any(Option::is_some);
         [entries, unreserved].into_iter().filter(may_exist).collect()
+    }
+
+    /// Returns whether `attempt` may have claimed its reservations and then proved no password.
+    fn may_have_failed(&self, attempt: &Operation) -> bool {
+        match attempt.outcome {
+            _ if attempt.action == Action::Guess => true,
+            Outcome::Rejected | Outcome::Abandoned => true,
+            Outcome::Unavailable => self.outages.list_participants(attempt).count() < THRESHOLD,
+            // Three operators may have evaluated a wrong password, or one of them lied.
+            Outcome::Throttled if attempt.operators.count() > THRESHOLD => {
+                attempt.operators & self.outages.list_permanent() != OperatorSet::EMPTY
+                    || self.writes.find_password(attempt, self.initial_password)
+                        != attempt.action.get_password()
+            }
+            _ => false,
+        }
     }
 
     /// Returns when an entry of `attempt` expires at `holders`, and at operators that import it.
@@ -140,7 +160,7 @@ impl<'a> EntryModel<'a> {
         let delayed_us = expiry_us.saturating_add(outage.end_us.saturating_sub(outage.start_us));
         let maximum_us = delayed_us.saturating_add(CLOCK_STORE_INTERVAL_US);
         match outage.kind {
-            OutageKind::Unreachable => expiry_us,
+            OutageKind::Unreachable | OutageKind::Stopped => expiry_us,
             OutageKind::Suspension => delayed_us,
             OutageKind::RestartWithWrongClock => maximum_us,
             // The downtime counts once two peers have confirmed the wall clock.

@@ -138,6 +138,8 @@ pub struct Outage {
 pub enum OutageKind {
     /// A pause, a network fault, a full disk or a clock step: the operator only misses requests.
     Unreachable,
+    /// A time in which the operator certainly answers no request, usually within another outage.
+    Stopped,
     /// A pause that also stops the monotonic clock, on which entries age.
     Suspension,
     /// A node restarts, and forgets the logins that it has seen succeed.
@@ -150,7 +152,7 @@ pub enum OutageKind {
 
 impl OutageKind {
     pub(crate) fn loses_memory(self) -> bool {
-        !matches!(self, Self::Unreachable | Self::Suspension)
+        !matches!(self, Self::Unreachable | Self::Stopped | Self::Suspension)
     }
 }
 

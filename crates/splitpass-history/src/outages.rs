@@ -2,7 +2,7 @@
 
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
-use crate::{Operation, OperatorSet, Outage};
+use crate::{Operation, OperatorSet, Outage, OutageKind};
 
 /// The outages of all operators, in ascending order of their end.
 pub(crate) struct Outages(Vec<Outage>);
@@ -32,6 +32,14 @@ impl Outages {
     /// Returns the operation's operators that worked from its call to its end.
     pub(crate) fn list_participants(&self, operation: &Operation) -> OperatorSet {
         operation.operators & self.list_working(operation.get_call_time(), operation.end_us)
+    }
+
+    /// Returns the operation's operators that may have answered between its call and its end.
+    pub(crate) fn list_responsive(&self, operation: &Operation) -> OperatorSet {
+        let call_us = operation.get_call_time();
+        let stopped = (self.iter_overlapping(call_us, call_us))
+            .filter(|it| it.kind == OutageKind::Stopped && it.end_us > operation.end_us);
+        operation.operators & !stopped.map(|it| it.operator).collect::<OperatorSet>()
     }
 
     /// Returns the operators whose outage never ends, which include the malicious ones.

@@ -3,7 +3,7 @@
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::outages::Outages;
-use crate::{Action, Operation, OperatorSet, Outcome};
+use crate::{Action, Operation, OperatorSet, Outcome, PasswordId};
 
 /// How long after a client's result a working operator may need to apply and sync it.
 pub(crate) const SYNC_DELAY_US: u64 = 250_000;
@@ -46,6 +46,29 @@ impl Writes {
     pub(crate) fn count_overlapping(&self, attempt: &Operation) -> usize {
         let is_overlapping = |write: &&Write| attempt.get_call_time() <= write.operation.end_us;
         self.iter_begun(attempt).filter(is_overlapping).count()
+    }
+
+    /// Returns the password that the account certainly had during `attempt`.
+    pub(crate) fn find_password(
+        &self,
+        attempt: &Operation,
+        initial_password: Option<PasswordId>,
+    ) -> Option<PasswordId> {
+        let get_version = |write: &&Write| match write.operation.outcome {
+            Outcome::Ok { version } => Some(version),
+            _ => None,
+        };
+        let latest = (self.iter_begun(attempt))
+            .filter(|it| get_version(it).is_some() && it.operation.end_us < attempt.get_call_time())
+            .max_by_key(get_version);
+        let is_superseded = |write: &Write| {
+            latest.is_some_and(|latest| match get_version(&write) {
+                Some(version) => Some(version) <= get_version(&latest),
+                None => write.operation.end_us < latest.operation.start_us,
+            })
+        };
+        let password = latest.map_or(initial_password, |it| it.operation.action.get_new_password());
+        password.filter(|_| self.iter_begun(attempt).all(is_superseded))
     }
 
     /// Returns the operators that may have evaluated `attempt` at another version than its result's.

@@ -74,6 +74,7 @@ struct State {
     conditions: NetworkConditions,
     listeners: BTreeMap<NodeName, (ProcessId, Arc<Node>)>,
     blocked_links: BTreeMap<(Host, Host), usize>,
+    client_delays: BTreeMap<OperatorIndex, Duration>,
     interceptor: Option<Interceptor>,
 }
 
@@ -113,6 +114,11 @@ impl Network {
     /// Replaces the random faults.
     pub fn set_conditions(&self, conditions: NetworkConditions) {
         self.state.lock().conditions = conditions;
+    }
+
+    /// Adds `delay` to each direction of the links between clients and the nodes of `operator`.
+    pub fn set_client_delay(&self, operator: OperatorIndex, delay: Duration) {
+        self.state.lock().client_delays.insert(operator, delay);
     }
 
     /// Replaces the interceptor.
@@ -171,8 +177,12 @@ impl Network {
         let (mut sender, receiver) = oneshot::channel();
         let network = Arc::clone(self);
         let connection = async move {
+            let (source, destination) = (call.source, Host::Node(call.destination));
             let exchange = Arc::clone(&network).exchange(call).boxed();
-            let disconnection = sender.cancellation().then(|()| network.wait_for_delay()).boxed();
+            let disconnection = sender
+                .cancellation()
+                .then(|()| network.wait_for_delay(source, destination))
+                .boxed();
             let response = match select(exchange, disconnection).await {
                 Either::Left((response, _)) => response,
                 Either::Right(_) => return,
@@ -223,7 +233,7 @@ impl Network {
 
     /// Completes after a delay, or never if the message is lost.
     async fn traverse_link(&self, source: Host, destination: Host) {
-        self.wait_for_delay().await;
+        self.wait_for_delay(source, destination).await;
         let is_lost = {
             let state = self.state.lock();
             state.blocked_links.get(&(source, destination)).is_some_and(|count| *count > 0)
@@ -234,10 +244,16 @@ impl Network {
         }
     }
 
-    async fn wait_for_delay(&self) {
+    async fn wait_for_delay(&self, source: Host, destination: Host) {
         let conditions = self.state.lock().conditions;
-        let delay =
+        let mut delay =
             self.scheduler.draw_duration(conditions.minimum_delay, conditions.maximum_delay);
+        if let (Host::Client, Host::Node(name)) | (Host::Node(name), Host::Client) =
+            (source, destination)
+        {
+            delay +=
+                self.state.lock().client_delays.get(&name.operator).copied().unwrap_or_default();
+        }
         self.scheduler.sleep(delay).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use splitpass_history::Action::{Change, Delete, Guess, Login, Reset};
 use splitpass_history::OutageKind::{
-    Restart, RestartWithWrongClock, Suspension, Takeover, Unreachable,
+    Restart, RestartWithWrongClock, Stopped, Suspension, Takeover, Unreachable,
 };
 use splitpass_history::Outcome::{Abandoned, Conflict, Rejected, Throttled, Unavailable, Unknown};
 use splitpass_history::Promise::Availability;
@@ -212,5 +212,17 @@ fn operator_that_missed_a_reset_keeps_at_most_three_successes() {
         let mut history = build_history(&rows);
         add_outages(&mut history, &[1], Unreachable, 20, outage_end_s);
         assert_eq!(is_excused(&history, &[1, 2, 3], 50, false), expected);
+    }
+}
+
+#[test]
+fn logins_that_fewer_than_three_operators_answer_cause_no_lockout() {
+    for (stopped, stop_end_s, expected) in
+        [(&[3, 4, 5][..], 30, false), (&[4, 5], 30, true), (&[3, 4, 5], 15, true)]
+    {
+        let mut history = build_history(&[(OLD_LOGIN, Unavailable, 10, 20); 50]);
+        add_outages(&mut history, &[3, 4, 5], Unreachable, 5, 30);
+        add_outages(&mut history, stopped, Stopped, 5, stop_end_s);
+        assert_eq!(is_excused(&history, ALL, 50, false), expected, "{stopped:?}, {stop_end_s}");
     }
 }

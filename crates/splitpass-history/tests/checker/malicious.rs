@@ -1,8 +1,8 @@
 //! Malicious operators excuse a wrong result only within the threat model's limits.
 
 use splitpass_history::OutageKind::Unreachable;
-use splitpass_history::Outcome::{Abandoned, Rejected};
-use splitpass_history::Promise::{Linearizability, Revocation};
+use splitpass_history::Outcome::{Abandoned, Rejected, Throttled};
+use splitpass_history::Promise::{Availability, Linearizability, Revocation};
 use splitpass_history::{Action, History, Outage};
 
 use crate::{
@@ -71,10 +71,20 @@ fn correct_password_is_rejected_only_by_a_malicious_operator_and_fewer_than_thre
 }
 
 #[test]
-fn guesses_excuse_a_rejection_only_while_they_may_throttle_an_honest_operator() {
-    for (time_s, expected) in [(100, vec![]), (4000, vec![Linearizability])] {
+fn full_guess_limit_permits_throttling_but_no_rejection_of_the_correct_password() {
+    for (outcome, expected) in [(Throttled, vec![]), (Rejected, vec![Linearizability])] {
         let mut rows = vec![(Action::Guess, Rejected, 1, 2); 8];
-        rows.push((OLD_LOGIN, Rejected, time_s, time_s));
+        rows.push((OLD_LOGIN, outcome, 100, 100));
         assert_eq!(list_broken_promises(build_malicious_history(&rows, 1)), expected);
+    }
+}
+
+#[test]
+fn malicious_operator_throttles_only_a_wrong_password() {
+    for (password, malicious_count, expected) in
+        [(9, 1, vec![]), (0, 1, vec![Availability]), (9, 0, vec![Availability])]
+    {
+        let rows = [(Action::Login { password }, Throttled, 10, 11)];
+        assert_eq!(list_broken_promises(build_malicious_history(&rows, malicious_count)), expected);
     }
 }

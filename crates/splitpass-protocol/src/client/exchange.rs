@@ -18,7 +18,7 @@ use crate::subsets::OperatorSet;
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// How long after the third operator's reply the client waits for the others before it retries.
-const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
+pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 /// The time after which an unanswered request is sent again. It doubles with each repetition.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the time until a client notices that a silent operator is reachable again.
@@ -58,6 +58,27 @@ pub(super) struct OperatorReply<T> {
     pub operator: OperatorIndex,
     pub tag: T,
     pub result: Result<Response, Failure>,
+}
+
+/// What the transport knows about the latest request to one operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum RequestStatus {
+    /// No request is pending. An interrupted request is like one whose reply was lost.
+    #[default]
+    Idle,
+    /// The request may be repeated from `due_time` on.
+    Pending { due_time: Duration },
+    /// No route delivered the request.
+    Unreachable,
+}
+
+impl RequestStatus {
+    pub fn get_due_time(self) -> Option<Duration> {
+        match self {
+            Self::Pending { due_time } => Some(due_time),
+            Self::Idle | Self::Unreachable => None,
+        }
+    }
 }
 
 struct Completion<T> {
@@ -125,13 +146,25 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     /// Returns the next reply or timer event. Replies take precedence.
     pub async fn wait_for_event(&mut self) -> Event<T> {
+        loop {
+            if let Some(event) = self.wait_for_event_until(Duration::MAX).await {
+                return event;
+            }
+        }
+    }
+
+    /// As [`Self::wait_for_event`], but returns `None` if no event occurs by `wake_time`.
+    pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event<T>> {
         poll_fn(|context| {
             self.poll_requests(context);
             if let Some(reply) = self.replies.pop_front() {
-                return Poll::Ready(Event::Reply(reply));
+                return Poll::Ready(Some(Event::Reply(reply)));
             }
             let (time, event) = self.select_timer();
-            std::task::ready!(self.poll_timer(context, time));
+            std::task::ready!(self.poll_timer(context, time.min(wake_time)));
+            if wake_time < time {
+                return Poll::Ready(None);
+            }
             match event {
                 Event::Stall => self.schedule_retry(),
                 Event::Retry => {
@@ -142,7 +175,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                 }
                 Event::Reply(_) | Event::Deadline => {}
             }
-            Poll::Ready(event)
+            Poll::Ready(Some(event))
         })
         .await
     }
@@ -226,9 +259,12 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         self.list_failed(|failure| matches!(failure, Failure::Refused(Refusal::StaleEpochs(_))))
     }
 
-    /// Returns whether the latest request to `operator` has a usable response.
-    pub fn has_answered(&self, operator: OperatorIndex) -> bool {
-        matches!(self.statuses[operator.to_offset()], Status::Answered)
+    pub fn get_status(&self, operator: OperatorIndex) -> RequestStatus {
+        match &self.statuses[operator.to_offset()] {
+            &Status::Outstanding { due_time, .. } => RequestStatus::Pending { due_time },
+            Status::Failed(failure) if failure.is_not_sent() => RequestStatus::Unreachable,
+            _ => RequestStatus::Idle,
+        }
     }
 
     /// Returns the failure of the latest request to `operator`.

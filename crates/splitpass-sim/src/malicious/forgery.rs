@@ -17,11 +17,17 @@ pub(super) struct Forgery {
 }
 
 impl Forgery {
-    pub(super) fn deal(cluster: &Cluster, behavior: &Behavior, platform: &dyn Platform) -> Self {
-        let (username, password) = match behavior {
-            Behavior::ForgedEnvelope { username, password } => (&username[..], &password[..]),
-            _ => ("unused", "unused"),
-        };
+    /// Deals for the first guess in `behaviors`, or for an unrelated account.
+    pub(super) fn deal<'a>(
+        cluster: &Cluster,
+        mut behaviors: impl Iterator<Item = &'a Behavior>,
+        platform: &dyn Platform,
+    ) -> Self {
+        let guess = behaviors.find_map(|behavior| match behavior {
+            Behavior::ForgedEnvelope { username, password } => Some((&username[..], &password[..])),
+            _ => None,
+        });
+        let (username, password) = guess.unwrap_or(("unused", "unused"));
         let username = Username::parse(username).expect("the username is valid");
         let password = Password::parse(password).expect("the password is valid");
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);

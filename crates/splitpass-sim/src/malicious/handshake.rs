@@ -41,9 +41,13 @@ impl Coalition {
         let record: LoginRecord =
             self.stores[&name].read(Table::Logins, &account.0)?.unwrap_or_default();
         let fake = FakeCredential::derive(keys.get_enumeration_key(), &account.0, operator);
-        let (share, opaque_record) = match (&self.behavior, &record.account) {
+        let (share, opaque_record) = match (&self.behaviors[&operator], &record.account) {
             (Behavior::ForgedEnvelope { .. }, _) => self.forgery.get_credential(operator),
             (Behavior::WrongEvaluation, Some(real)) => (fake.share, real.header.record),
+            (Behavior::ForeignEnvelope, Some(real)) => {
+                let share = real.decrypt_share(keys, account).unwrap_or(fake.share);
+                (share, self.forgery.get_credential(operator).1)
+            }
             (_, Some(real)) => {
                 (real.decrypt_share(keys, account).unwrap_or(fake.share), real.header.record)
             }
@@ -78,7 +82,7 @@ impl Coalition {
         };
         let (cluster_id, issued_at) = (*self.cluster.get_id(), request.timestamp.0 / 1000);
         let blinded_element = request.ke1.get_blinded_element();
-        let is_forged = self.behavior == Behavior::ForgedStatement;
+        let is_forged = self.behaviors[&operator] == Behavior::ForgedStatement;
         let statement = Statement::Session(SessionClaims {
             cluster_id,
             subject: if is_forged { Subject([0; 16]) } else { credential.subject },

@@ -23,11 +23,13 @@ use self::forgery::Forgery;
 use self::handshake::Handshake;
 use crate::{Call, Disk, Driver, Host, Network, NodeName, ResponseFuture, Simulation};
 
-/// What the members of a [`Coalition`] do.
+/// What a member of a [`Coalition`] does.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Behavior {
     /// Evaluates with a wrong share, in a `KE2` with the real envelope and a valid MAC.
     WrongEvaluation,
+    /// Evaluates correctly, in a `KE2` with another account's envelope.
+    ForeignEnvelope,
     /// Returns the blinded element as the evaluation.
     EchoedElement,
     /// Returns the identity as the evaluation.
@@ -55,11 +57,13 @@ pub enum Behavior {
     NoGuessLimit,
     /// Refuses every start as throttled.
     FalseThrottling,
+    /// Refuses every start as busy.
+    FalseBusy,
 }
 
-/// Operators that share one [`Behavior`].
+/// Operators that collude, each with its own [`Behavior`].
 pub struct Coalition {
-    behavior: Behavior,
+    behaviors: BTreeMap<OperatorIndex, Behavior>,
     cluster: Arc<Cluster>,
     driver: Arc<Driver>,
     keys: BTreeMap<OperatorIndex, Arc<OperatorKeys>>,
@@ -74,6 +78,7 @@ impl Behavior {
     pub fn list_all() -> Vec<Self> {
         vec![
             Self::WrongEvaluation,
+            Self::ForeignEnvelope,
             Self::EchoedElement,
             Self::IdentityElement,
             Self::NonCanonicalElement,
@@ -84,33 +89,42 @@ impl Behavior {
             Self::UnpinnedProfile,
             Self::NoGuessLimit,
             Self::FalseThrottling,
+            Self::FalseBusy,
         ]
     }
 }
 
 impl Coalition {
-    /// Takes the keys and disks of `members`. Nothing changes until calls reach [`Self::intercept`].
+    /// As [`Self::with_behaviors`], with one `behavior` for all `members`.
     pub fn new(
         simulation: &Simulation,
         members: &[OperatorIndex],
         behavior: Behavior,
     ) -> Arc<Self> {
+        Self::with_behaviors(simulation, members.iter().map(|it| (*it, behavior.clone())).collect())
+    }
+
+    /// Takes the members' keys and disks. Nothing changes until calls reach [`Self::intercept`].
+    pub fn with_behaviors(
+        simulation: &Simulation,
+        behaviors: BTreeMap<OperatorIndex, Behavior>,
+    ) -> Arc<Self> {
         let (cluster, driver) = (simulation.get_cluster(), simulation.create_client_driver());
-        let get_store = |name| -> Arc<dyn Store> {
+        let get_store = |name: NodeName| -> Arc<dyn Store> {
             let disk = simulation.get_disk(name);
-            match behavior {
+            match behaviors[&name.operator] {
                 Behavior::OldVersion => Disk::new(&simulation.scheduler, disk.copy_image()),
                 _ => disk,
             }
         };
         let nodes = simulation.list_nodes().into_iter();
-        let nodes = nodes.filter(|name| members.contains(&name.operator));
+        let nodes = nodes.filter(|name| behaviors.contains_key(&name.operator));
         Arc::new(Self {
-            keys: members.iter().map(|member| (*member, simulation.get_keys(*member))).collect(),
+            keys: behaviors.keys().map(|member| (*member, simulation.get_keys(*member))).collect(),
             stores: nodes.map(|name| (name, get_store(name))).collect(),
-            forgery: Forgery::deal(&cluster, &behavior, &*driver),
+            forgery: Forgery::deal(&cluster, behaviors.values(), &*driver),
             handshakes: Mutex::default(),
-            behavior,
+            behaviors,
             cluster,
             driver,
         })
@@ -172,20 +186,22 @@ impl Coalition {
             _ => None,
         };
         let is_evaluated = honest_response.is_some_and(|response| response.evaluation.is_some());
-        match self.behavior {
+        let behavior = &self.behaviors[&name.operator];
+        match behavior {
+            Behavior::FalseBusy => return Err(Refusal::Busy),
             Behavior::ForgedConfirmations => return honest_result,
             Behavior::NoGuessLimit if is_evaluated => return honest_result,
             _ => {}
         }
         let epochs = honest_response.map(|response| response.epochs).or(request.epochs);
         let mut response = self.start_handshake(name, request, epochs.unwrap_or_default())?;
-        if self.behavior == Behavior::FalseThrottling {
+        if *behavior == Behavior::FalseThrottling {
             let version_tag = response.version_tag;
             return Err(Refusal::Throttled { retry_after_s: 3600, version_tag });
         }
         if let Some(evaluation) = &mut response.evaluation {
             let element = evaluation.ke2.0.first_chunk_mut().expect("KE2 begins with an element");
-            match self.behavior {
+            match behavior {
                 Behavior::EchoedElement => *element = request.ke1.get_blinded_element().0,
                 Behavior::IdentityElement => *element = [0; 32],
                 Behavior::NonCanonicalElement => *element = [0xff; 32],
@@ -200,7 +216,7 @@ impl Coalition {
     }
 
     fn forge_confirmations(&self, call: &Call) -> Option<Vec<u8>> {
-        if self.behavior != Behavior::ForgedConfirmations {
+        if self.behaviors[&call.destination.operator] != Behavior::ForgedConfirmations {
             return None;
         }
         let PeerRequest::Login(login::PeerRequest::SignConfirmations(confirmations)) =

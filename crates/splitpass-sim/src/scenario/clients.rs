@@ -15,8 +15,8 @@ use crate::workload::Caller;
 
 impl Scenario {
     pub(super) async fn run_clients(&self) {
-        let owners = join_all((0..self.draw_range(2..=6)).map(|_| self.run_owner()));
-        let guessers = join_all((0..self.draw_range(0..=3)).map(|_| self.run_guesser()));
+        let owners = join_all((0..self.sample_range(2..=6)).map(|_| self.run_owner()));
+        let guessers = join_all((0..self.sample_range(0..=3)).map(|_| self.run_guesser()));
         join3(owners, guessers, self.run_stale_operator_client()).await;
     }
 
@@ -41,33 +41,33 @@ impl Scenario {
         let first_cluster = self.simulation.get_cluster();
         while self.is_active() {
             let driver = self.simulation.create_client_driver();
-            if self.draw_bool(0.05) {
-                driver.clock.set_wall_offset(self.draw_range(-100_000_000..100_000_000));
+            if self.sample_bool(0.05) {
+                driver.clock.set_wall_offset(self.sample_range(-100_000_000..100_000_000));
             }
-            let operators = match self.draw_bool(0.25) {
-                true => &SUBSETS[self.draw_range(0..SUBSETS.len())][..],
+            let operators = match self.sample_bool(0.25) {
+                true => &SUBSETS[self.sample_range(0..SUBSETS.len())][..],
                 false => &OperatorIndex::ALL,
             };
             let mut caller = self.build_caller(Arc::clone(&driver), operators);
-            if self.draw_bool(0.3) {
+            if self.sample_bool(0.3) {
                 caller.cluster = Arc::clone(&first_cluster);
             }
-            caller.stretch_delay = self.draw_duration(0.001, 0.5);
-            caller.has_device_state = self.draw_bool(0.7);
+            caller.stretch_delay = self.sample_duration(0.001, 0.5);
+            caller.has_device_state = self.sample_bool(0.7);
             let may_fail = self.has_owner_errors && self.is_guessing();
-            let lifetime = if may_fail && self.draw_bool(0.12) {
-                self.draw_duration(0.001, 0.6)
+            let lifetime = if may_fail && self.sample_bool(0.12) {
+                self.sample_duration(0.001, 0.6)
             } else {
                 Duration::MAX
             };
-            let account = self.draw_range(0..super::ACCOUNT_COUNT);
+            let account = self.sample_range(0..super::ACCOUNT_COUNT);
             let action = match may_fail {
                 true => self.workload.draw_action(account, &*driver),
                 false => self.workload.draw_valid_action(account, &*driver),
             };
             let operation = self.workload.run_action(caller, account, action);
             select(pin!(operation), pin!(self.simulation.sleep(lifetime))).await;
-            if lifetime != Duration::MAX || self.draw_bool(0.3) {
+            if lifetime != Duration::MAX || self.sample_bool(0.3) {
                 self.simulation.scheduler.kill(driver.process);
             }
             self.sleep_randomly(0.01, 8.0).await;
@@ -77,10 +77,10 @@ impl Scenario {
     /// Changes the guessed account's password during an operator's fault. Right after the fault it
     /// logs in with the new device key through that operator, which may still be stale.
     async fn run_stale_operator_client(&self) {
-        let is_enabled = self.draw_bool(0.5);
+        let is_enabled = self.sample_bool(0.5);
         while is_enabled && self.is_active() {
             self.sleep_randomly(0.05, 1.0).await;
-            let operator = OperatorIndex::ALL[self.draw_range(0..OperatorIndex::ALL.len())];
+            let operator = OperatorIndex::ALL[self.sample_range(0..OperatorIndex::ALL.len())];
             let is_faulty = || self.is_faulty[operator.to_offset()].get();
             if !is_faulty() || self.malicious_operators.contains(&operator) {
                 continue;
@@ -93,7 +93,7 @@ impl Scenario {
                 self.sleep_randomly(0.002, 0.2).await;
             }
             let subsets: Vec<_> = SUBSETS.iter().filter(|it| it.contains(&operator)).collect();
-            let subset = subsets[self.draw_range(0..subsets.len())];
+            let subset = subsets[self.sample_range(0..subsets.len())];
             self.run_first_account_action(subset, |it| !it.is_write()).await;
         }
     }

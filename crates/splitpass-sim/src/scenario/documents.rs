@@ -8,8 +8,8 @@ const EQUIVOCATION_PROBABILITY: f64 = 0.3;
 
 impl Scenario {
     pub(super) fn draw_equivocation(&self) {
-        if !self.malicious_operators.is_empty() && self.draw_bool(EQUIVOCATION_PROBABILITY) {
-            let equivocation = Equivocation::ALL[self.draw_range(0..Equivocation::ALL.len())];
+        if !self.malicious_operators.is_empty() && self.sample_bool(EQUIVOCATION_PROBABILITY) {
+            let equivocation = Equivocation::ALL[self.sample_range(0..Equivocation::ALL.len())];
             self.log_event(format!("the malicious operators switch to {equivocation:?}"));
             equivocation.install(&self.simulation, &self.malicious_operators);
         }

@@ -1,4 +1,4 @@
-//! Draws faults, undoes them, and records each as an outage until its operators are ready again.
+//! Injects random faults, undoes them, and records each as an outage until its operators are ready again.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ enum Fault {
     KeyRotation,
 }
 
-/// Each fault as often as it should be drawn.
+/// Each fault as often as it should be sampled.
 const FAULTS: [Fault; 19] = {
     use Fault::*;
     [
@@ -85,10 +85,10 @@ impl Scenario {
             if !self.is_active() {
                 return;
             }
-            let fault = FAULTS[self.draw_range(0..FAULTS.len())];
+            let fault = FAULTS[self.sample_range(0..FAULTS.len())];
             let operators = match fault {
                 Fault::PowerLossOfAll | Fault::LossyNetwork => OperatorIndex::ALL.to_vec(),
-                _ => vec![OperatorIndex::ALL[self.draw_range(0..OperatorIndex::ALL.len())]],
+                _ => vec![OperatorIndex::ALL[self.sample_range(0..OperatorIndex::ALL.len())]],
             };
             let counter = match fault {
                 Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement => {
@@ -164,31 +164,31 @@ impl Scenario {
     async fn inject_fault(&self, fault: Fault, operator: OperatorIndex) -> bool {
         let simulation = &self.simulation;
         let names = self.list_operator_nodes(operator);
-        let name = names[self.draw_range(0..names.len())];
-        let duration = self.draw_duration(0.01, 15.0);
+        let name = names[self.sample_range(0..names.len())];
+        let duration = self.sample_duration(0.01, 15.0);
         match fault {
             Fault::PowerLoss => self.cut_power(name, duration).await,
             Fault::PowerLossOfAll => {
-                let cut_power = |name| self.cut_power(name, self.draw_duration(0.01, 3.0));
+                let cut_power = |name| self.cut_power(name, self.sample_duration(0.01, 3.0));
                 join_all(simulation.list_nodes().into_iter().map(cut_power)).await;
             }
             Fault::Pause => {
                 simulation.pause(name);
-                simulation.sleep(duration).await;
+                self.record_stop(name, simulation.sleep(duration)).await;
                 simulation.resume(name);
             }
-            Fault::Suspension => simulation.suspend(name, duration).await,
+            Fault::Suspension => self.record_stop(name, simulation.suspend(name, duration)).await,
             Fault::Partition | Fault::OneWayPartition => {
                 let hosts = simulation
                     .list_nodes()
                     .into_iter()
                     .filter(|other| *other != name)
                     .map(Host::Node);
-                let hosts = hosts.chain(self.draw_bool(0.5).then_some(Host::Client));
+                let hosts = hosts.chain(self.sample_bool(0.5).then_some(Host::Client));
                 let links =
                     hosts.flat_map(|host| [(Host::Node(name), host), (host, Host::Node(name))]);
                 let links: Vec<_> =
-                    links.filter(|_| fault == Fault::Partition || self.draw_bool(0.5)).collect();
+                    links.filter(|_| fault == Fault::Partition || self.sample_bool(0.5)).collect();
                 links.iter().for_each(|&(source, destination)| {
                     simulation.network.block_link(source, destination)
                 });
@@ -199,9 +199,9 @@ impl Scenario {
             }
             Fault::LossyNetwork => {
                 simulation.network.set_conditions(NetworkConditions {
-                    maximum_delay: self.draw_duration(0.005, 1.0),
-                    loss_probability: self.draw_range(0.0..0.3),
-                    duplication_probability: self.draw_range(0.0..0.3),
+                    maximum_delay: self.sample_duration(0.005, 1.0),
+                    loss_probability: self.sample_range(0.0..0.3),
+                    duplication_probability: self.sample_range(0.0..0.3),
                     ..NetworkConditions::default()
                 });
                 simulation.sleep(duration).await;
@@ -213,7 +213,7 @@ impl Scenario {
                 simulation.get_disk(name).set_failing(false);
             }
             Fault::SlowDisk => {
-                simulation.get_disk(name).set_sync_latency(self.draw_duration(0.01, 0.2));
+                simulation.get_disk(name).set_sync_latency(self.sample_duration(0.01, 0.2));
                 simulation.sleep(duration).await;
                 simulation.get_disk(name).set_sync_latency(crate::Disk::DEFAULT_SYNC_LATENCY);
             }
@@ -228,8 +228,8 @@ impl Scenario {
                 self.interrupt_randomly(name).await;
             }
             Fault::ClockStep => {
-                let step_ms = self.draw_duration(1.0, 1e6).as_millis() as i64;
-                simulation.get_clock(name).set_wall_offset(if self.draw_bool(0.5) {
+                let step_ms = self.sample_duration(1.0, 1e6).as_millis() as i64;
+                simulation.get_clock(name).set_wall_offset(if self.sample_bool(0.5) {
                     step_ms
                 } else {
                     -step_ms
@@ -248,16 +248,26 @@ impl Scenario {
         false
     }
 
+    /// Awaits `downtime` of a node, and records it if its operator has no other node to answer.
+    async fn record_stop(&self, name: NodeName, downtime: impl Future<Output = ()>) {
+        let (operator, start_us) = (name.operator, self.workload.get_time_us());
+        downtime.await;
+        if self.list_operator_nodes(operator).len() == 1 {
+            let (end_us, kind) = (self.workload.get_time_us(), OutageKind::Stopped);
+            self.outages.borrow_mut().push(Outage { operator, start_us, end_us, kind });
+        }
+    }
+
     async fn cut_power(&self, name: NodeName, duration: Duration) {
         self.simulation.crash(name);
-        self.simulation.sleep(duration).await;
+        self.record_stop(name, self.simulation.sleep(duration)).await;
         self.simulation.start(name);
     }
 
     /// Sometimes restarts a node that is in the middle of a recovery. Returns whether it did.
     pub(super) async fn interrupt_randomly(&self, name: NodeName) -> bool {
         let mut has_restarted = false;
-        while self.draw_bool(0.35) {
+        while self.sample_bool(0.35) {
             self.sleep_randomly(0.002, 1.5).await;
             self.log_event(format!("{name:?} restarts"));
             self.simulation.restart(name);

@@ -7,6 +7,7 @@ mod reconfiguration;
 mod thief;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -30,6 +31,10 @@ const LONG_SCENARIO_PROBABILITY: f64 = 0.25;
 const POST_EXPIRY_DURATION: Duration = Duration::from_secs(30);
 /// How long after the last fault every write must be decided and stored at every operator.
 const SETTLING_DURATION: Duration = Duration::from_secs(10);
+/// The share of scenarios in which clients have unequal round trips to the operators.
+const UNEQUAL_DELAY_PROBABILITY: f64 = 0.4;
+/// The additional one-way delays in those. Round trips differ by more than a client waits before a retry.
+const CLIENT_DELAYS_MS: [u64; 5] = [0, 0, 5, 25, 70];
 /// The accounts of the random owners. One more is the thief's victim.
 const ACCOUNT_COUNT: usize = 3;
 
@@ -83,19 +88,22 @@ impl Scenario {
     fn new(seed: u64) -> Self {
         let scheduler = crate::Scheduler::new(!seed);
         let mut config = SimulationConfig::default();
-        let (operators, behavior) = scheduler.draw(|rng| {
+        let behaviors = scheduler.draw(|rng| {
             config.settings.guess_limit = *[6, 12, 12, 90, 90].choose(rng).expect("not empty");
             config.settings.guess_window_s = *[36, 60].choose(rng).expect("not empty");
             config.node_counts =
                 [(); OPERATOR_COUNT].map(|()| if rng.random_bool(0.15) { 2 } else { 1 });
             let mut operators = OperatorIndex::ALL.to_vec();
             operators.shuffle(rng);
-            operators.truncate(*[0, 0, 0, 0, 0, 0, 1, 2].choose(rng).expect("not empty"));
+            operators.truncate(*[0, 0, 0, 0, 0, 0, 1, 2, 2].choose(rng).expect("not empty"));
             // Together with one stale operator, old versions are a stated limit of the protocol.
             let mut behaviors = Behavior::list_all();
             behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
-            (operators, behaviors.choose(rng).expect("not empty").clone())
+            let first = behaviors.choose(rng).expect("not empty");
+            let second = behaviors.choose(rng).filter(|_| rng.random_bool(0.5)).unwrap_or(first);
+            operators.into_iter().zip([first.clone(), second.clone()]).collect::<BTreeMap<_, _>>()
         });
+        let operators: Vec<_> = behaviors.keys().copied().collect();
         let mut active_duration = GUESSING_DURATION;
         if scheduler.draw_bool(LONG_SCENARIO_PROBABILITY) {
             active_duration += config.settings.get_attempt_lifetime() + POST_EXPIRY_DURATION;
@@ -106,8 +114,16 @@ impl Scenario {
         )];
         let simulation = Simulation::with_config(seed, config);
         if !operators.is_empty() {
-            events.push(format!("{operators:?} are malicious: {behavior:?}"));
-            Coalition::new(&simulation, &operators, behavior).install();
+            events.push(format!("malicious operators: {behaviors:?}"));
+            Coalition::with_behaviors(&simulation, behaviors).install();
+        }
+        if scheduler.draw_bool(UNEQUAL_DELAY_PROBABILITY) {
+            for operator in OperatorIndex::ALL {
+                let delay_ms =
+                    scheduler.draw(|rng| *CLIENT_DELAYS_MS.choose(rng).expect("not empty"));
+                events.push(format!("operator {operator} is {delay_ms} ms farther from clients"));
+                simulation.network.set_client_delay(operator, Duration::from_millis(delay_ms));
+            }
         }
         let outages = operators.iter().copied().map(Outage::build_permanent);
         Self {
@@ -126,7 +142,7 @@ impl Scenario {
     }
 
     async fn run(&self) {
-        let fault_loops = join_all((0..self.draw_range(1..=4)).map(|_| self.run_faults()));
+        let fault_loops = join_all((0..self.sample_range(1..=4)).map(|_| self.run_faults()));
         join(fault_loops, join(self.run_clients(), self.run_thief())).await;
         self.simulation.sleep(SETTLING_DURATION).await;
         let names = self.simulation.list_nodes();
@@ -150,20 +166,20 @@ impl Scenario {
         self.simulation.scheduler.get_elapsed_time() < self.active_duration
     }
 
-    fn draw_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+    fn sample_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
         self.simulation.scheduler.draw(|rng| rng.random_range(range))
     }
 
-    fn draw_bool(&self, probability: f64) -> bool {
+    fn sample_bool(&self, probability: f64) -> bool {
         self.simulation.scheduler.draw_bool(probability)
     }
 
-    fn draw_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
+    fn sample_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
         self.simulation.scheduler.draw(|rng| draw_duration(rng, minimum_s, maximum_s))
     }
 
     async fn sleep_randomly(&self, minimum_s: f64, maximum_s: f64) {
-        self.simulation.sleep(self.draw_duration(minimum_s, maximum_s)).await;
+        self.simulation.sleep(self.sample_duration(minimum_s, maximum_s)).await;
     }
 
     fn log_event(&self, event: String) {

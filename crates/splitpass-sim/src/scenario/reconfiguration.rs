@@ -21,7 +21,7 @@ impl Scenario {
             self.simulation.get_cluster().get_operator(operator).get_shard_map().rebalance(&ids);
         self.change_entry(operator, OperatorChange::SetShardMap(shard_map));
         self.simulation.start(new_name);
-        self.interrupt_randomly(NodeName { operator, id: ids[self.draw_range(0..ids.len())] })
+        self.interrupt_randomly(NodeName { operator, id: ids[self.sample_range(0..ids.len())] })
             .await;
     }
 

@@ -22,7 +22,7 @@ impl Scenario {
     /// after a key rotation. It ends with the first result that leaves the password in doubt.
     pub(super) async fn run_thief(&self) {
         let mut password = 1;
-        let mut is_known = self.draw_bool(THIEF_PROBABILITY)
+        let mut is_known = self.sample_bool(THIEF_PROBABILITY)
             && self
                 .run_victim_action(Action::Register { new_password: password }, Duration::ZERO)
                 .await;
@@ -56,7 +56,7 @@ impl Scenario {
         };
         let owner = async {
             let is_acknowledged =
-                self.run_victim_action(reset, self.draw_duration(0.001, 0.1)).await;
+                self.run_victim_action(reset, self.sample_duration(0.001, 0.1)).await;
             is_done.set(true);
             is_acknowledged
         };

@@ -3,22 +3,22 @@
 //! Until three operators' answers open one envelope and their MACs verify, nothing that the client
 //! does depends on the password. No step waits for a particular operator.
 
+mod decision;
 mod handshake;
-mod retry;
-
-use std::time::Duration;
+mod state;
 
 use splitpass_crypto::{
-    ClientSession, Digest, OpenedEnvelope, PublicSigningKey, Signature, SigningKey, SymmetricKey,
-    WrappedDeviceKey,
+    ClientSession, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
 
+use self::decision::{Action, KeyChange, Retry, Verdict, select_action};
 pub(super) use self::handshake::Handshake;
 use self::handshake::{Candidate, SearchResult};
+use self::state::{Context, Phase, Rejection, Reply, Stage, State};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
-use super::{ChannelError, ClientError, DeviceState};
+use super::{ClientError, DeviceState};
 use crate::context::{build_opaque_context, build_owner_proof_input};
 use crate::encoding::encode;
 use crate::message::{
@@ -27,7 +27,7 @@ use crate::message::{
 };
 use crate::statement::{Certified, Statement};
 use crate::subsets::OperatorSet;
-use crate::{AttemptId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+use crate::{AttemptId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 
 /// What three operators returned for the password.
 pub(super) struct Proof {
@@ -49,40 +49,15 @@ pub(super) enum Step {
     Finish(SymmetricKey),
 }
 
-/// The part of a start request that answers must share to be combined.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Context {
-    timestamp: Timestamp,
-    epochs: Option<Epochs>,
-    /// The key that signs the owner proof.
-    owner_key: Option<PublicSigningKey>,
-}
-
+/// Performs the actions that [`select_action`] returns, and records their results in `state`.
 struct Login {
+    state: State,
     exchange: Exchange<Step>,
     handshake: Handshake,
     attempt: AttemptId,
     purpose: Purpose,
-    context: Context,
-    /// The monotonic times at which the login began, and at which `context` did.
-    start_time: Duration,
-    context_time: Duration,
-    /// The last is in use. The others are tried if the login is throttled.
+    /// The private halves of [`State::owner_keys`].
     owner_keys: Vec<OwnerKey>,
-    /// Whether a rejection is final only once every operator has answered.
-    requires_all_answers: bool,
-    /// Each operator's latest answer under `context`.
-    offers: [Option<Offer>; OPERATOR_COUNT],
-    /// Each operator's latest version tag under `context`. It outlasts the release of a reservation.
-    version_tags: [Option<Digest>; OPERATOR_COUNT],
-    /// Whether each operator has replied to any request of the login.
-    has_replied: [bool; OPERATOR_COUNT],
-    /// Whether each operator may hold an attempt or a reservation that no `KE3` has removed.
-    may_hold_room: [bool; OPERATOR_COUNT],
-    has_new_evaluation: bool,
-    /// Whether operators have answered with different version tags.
-    has_disagreement: bool,
-    rejection: Option<Rejection>,
     /// The envelope and its Argon2 profile, once three operators have proved to hold it.
     opened: Option<(OpenedEnvelope, u8)>,
     expiry: Option<Timestamp>,
@@ -93,30 +68,6 @@ struct Login {
 /// A key that may admit the login to the reserved part of the guess limit.
 type OwnerKey = (SigningKey, fn(Signature) -> OwnerProof);
 type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
-
-struct Offer {
-    /// Equal for answers that combine.
-    group: (Digest, Epochs),
-    stage: Stage,
-}
-
-enum Stage {
-    Reserved,
-    Claimed,
-    Evaluated(Box<Candidate>),
-    Finished,
-}
-
-/// The latest search, in which the password opened nothing.
-#[derive(Clone, Copy)]
-struct Rejection {
-    context: Context,
-    version_tag: Digest,
-    members: OperatorSet,
-    is_consistent: bool,
-    /// The monotonic time of the login's first such search.
-    first_time: Duration,
-}
 
 /// Proves the password in `handshake`. The attempt's cleanup continues in the background.
 pub(super) async fn prove_password(
@@ -136,7 +87,7 @@ pub(super) async fn prove_password(
             }
         }
         (Err(ClientError::InvalidCredentials), Some(device)) => {
-            device.failed_on_partial_answers = !login.has_all_answers();
+            device.failed_on_partial_answers = !login.state.has_all_answers();
         }
         _ => {}
     }
@@ -173,8 +124,19 @@ impl Login {
                 owner_keys.push((key.clone(), OwnerProof::Device));
             }
         }
+        let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
+        let context = Context {
+            timestamp: operation.estimate_time(),
+            epochs: operation.epochs,
+            owner_key: public_keys.last().copied(),
+        };
         let now = operation.get_platform().get_monotonic_time();
         Self {
+            state: State {
+                owner_keys: public_keys,
+                requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
+                ..State::new(operation.get_operators(), context, now)
+            },
             handshake,
             attempt: AttemptId::derive(
                 operation.cluster.get_id(),
@@ -182,22 +144,7 @@ impl Login {
                 &blinded_element,
             ),
             purpose,
-            context: Context {
-                timestamp: operation.estimate_time(),
-                epochs: operation.epochs,
-                owner_key: owner_keys.last().map(|(key, _)| key.get_public_key()),
-            },
-            start_time: now,
-            context_time: now,
             owner_keys,
-            requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
-            offers: Default::default(),
-            version_tags: Default::default(),
-            has_replied: Default::default(),
-            may_hold_room: Default::default(),
-            has_new_evaluation: false,
-            has_disagreement: false,
-            rejection: None,
             opened: None,
             expiry: None,
             payloads: SignatureCollector::default(),
@@ -209,22 +156,94 @@ impl Login {
     async fn run(&mut self) -> Result<Proof, ClientError> {
         // With fewer than three operators to contact, a start would only use up the guess limit.
         self.exchange.check_permanent_failures()?;
-        let operators = self.exchange.operation.get_operators();
-        self.send_start(operators, false);
+        self.send_start(self.state.contacted, false);
         loop {
-            match self.exchange.wait_for_event().await {
-                Event::Reply(reply) => {
-                    self.handle_replies(reply);
-                    if let Some(proof) = self.take_proof() {
-                        return Ok(proof);
-                    }
-                    self.claim_reservations();
-                    self.process_evaluations().await?;
-                }
-                Event::Stall => self.handle_stall()?,
-                Event::Retry => self.retry()?,
-                Event::Deadline => return Err(self.build_deadline_error()),
+            if let Some(reply) = self.exchange.pop_reply() {
+                self.handle_replies(reply);
             }
+            if let Some(proof) = self.take_proof() {
+                return Ok(proof);
+            }
+            self.update_state();
+            match select_action(&self.state, self.exchange.get_time()) {
+                Action::Claim(operators) => {
+                    for operator in operators.iter() {
+                        self.state.get_operator_mut(operator).set_stage(Stage::Claimed);
+                    }
+                    self.send_start(operators, true);
+                }
+                Action::ProcessEvaluations => self.process_evaluations().await?,
+                Action::Repeat(operators) => self.send_start(operators, false),
+                Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
+                Action::Retry(retry) => self.retry(retry),
+                Action::Wait(time) => match self.exchange.wait_for_event_until(time).await {
+                    Some(Event::Reply(reply)) => self.handle_replies(reply),
+                    Some(Event::Stall) => self.state.phase = Phase::Stalled,
+                    Some(Event::Retry) => self.state.phase = Phase::RetryDue,
+                    Some(Event::Deadline) => self.state.phase = Phase::Expired,
+                    None => {}
+                },
+                Action::Fail(verdict) => return Err(self.build_error(verdict)),
+            }
+        }
+    }
+
+    /// Copies into `state` what the exchange and the clock determine.
+    fn update_state(&mut self) {
+        for operator in self.state.contacted.iter() {
+            self.state.get_operator_mut(operator).request = self.exchange.get_status(operator);
+        }
+        let operation = &self.exchange.operation;
+        let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
+        self.state.is_timestamp_fresh =
+            operation.estimate_time().abs_diff(self.state.context.timestamp) <= max_age;
+    }
+
+    fn back_off(
+        &mut self,
+        release: OperatorSet,
+        key_change: Option<KeyChange>,
+    ) -> Result<(), ClientError> {
+        self.exchange.check_permanent_failures()?;
+        self.state.phase = Phase::Waiting;
+        match key_change {
+            Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
+            Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
+            None => {}
+        }
+        let (account, attempt) = (self.exchange.operation.account, self.attempt);
+        for operator in release.iter() {
+            let state = self.state.get_operator_mut(operator);
+            (state.offer, state.may_hold_capacity) = (None, false);
+            self.exchange.notify(operator, &Request::Release { account, attempt });
+        }
+        Ok(())
+    }
+
+    fn retry(&mut self, retry: Retry) {
+        self.state.phase = Phase::Waiting;
+        let (now, operation) = (self.exchange.get_time(), &mut self.exchange.operation);
+        operation.sync |= retry.needs_sync;
+        operation.select_epochs(retry.is_epoch_refused);
+        let (epochs, owner_key) = (operation.epochs, self.state.owner_keys.last().copied());
+        let context = Context { epochs, owner_key, ..self.state.context };
+        let mut operators = retry.operators;
+        if retry.needs_timestamp || context != self.state.context {
+            let timestamp = operation.estimate_time();
+            self.state.replace_context(Context { timestamp, ..context }, now);
+            operators = self.state.contacted;
+        }
+        for operator in (operators - self.state.list_evaluated()).iter() {
+            self.state.get_operator_mut(operator).offer = None;
+        }
+        self.send_start(operators, false);
+    }
+
+    fn build_error(&self, verdict: Verdict) -> ClientError {
+        match verdict {
+            Verdict::InvalidCredentials => ClientError::InvalidCredentials,
+            Verdict::Throttled { retry_after_s } => ClientError::Throttled { retry_after_s },
+            Verdict::Unavailable => self.exchange.build_unavailable_error(),
         }
     }
 
@@ -232,8 +251,10 @@ impl Login {
         if operators.is_empty() {
             return;
         }
-        let Context { timestamp, epochs, .. } = self.context;
-        let owner_proof = self.owner_keys.last().map(|(key, build_proof)| {
+        let context @ Context { timestamp, epochs, owner_key } = self.state.context;
+        let mut owner_keys = self.owner_keys.iter();
+        let owner_key = owner_keys.find(|(key, _)| Some(key.get_public_key()) == owner_key);
+        let owner_proof = owner_key.map(|(key, build_proof)| {
             build_proof(key.sign(&build_owner_proof_input(&self.attempt, timestamp)))
         });
         let request = encode(&Request::Start(StartRequest {
@@ -247,7 +268,7 @@ impl Login {
             owner_proof,
         }));
         for operator in operators.iter() {
-            self.exchange.send(operator, request.clone(), Step::Start(self.context));
+            self.exchange.send(operator, request.clone(), Step::Start(context));
         }
     }
 
@@ -255,35 +276,59 @@ impl Login {
     fn handle_replies(&mut self, first: OperatorReply<Step>) {
         let mut next = Some(first);
         while let Some(OperatorReply { operator, tag, result }) = next {
-            self.has_replied[operator.to_offset()] |= !matches!(result, Err(Failure::Channel(_)));
+            let is_outdated = matches!(tag, Step::Start(context) if context != self.state.context);
             let outcome = match (tag, result) {
                 (Step::Start(context), Ok(Response::Start(response))) => {
-                    self.handle_start_response(operator, context, *response)
+                    let result = self.handle_start_response(operator, context, *response);
+                    result.map(|()| Some(Reply::Accepted))
                 }
                 (Step::Finish(session_key), Ok(Response::Finish(ciphertext))) => {
-                    self.handle_finish_response(operator, &session_key, &ciphertext)
+                    let result = self.handle_finish_response(operator, &session_key, &ciphertext);
+                    result.map(|()| Some(Reply::Accepted))
                 }
                 (_, Ok(_)) => Err("does not answer the request"),
-                (step, Err(failure)) => {
-                    // Without an owner proof, the refusal does not depend on the version.
-                    if let Failure::Refused(Refusal::Throttled { version_tag, .. }) = failure
-                        && matches!(step, Step::Start(context) if context == self.context)
-                        && self.context.owner_key.is_some()
-                    {
-                        self.record_version_tag(operator, version_tag);
-                    }
-                    self.may_hold_room[operator.to_offset()] |=
-                        matches!(failure, Failure::Channel(ChannelError::Interrupted(_)));
-                    self.offers[operator.to_offset()]
-                        .take_if(|offer| matches!(offer.stage, Stage::Claimed));
-                    Ok(())
-                }
+                (_, Err(failure)) => Ok(self.handle_failure(operator, &failure, is_outdated)),
             };
-            if let Err(reason) = outcome {
+            let reply = outcome.unwrap_or_else(|reason| {
                 self.exchange.reject_reply(operator, reason);
-            }
+                Some(Reply::Unusable)
+            });
+            // A reply under an earlier context replaces none, but shows that the operator is there.
+            let latest = &mut self.state.get_operator_mut(operator).reply;
+            *latest = if is_outdated { latest.or(reply) } else { reply.or(*latest) };
             next = self.exchange.pop_reply();
         }
+    }
+
+    /// Returns `None` if `failure` is not the operator's reply.
+    fn handle_failure(
+        &mut self,
+        operator: OperatorIndex,
+        failure: &Failure,
+        is_outdated: bool,
+    ) -> Option<Reply> {
+        let state = self.state.get_operator_mut(operator);
+        state.offer.take_if(|offer| matches!(offer.stage, Stage::Claimed));
+        Some(match failure {
+            Failure::Channel(_) => {
+                state.may_hold_capacity |= !failure.is_not_sent();
+                return None;
+            }
+            &Failure::Refused(Refusal::Throttled { retry_after_s, version_tag }) => {
+                // Without an owner proof, the refusal does not depend on the version.
+                if !is_outdated && self.state.context.owner_key.is_some() {
+                    self.state.record_version_tag(operator, version_tag);
+                }
+                Reply::Throttled { retry_after_s }
+            }
+            Failure::Refused(Refusal::Busy) => Reply::Busy,
+            Failure::Refused(Refusal::ClockSkew) => Reply::ClockSkew,
+            Failure::Refused(Refusal::StaleEpochs(_)) => Reply::StaleEpochs,
+            // The operator serves the account, and a new start gets a new handshake.
+            Failure::Refused(Refusal::UnknownHandshake | Refusal::ResetPending) | Failure::Unusable(_) => Reply::Unusable,
+            failure if failure.is_overload() => Reply::Overloaded,
+            _ => Reply::Refused,
+        })
     }
 
     fn handle_start_response(
@@ -292,37 +337,26 @@ impl Login {
         context: Context,
         StartResponse { version_tag, epochs, evaluation }: StartResponse,
     ) -> Result<(), &'static str> {
-        self.may_hold_room[operator.to_offset()] = true;
+        self.state.get_operator_mut(operator).may_hold_capacity = true;
         if context.epochs.is_none() {
             self.exchange.operation.record_epochs(operator, epochs);
         }
-        if context != self.context {
+        if context != self.state.context {
             return Ok(());
         }
-        let group = (version_tag, epochs);
-        self.record_version_tag(operator, version_tag);
+        self.state.record_version_tag(operator, version_tag);
         let operation = &self.exchange.operation;
-        let offer = &mut self.offers[operator.to_offset()];
-        let stage = match evaluation {
-            Some(evaluation) => {
-                self.handshake.prepare(&operation.cluster, operator, &evaluation)?;
-                let (account, timestamp) = (&operation.account, context.timestamp);
-                let context =
-                    build_opaque_context(account, &self.purpose, timestamp, &epochs, operator);
-                self.has_new_evaluation = true;
-                Stage::Evaluated(Box::new(Candidate { operator, evaluation, context }))
-            }
-            // A duplicate is not claimed again: the operator could otherwise cause an endless loop.
-            None if offer.as_ref().is_some_and(|offer| offer.group == group) => return Ok(()),
-            None => Stage::Reserved,
-        };
-        *offer = Some(Offer { group, stage });
+        if let Some(evaluation) = &evaluation {
+            self.handshake.prepare(&operation.cluster, operator, evaluation)?;
+        }
+        let candidate = evaluation.map(|evaluation| {
+            let (account, timestamp) = (&operation.account, context.timestamp);
+            let context =
+                build_opaque_context(account, &self.purpose, timestamp, &epochs, operator);
+            Candidate { operator, evaluation, context }
+        });
+        self.state.record_answer(operator, (version_tag, epochs), candidate);
         Ok(())
-    }
-
-    fn record_version_tag(&mut self, operator: OperatorIndex, version_tag: Digest) {
-        self.has_disagreement |= self.version_tags.iter().flatten().any(|it| *it != version_tag);
-        self.version_tags[operator.to_offset()] = Some(version_tag);
     }
 
     fn handle_finish_response(
@@ -332,7 +366,7 @@ impl Login {
         ciphertext: &[u8],
     ) -> Result<(), &'static str> {
         let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
-        self.may_hold_room[operator.to_offset()] = false;
+        self.state.get_operator_mut(operator).may_hold_capacity = false;
         self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
         let details = (payload.wrapped_device_key, payload.key_epochs);
         self.payloads.insert(operator, payload.statement, details, payload.signature)
@@ -354,66 +388,47 @@ impl Login {
         })
     }
 
-    fn list_offers(&self, predicate: impl Fn(&Offer) -> bool) -> OperatorSet {
-        OperatorSet::from_fn(|operator| {
-            self.offers[operator.to_offset()].as_ref().is_some_and(&predicate)
-        })
-    }
-
-    /// Asks for evaluations, which cannot be taken back, only where three answers will combine.
-    fn claim_reservations(&mut self) {
-        let claimable = self.list_offers(|offer| {
-            matches!(offer.stage, Stage::Reserved)
-                && self.list_offers(|other| other.group == offer.group).count() >= THRESHOLD
-        });
-        for operator in claimable.iter() {
-            self.set_stage(operator, Stage::Claimed);
-        }
-        self.send_start(claimable, true);
-    }
-
     /// Finishes late evaluations of the opened envelope, and searches among the others.
     async fn process_evaluations(&mut self) -> Result<(), ClientError> {
-        if !std::mem::take(&mut self.has_new_evaluation) {
-            return Ok(());
-        }
         self.finish_late_evaluations();
-
-        let evaluations: Vec<_> = iter_evaluations(&self.offers)
-            .map(|(group, candidate)| ((group, candidate.evaluation.argon2_profile), candidate))
-            .collect();
-        let select_equal = |key| evaluations.iter().filter(move |(other, _)| *other == key);
-        let mut keys = evaluations.iter().map(|(key, _)| *key);
-        let Some(key @ ((version_tag, _), profile_index)) =
-            keys.find(|key| select_equal(*key).count() >= THRESHOLD)
+        let Some((members, (version_tag, _), profile_index)) = self.state.find_search_members()
         else {
             return Ok(());
         };
-        let candidates: Vec<_> = select_equal(key).map(|(_, candidate)| *candidate).collect();
-        let members = candidates.iter().map(|candidate| candidate.operator).collect();
         let settings = self.exchange.operation.cluster.get_settings();
         let profile = settings.argon2_profiles[usize::from(profile_index)];
+        let (candidates, start_time) =
+            (self.state.list_candidates(members), self.exchange.get_time());
         match self.handshake.search(&mut self.exchange, profile, &candidates).await? {
             SearchResult::Opened(envelope, sessions) => {
-                (self.opened, self.rejection) = (Some((envelope, profile_index)), None);
+                self.opened = Some((envelope, profile_index));
+                (self.state.is_opened, self.state.rejection) = (true, None);
                 self.send_finish(members, sessions);
             }
             SearchResult::Rejected { is_consistent } => {
-                let (context, now) = (self.context, self.exchange.get_time());
-                let first_time = self.rejection.map_or(now, |previous| previous.first_time);
-                self.rejection =
-                    Some(Rejection { context, version_tag, members, is_consistent, first_time });
+                self.state.rejection = Some(Rejection {
+                    context: self.state.context,
+                    version_tag,
+                    members,
+                    is_consistent,
+                    first_start_time: self
+                        .state
+                        .rejection
+                        .map_or(start_time, |it| it.first_start_time),
+                    end_time: self.exchange.get_time(),
+                });
             }
         }
         Ok(())
     }
 
     fn finish_late_evaluations(&mut self) {
-        let Some((envelope, _)) = &self.opened else { return };
-        let candidates: Vec<_> = iter_evaluations(&self.offers).map(|(_, it)| it).collect();
-        if !candidates.is_empty() {
-            let operators = candidates.iter().map(|candidate| candidate.operator).collect();
-            let sessions = self.handshake.finish(envelope, &candidates);
+        self.state.has_new_evaluation = false;
+        let operators = self.state.list_evaluated();
+        if let Some((envelope, _)) = &self.opened
+            && !operators.is_empty()
+        {
+            let sessions = self.handshake.finish(envelope, &self.state.list_candidates(operators));
             self.send_finish(operators, sessions);
         }
     }
@@ -425,7 +440,8 @@ impl Login {
         }
         for (operator, session) in operators.iter().zip(sessions) {
             if let Some(ClientSession { ke3, session_key }) = session
-                && let Some(Stage::Evaluated(candidate)) = self.set_stage(operator, Stage::Finished)
+                && let Some(Stage::Evaluated(candidate)) =
+                    self.state.get_operator_mut(operator).set_stage(Stage::Finished)
             {
                 let request = Request::Finish(FinishRequest {
                     account: self.exchange.operation.account,
@@ -438,12 +454,6 @@ impl Login {
         }
     }
 
-    /// Returns the previous stage.
-    fn set_stage(&mut self, operator: OperatorIndex, stage: Stage) -> Option<Stage> {
-        let offer = self.offers[operator.to_offset()].as_mut()?;
-        Some(std::mem::replace(&mut offer.stage, stage))
-    }
-
     /// Frees what the login holds at each operator: by `KE3`, by `certified`, or by a release.
     ///
     /// An operator that stays silent drops an abandoned start or asks its peers for signatures.
@@ -452,19 +462,20 @@ impl Login {
         let (account, attempt) = (self.exchange.operation.account, self.attempt);
         let request = certified.map_or(Request::Release { account, attempt }, Request::Confirm);
         loop {
-            if self.has_new_evaluation && self.opened.is_none() && self.rejection.is_none() {
+            let state = &self.state;
+            if state.has_new_evaluation && !state.is_opened && state.rejection.is_none() {
                 // The login timed out. Without a `KE3`, a correct password would count as a guess.
                 self.process_evaluations().await.ok();
                 self.exchange.begin_linger();
-            } else if std::mem::take(&mut self.has_new_evaluation) {
+            } else if state.has_new_evaluation {
                 self.finish_late_evaluations();
             }
-            let mut holders = OperatorSet::from_fn(|it| self.may_hold_room[it.to_offset()]);
+            let mut holders = self.state.list_operators(|it| it.may_hold_capacity);
             if matches!(request, Request::Release { .. }) {
-                holders = holders - self.list_offers(|it| matches!(it.stage, Stage::Evaluated(_)));
+                holders = holders - self.state.list_evaluated();
             }
             for operator in (holders - self.exchange.list_outstanding()).iter() {
-                self.may_hold_room[operator.to_offset()] = false;
+                self.state.get_operator_mut(operator).may_hold_capacity = false;
                 self.exchange.notify(operator, &request);
             }
             if matches!(request, Request::Confirm(_)) {
@@ -476,14 +487,4 @@ impl Login {
             self.handle_replies(reply);
         }
     }
-}
-
-/// Iterates over the evaluations that no `KE3` has answered, in ascending order of operator.
-fn iter_evaluations(
-    offers: &[Option<Offer>],
-) -> impl Iterator<Item = ((Digest, Epochs), &Candidate)> {
-    offers.iter().flatten().filter_map(|offer| match &offer.stage {
-        Stage::Evaluated(candidate) => Some((offer.group, &**candidate)),
-        _ => None,
-    })
 }

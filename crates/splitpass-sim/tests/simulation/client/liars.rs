@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join;
+use itertools::Itertools;
 use splitpass_crypto::{Argon2Profile, OprfOutput, SigningKey};
 use splitpass_protocol::Epochs;
 use splitpass_protocol::client::{LoginOptions, Platform};
@@ -223,4 +224,73 @@ fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
     let restart = restart_between_rounds(&fixture, previous_count + 1);
     fixture.block_on(join(login, restart)).0.unwrap();
     assert_eq!(fixture.count_attempts(5), previous_count);
+}
+
+#[test]
+fn any_two_lies_do_not_hide_a_distant_honest_operator() {
+    for behaviors in Behavior::list_all().into_iter().combinations_with_replacement(2) {
+        let fixture = Fixture::new(8);
+        let members = OperatorIndex::ALL.into_iter().zip(behaviors.clone()).collect();
+        Coalition::with_behaviors(&fixture, members).install();
+        for delay_ms in [40, 100, 700] {
+            fixture.network.set_client_delay(get_name(5).operator, Duration::from_millis(delay_ms));
+            let result = fixture.log_in(PASSWORD).0;
+            assert!(result.is_ok(), "{behaviors:?}, {delay_ms} ms: {result:?}");
+            fixture.advance_time(TIMEOUT);
+        }
+    }
+}
+
+#[test]
+fn lies_beside_honest_operators_at_their_limit_give_throttled() {
+    for (liar_count, full_operators) in [(1, &[4, 5][..]), (2, &[4, 5]), (2, &[5])] {
+        for behavior in [Behavior::WrongEvaluation, Behavior::ForeignEnvelope] {
+            let fixture = Fixture::new(9);
+            let others = (1..=5).filter(|it| !full_operators.contains(it)).cycle();
+            for others in &others
+                .chunks(3 - full_operators.len())
+                .into_iter()
+                .map(Vec::from_iter)
+                .take(8)
+                .collect_vec()
+            {
+                let guesser = fixture.create_client_through(&[full_operators, others].concat());
+                fixture.log_in_with(&guesser, "wrong", None).0.unwrap_err();
+            }
+            Coalition::new(&fixture, &OperatorIndex::ALL[..liar_count], behavior).install();
+            // The full operators first reply as busy, and later as throttled.
+            for timeout in [SECOND, TIMEOUT] {
+                let client = fixture.configure_client(|config| config.timeout = timeout);
+                let result = fixture.log_in_with(&client, PASSWORD, None).0;
+                let is_throttled = matches!(result, Err(ClientError::Throttled { .. }));
+                assert!(is_throttled, "{liar_count}, {full_operators:?}: {result:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn two_liars_do_not_hide_a_stale_fifth_operator() {
+    let fixture = Fixture::new(10);
+    fixture.partition(&[get_name(5)]);
+    let client = fixture.create_client_through(&[1, 2, 3, 4]);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+    let heal = fixture.sleep(3 * SECOND).map(|()| fixture.network.heal());
+    let request = SessionRequest::default();
+    let login = fixture.client.login(USERNAME, NEW_PASSWORD, &request, Default::default());
+    fixture.block_on(join(login, heal)).0.unwrap();
+}
+
+#[test]
+fn two_liars_do_not_exploit_a_timestamp_that_only_one_honest_operator_accepts() {
+    let fixture = Fixture::new(11);
+    let driver = fixture.create_client_driver();
+    driver.clock.set_wall_offset(29_500);
+    let client = Client::new(fixture.get_cluster(), driver, ClientConfig::default());
+    [4, 5].into_iter().for_each(|it| fixture.get_clock(get_name(it)).set_wall_offset(-800));
+    fixture.advance_time(TIMEOUT);
+    Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
 }

@@ -93,7 +93,7 @@ fn two_signatures_give_no_session() {
 }
 
 #[test]
-fn wrong_password_is_reported_after_five_answers_or_100_ms_after_the_third() {
+fn wrong_password_is_reported_after_five_answers_or_1750_ms_after_the_third() {
     let (fixture, mut device) = (Fixture::new(5), DeviceState::default());
     let mut measure_failure = || {
         let (result, duration) = fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
@@ -102,7 +102,7 @@ fn wrong_password_is_reported_after_five_answers_or_100_ms_after_the_third() {
     };
     assert!((20..40).contains(&measure_failure()));
     fixture.pause(get_name(1));
-    assert!((120..140).contains(&measure_failure()));
+    assert!((1770..1790).contains(&measure_failure()));
     assert_eq!(measure_failure(), TIMEOUT.as_millis(), "the previous login had four answers");
 }
 
@@ -144,12 +144,13 @@ fn rejection_by_exactly_three_operators_waits_for_one_that_is_busy() {
 }
 
 #[test]
-fn wrong_password_with_two_silent_operators_is_reported_before_the_timeout() {
+fn wrong_password_with_two_silent_operators_is_reported_within_two_seconds() {
     let fixture = Fixture::new(25);
     [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
     let (result, duration) = fixture.log_in("wrong");
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-    assert!((2 * SECOND..3 * SECOND).contains(&duration), "{duration:?}");
+    assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
+    assert_eq!(fixture.list_receivers(|_| true)[5..], [4, 5], "each is asked a second time");
 }
 
 #[test]
@@ -177,25 +178,27 @@ fn wrong_password_with_two_interrupted_operators_waits_as_for_silent_ones() {
         duration
     };
     let duration = measure_failure();
-    assert!((2 * SECOND..3 * SECOND).contains(&duration), "{duration:?}");
+    assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
     assert_eq!(measure_failure(), TIMEOUT, "the previous login had three answers");
 }
 
 #[test]
-fn wrong_password_whose_retry_is_throttled_is_reported_as_wrong() {
+fn rejection_whose_retry_with_sync_is_throttled_is_reported_as_throttled() {
     let fixture = Fixture::new(26);
     let scheduler = Arc::clone(&fixture.scheduler);
     let retry_time = scheduler.get_elapsed_time() + 3 * ROUND_TRIP / 2;
     fixture.edit_replies(move |operator, reply| {
+        corrupt_evaluations(1)(operator, reply);
         let Ok(Response::Start(response)) = &mut reply.result else { return };
-        // Two dissenters make the client retry after its rejection.
+        // Two stale operators make the client retry after its rejection.
         response.version_tag.0[0] ^= u8::from(operator >= 4);
         if scheduler.get_elapsed_time() > retry_time {
             let version_tag = response.version_tag;
             reply.result = Err(Refusal::Throttled { retry_after_s: 100, version_tag });
         }
     });
-    assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
+    let error = fixture.log_in(PASSWORD).0.unwrap_err();
+    assert_eq!(error, ClientError::Throttled { retry_after_s: 100 });
 }
 
 #[test]
@@ -290,7 +293,7 @@ fn lost_request_is_repeated_within_five_seconds_however_long_the_outage() {
 }
 
 #[test]
-fn retry_after_is_when_three_operators_have_room() {
+fn retry_after_is_when_three_operators_have_capacity() {
     let fixture = Fixture::new(12);
     fixture.edit_replies(|operator, reply| {
         if let (2.., Ok(Response::Start(response))) = (operator, &reply.result) {
@@ -302,6 +305,17 @@ fn retry_after_is_when_three_operators_have_room() {
         fixture.log_in(PASSWORD).0.unwrap_err(),
         ClientError::Throttled { retry_after_s: 300 }
     );
+}
+
+#[test]
+fn login_right_after_the_limit_was_filled_is_throttled_with_a_short_timeout() {
+    for timeout in [SECOND, 2 * SECOND, 3 * SECOND] {
+        let fixture = Fixture::new(29);
+        (0..8).for_each(|_| assert!(fixture.log_in("wrong").0.is_err()));
+        let client = fixture.configure_client(|config| config.timeout = timeout);
+        let result = fixture.log_in_with(&client, PASSWORD, None).0;
+        assert!(matches!(result, Err(ClientError::Throttled { .. })), "{timeout:?}: {result:?}");
+    }
 }
 
 fn rebuild_fifth_operator(fixture: &Fixture) {

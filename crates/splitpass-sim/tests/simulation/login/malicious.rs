@@ -34,7 +34,13 @@ fn three_honest_operators_log_the_user_in_against_every_pair_and_behavior() {
             fixture.sleep(5 * SECOND);
         }
         let result = fixture.block_on(fixture.login("forged"));
-        assert_eq!(result.err(), Some(ClientError::InvalidCredentials), "{behavior:?}");
+        // The client cannot tell these refusals from honest ones beside a lying evaluation.
+        let expected = match behavior {
+            Behavior::FalseThrottling => ClientError::Throttled { retry_after_s: 3600 },
+            Behavior::FalseBusy => ClientError::Throttled { retry_after_s: 1 },
+            _ => ClientError::InvalidCredentials,
+        };
+        assert_eq!(result.err(), Some(expected), "{behavior:?}");
     }
 }
 
