@@ -79,7 +79,8 @@ impl<'a> Obligations<'a> {
 
     /// Returns the operation's operators that worked for long enough before its end.
     fn list_working(&self, operation: &Operation) -> OperatorSet {
-        operation.operators & self.outages.list_working(compute_retry_time(operation), operation.end_us)
+        operation.operators
+            & self.outages.list_working(compute_retry_time(operation), operation.end_us)
     }
 
     /// Returns whether `operation` is a write by password that a reset which did not succeed may have

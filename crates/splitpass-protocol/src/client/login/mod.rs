@@ -233,8 +233,9 @@ impl Login {
             self.state.replace_context(Context { timestamp, ..context }, now);
             operators = self.state.contacted;
         }
-        for operator in (operators - self.state.list_evaluated()).iter() {
-            self.state.get_operator_mut(operator).offer = None;
+        for operator in operators.iter() {
+            let offer = &mut self.state.get_operator_mut(operator).offer;
+            offer.take_if(|offer| matches!(offer.stage, Stage::Claimed | Stage::Finished));
         }
         self.send_start(operators, false);
     }
@@ -308,7 +309,7 @@ impl Login {
         is_outdated: bool,
     ) -> Option<Reply> {
         let state = self.state.get_operator_mut(operator);
-        state.offer.take_if(|offer| matches!(offer.stage, Stage::Claimed));
+        state.offer.take_if(|offer| matches!(offer.stage, Stage::Reserved | Stage::Claimed));
         Some(match failure {
             Failure::Channel(_) => {
                 state.may_hold_capacity |= !failure.is_not_sent();
@@ -325,7 +326,8 @@ impl Login {
             Failure::Refused(Refusal::ClockSkew) => Reply::ClockSkew,
             Failure::Refused(Refusal::StaleEpochs(_)) => Reply::StaleEpochs,
             // The operator serves the account, and a new start gets a new handshake.
-            Failure::Refused(Refusal::UnknownHandshake | Refusal::ResetPending) | Failure::Unusable(_) => Reply::Unusable,
+            Failure::Refused(Refusal::UnknownHandshake | Refusal::ResetPending)
+            | Failure::Unusable(_) => Reply::Unusable,
             failure if failure.is_overload() => Reply::Overloaded,
             _ => Reply::Refused,
         })

@@ -474,3 +474,22 @@ fn invalid_and_echoed_elements_are_named_in_the_error() {
         assert!(is_named, "{result:?}");
     }
 }
+
+#[test]
+fn reservations_at_unequal_distances_coincide_while_two_near_operators_refuse() {
+    for delays_ms in [[0, 0, 300], [0, 70, 70], [70, 200, 400]] {
+        let fixture = Fixture::new(30);
+        (0..3).for_each(|_| assert!(fixture.log_in("wrong").0.is_err()));
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::FalseThrottling).install();
+        for (operator, delay_ms) in OperatorIndex::ALL[2..].iter().zip(delays_ms) {
+            fixture.network.set_client_delay(*operator, Duration::from_millis(delay_ms));
+        }
+        // The backoff has reached its maximum when the third operator resumes.
+        fixture.pause(get_name(5));
+        let resume = fixture.sleep(3 * SECOND).map(|()| fixture.resume(get_name(5)));
+        let request = SessionRequest::default();
+        let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+        let (result, ()) = fixture.block_on(futures::future::join(login, resume));
+        assert!(result.is_ok(), "{delays_ms:?}: {result:?}");
+    }
+}

@@ -29,7 +29,7 @@ pub(super) enum Action {
     ProcessEvaluations,
     /// Repeats the start to these silent operators, without a backoff.
     Repeat(OperatorSet),
-    /// Releases the reservations for the duration of the backoff.
+    /// Releases these reservations for the duration of the backoff.
     BackOff {
         release: OperatorSet,
         key_change: Option<KeyChange>,
@@ -87,7 +87,7 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
     let rejection = state.rejection.filter(is_current);
     match (rejection.and_then(|it| select_rejection_action(state, it, now)), state.phase) {
         (Some(action), Phase::Waiting) | (Some(action @ Action::Fail(_)), _) => action,
-        (_, Phase::Stalled) => select_stall_action(state),
+        (_, Phase::Stalled) => select_stall_action(state, now),
         (_, Phase::RetryDue) => Action::Retry(select_retry(state, now)),
         _ => Action::Wait(Duration::MAX),
     }
@@ -126,9 +126,10 @@ fn select_rejection_action(state: &State, rejection: Rejection, now: Duration) -
         }
     }
     Some(match select_rejection_verdict(state, rejection) {
-        Verdict::Throttled { .. } if state.owner_keys.len() > 1 => {
-            Action::BackOff { release: list_reserved(state), key_change: Some(KeyChange::Discard) }
-        }
+        Verdict::Throttled { .. } if state.owner_keys.len() > 1 => Action::BackOff {
+            release: list_releasable(state, now),
+            key_change: Some(KeyChange::Discard),
+        },
         verdict => Action::Fail(verdict),
     })
 }
@@ -182,7 +183,7 @@ fn select_timeout_verdict(state: &State) -> Verdict {
 }
 
 /// Fails if no three operators can serve the login under any owner key. Otherwise backs off.
-fn select_stall_action(state: &State) -> Action {
+fn select_stall_action(state: &State, now: Duration) -> Action {
     let is_unreachable = |it: &OperatorState| it.request == RequestStatus::Unreachable;
     let unable = state.list_operators(|it| {
         is_unreachable(it) || matches!(it.get_current_reply(), Some(Reply::Throttled { .. }))
@@ -200,7 +201,7 @@ fn select_stall_action(state: &State) -> Action {
         Some(retry_after_s) => return Action::Fail(Verdict::Throttled { retry_after_s }),
     };
     let key_change = key_change.filter(|_| state.owner_keys.len() > 1);
-    Action::BackOff { release: list_reserved(state), key_change }
+    Action::BackOff { release: list_releasable(state, now), key_change }
 }
 
 fn select_retry(state: &State, now: Duration) -> Retry {
@@ -263,8 +264,20 @@ fn compute_retry_delay(
     delays.get(THRESHOLD - 1).copied().filter(|delay| *delay > 0)
 }
 
-fn list_reserved(state: &State) -> OperatorSet {
-    state.list_offers(|offer| matches!(offer.stage, Stage::Reserved))
+/// Returns the reservations whose group no operator that has accepted before is about to complete.
+///
+/// The others stay: released at every stall, they would never coincide with a distant operator's.
+fn list_releasable(state: &State, now: Duration) -> OperatorSet {
+    let is_expected = |it: &OperatorState| {
+        it.reply == Some(Reply::Accepted)
+            && it.request.get_due_time().is_some_and(|time| time > now)
+    };
+    state.list_offers(|offer| {
+        let is_member =
+            |it: &OperatorState| it.offer.as_ref().is_some_and(|it| it.group == offer.group);
+        matches!(offer.stage, Stage::Reserved)
+            && state.list_operators(|it| is_member(it) || is_expected(it)).count() < THRESHOLD
+    })
 }
 
 fn has_quorum_without(state: &State, excluded: OperatorSet) -> bool {

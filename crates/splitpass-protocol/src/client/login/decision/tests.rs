@@ -125,6 +125,14 @@ fn reservations_are_claimed_in_a_group_of_three_and_otherwise_released() {
             Action::Claim(build_set(&[1, 2])),
         ),
         ([Reserves(0), Reserves(0), Reserves(1), Evaluates(1), Silent], back_off(&[1, 2, 3], None)),
+        (
+            [Reserves(0), Reserves(0), BUSY, BUSY, IsAskedAgain(Reply::Busy)],
+            back_off(&[1, 2], None),
+        ),
+        (
+            [Reserves(0), Reserves(0), Reserves(1), BUSY, IsAskedAgain(Reply::Accepted)],
+            back_off(&[3], None),
+        ),
     ] {
         assert_eq!(select_in(Phase::Stalled, build_state(scripts, 0)), expected, "{scripts:?}");
     }
