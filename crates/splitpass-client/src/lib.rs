@@ -20,10 +20,12 @@ mod certificate;
 mod coalescing;
 mod connection;
 mod endpoint;
+mod file_storage;
 mod platform;
 
 use std::sync::Arc;
 
+pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_protocol::client::*;
 pub use splitpass_protocol::cluster::Cluster;

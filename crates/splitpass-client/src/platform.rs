@@ -7,18 +7,19 @@ use std::time::{Duration, SystemTime};
 use parking_lot::RwLock;
 use rand::Rng;
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
-use splitpass_protocol::client::{Channel, Platform, PlatformFuture};
+use splitpass_protocol::client::{Channel, Platform, PlatformFuture, Storage};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::FileStorage;
 use crate::endpoint::Endpoint;
 
 /// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
 const MAX_INLINE_STRETCH_COST: u64 = 64;
 
-/// A [`Platform`] on the Tokio runtime of the calling task.
+/// A [`Platform`] on the Tokio runtime of the calling task, with the default [`FileStorage`].
 pub struct NativePlatform {
     options: NativeOptions,
     start_time: Instant,
@@ -139,5 +140,9 @@ impl Platform for NativePlatform {
         operation_id: u32,
     ) -> Box<dyn Channel> {
         Box::new(self.get_endpoint(cluster, operator, node).open_channel(operation_id))
+    }
+
+    fn create_storage(&self) -> Option<Arc<dyn Storage>> {
+        Some(Arc::new(FileStorage::default()))
     }
 }

@@ -2,7 +2,8 @@
 
 use rand_core::CryptoRng;
 use splitpass_crypto::{
-    Argon2Profile, Dealer, SigningKey, StretchedOutput, seal_shares, stretch, wrap_device_key,
+    Argon2Profile, Dealer, SigningKey, StretchedOutput, SymmetricKey, seal_shares, stretch,
+    wrap_device_key,
 };
 
 use super::{Client, ClientError, Password, PlatformRng, RecoveryCode, Username};
@@ -38,7 +39,7 @@ pub fn build_credential(
 ) -> Result<Credential, ClientError> {
     let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
     let stretched = stretch(dealer.get_oprf_output(), &get_current_profile(cluster))?;
-    seal_credential(cluster, username, &dealer, &stretched, device_key, rng)
+    Ok(seal_credential(cluster, username, &dealer, &stretched, device_key, rng)?.0)
 }
 
 /// Builds a registration with [`build_credential`], a new device key and a new recovery code.
@@ -59,14 +60,14 @@ pub fn build_registration(
 }
 
 impl Client {
-    /// As [`build_credential`], with Argon2id on the platform.
+    /// As [`build_credential`], with Argon2id on the platform. Also returns the export key.
     pub(super) async fn deal_credential(
         &self,
         cluster: &Cluster,
         username: &Username,
         password: &Password,
         device_key: &SigningKey,
-    ) -> Result<Credential, ClientError> {
+    ) -> Result<(Credential, SymmetricKey), ClientError> {
         let platform = &*self.shared.platform;
         let rng = &mut PlatformRng(platform);
         let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
@@ -88,7 +89,7 @@ fn seal_credential(
     stretched: &StretchedOutput,
     device_key: &SigningKey,
     rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<Credential, ClientError> {
+) -> Result<(Credential, SymmetricKey), ClientError> {
     let cluster_id = cluster.get_id();
     let dealt = dealer.finish(stretched, &cluster_id.0);
     let header = CredentialHeader {
@@ -104,5 +105,5 @@ fn seal_credential(
     let contexts = OperatorIndex::ALL
         .map(|operator| build_share_context(cluster_id, &account, operator, &digest));
     let sealed_shares = seal_shares(&dealt.shares, &recipients, &contexts, rng)?;
-    Ok(Credential { header, sealed_shares })
+    Ok((Credential { header, sealed_shares }, dealt.export_key))
 }

@@ -2,8 +2,8 @@
 
 use splitpass_crypto::CryptoError;
 
-use super::RecoveryCode;
 use super::input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES};
+use super::{RecoveryCode, StorageError};
 use crate::THRESHOLD;
 use crate::encoding::FORMAT_VERSION;
 use crate::message::MAX_AUDIENCE_BYTES;
@@ -17,7 +17,7 @@ pub enum ClientError {
     /// Sign-up is closed and the grant is missing, expired or for another username.
     #[error("registration requires a valid grant for this username")]
     InvalidGrant,
-    /// An argument was rejected. Only the cluster's `min_password_length` is checked after requests.
+    /// An argument was rejected. Only `min_password_length` and storage can fail after requests.
     #[error(transparent)]
     InvalidInput(#[from] InputError),
     /// The account is at its guess limit.
@@ -48,7 +48,7 @@ pub enum ClientError {
     Conflict,
 }
 
-/// An argument that no operator was asked about. No variant contains a secret.
+/// An argument or a local resource that prevents an operation. No variant contains a secret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InputError {
     /// The username is empty or too long.
@@ -89,6 +89,9 @@ pub enum InputError {
     /// `cluster.json` has no static key for the audience.
     #[error("cluster.json lists no application with the audience {0:?}")]
     UnknownAudience(String),
+    /// The new recovery code could not be saved, so its write was not sent.
+    #[error("nothing was written, because `storage` cannot save the new recovery code: {0}")]
+    Storage(StorageError),
     /// A key or an Argon2 profile is unusable.
     #[error(transparent)]
     Crypto(#[from] CryptoError),

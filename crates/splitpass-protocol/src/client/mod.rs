@@ -1,5 +1,6 @@
 //! The client's flows: registration, login, change, reset, deletion and revocation check.
 
+mod code_backup;
 mod credential;
 mod device;
 mod documents;
@@ -14,13 +15,14 @@ mod platform;
 mod quorum;
 mod recovery_code;
 mod shared;
+mod storage;
 mod unicode;
 mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_crypto::{Digest, Element, ExchangeKey, PublicSigningKey, SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
 
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
@@ -30,6 +32,7 @@ pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordPolicy
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
 pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use recovery_code::RecoveryCode;
+pub use storage::{Storage, StorageError};
 
 use self::exchange::{Event, Exchange};
 use self::login::{Handshake, Proof, prove_password};
@@ -49,6 +52,7 @@ use crate::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 pub struct Client {
     shared: Arc<Shared>,
     config: Arc<ClientConfig>,
+    storage: Option<Arc<dyn Storage>>,
 }
 
 /// The options of a [`Client`].
@@ -103,6 +107,9 @@ pub struct Session {
     pub certified: Certified<SessionClaims>,
     /// The key that the application also derives.
     pub session_key: SymmetricKey,
+    /// The code of this device's registration or reset, if the user may not have it yet. Show it,
+    /// and then call [`Client::confirm_recovery_code`].
+    pub recovery_code: Option<RecoveryCode>,
 }
 
 impl Session {
@@ -134,12 +141,19 @@ pub struct WriteReceipt {
 impl Client {
     /// Creates a client that trusts `cluster` and the updates to it that three operators confirm.
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>, config: ClientConfig) -> Self {
-        Self { shared: Arc::new(Shared::new(cluster, platform)), config: Arc::new(config) }
+        let storage = platform.create_storage();
+        Self { shared: Arc::new(Shared::new(cluster, platform)), config: Arc::new(config), storage }
     }
 
     /// Returns a client with other options that shares this one's state.
     pub fn with_config(&self, config: ClientConfig) -> Self {
-        Self { shared: Arc::clone(&self.shared), config: Arc::new(config) }
+        Self { config: Arc::new(config), ..self.clone() }
+    }
+
+    /// Returns a client that backs up new recovery codes in `storage`, and not in the platform's.
+    /// With `None`, a code is lost if the program ends during its write.
+    pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
+        Self { storage, ..self.clone() }
     }
 
     /// Returns the latest `cluster.json`. Save it when its digest has changed.
@@ -187,6 +201,8 @@ impl Client {
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `grant`.
+    ///
+    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
     pub async fn register(
         &self,
         username: &str,
@@ -194,11 +210,8 @@ impl Client {
         RegisterOptions { grant, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, password) = (Username::parse(username)?, self.parse_new_password(password)?);
-        let (recovery_code, recovery_key) = self.generate_recovery_code(&username);
-        let build_value = |credential| WriteValue::Register { credential, recovery_key };
-        let new_password = self.prepare_password(&username, &password);
-        let authority = Authority::Registration(grant);
-        self.set_password(new_password, &build_value, authority, Some(recovery_code), device).await
+        self.set_password_and_code(&username, &password, Authority::Registration(grant), device)
+            .await
     }
 
     /// As [`Self::register`], for a registration that [`build_registration`] has built.
@@ -238,10 +251,12 @@ impl Client {
         };
         let session_key = derive_session_key(&shared_secret, &application_key, &claims);
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
+        let recovery_code =
+            self.find_unconfirmed_code(operation.account, &proof.get_export_key()).await;
         if self.config.refresh_at_login {
             self.spawn_refresh(&operation, username, password, &proof, &certified.statement);
         }
-        Ok(Session { certified, session_key })
+        Ok(Session { certified, session_key, recovery_code })
     }
 
     /// Replaces the password and the device key. The recovery code stays valid.
@@ -262,6 +277,8 @@ impl Client {
 
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
     /// whose key three operators' administrators have approved.
+    ///
+    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
     pub async fn reset(
         &self,
         username: &str,
@@ -272,11 +289,7 @@ impl Client {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(new_password)?;
         let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
-        let (new_code, recovery_key) = self.generate_recovery_code(&username);
-        let build_value = |credential| WriteValue::Reset { credential, recovery_key };
-        let new_password = self.prepare_password(&username, &password);
-        let authority = Authority::RecoveryKey(&key);
-        self.set_password(new_password, &build_value, authority, Some(new_code), device).await
+        self.set_password_and_code(&username, &password, Authority::RecoveryKey(&key), device).await
     }
 
     /// Deletes the account. The username can then be registered under a new subject.
@@ -295,6 +308,7 @@ impl Client {
             new_password: None,
             device_key: None,
             recovery_code: None,
+            backup: None,
         };
         let operation = &mut Operation::new(self, username.derive_account(&cluster_id));
         Ok(write.run(operation, device).await?.expect("a deletion has no credential to outdate"))
@@ -363,8 +377,12 @@ impl Client {
             self.spawn(async move {
                 let mut device = DeviceState::default();
                 device.set_device_key(Some(device_key.clone()));
-                let new_password =
-                    NewPassword { username: &username, password: &password, device_key };
+                let new_password = NewPassword {
+                    username: &username,
+                    password: &password,
+                    device_key,
+                    backup: None,
+                };
                 let authority = Authority::Refresh(&handshake, version);
                 let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
                 let result =
@@ -402,13 +420,7 @@ impl Client {
         password: &'a Password,
     ) -> NewPassword<'a> {
         let device_key = SigningKey::generate(&mut PlatformRng(&*self.shared.platform));
-        NewPassword { username, password, device_key }
-    }
-
-    fn generate_recovery_code(&self, username: &Username) -> (RecoveryCode, PublicSigningKey) {
-        let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
-        let key = code.derive_key(&username.derive_account(self.get_cluster().get_id()));
-        (code, key.get_public_key())
+        NewPassword { username, password, device_key, backup: None }
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand_core::{TryCryptoRng, TryRng};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 
+use super::Storage;
 use crate::cluster::{Cluster, NodeAddress};
 use crate::{OperatorIndex, Timestamp};
 
@@ -73,6 +74,11 @@ pub trait Platform: ThreadSafe + 'static {
         node: &NodeAddress,
         operation_id: u32,
     ) -> Box<dyn Channel>;
+
+    /// Returns the storage for backups of new recovery codes, if the platform has one.
+    fn create_storage(&self) -> Option<Arc<dyn Storage>> {
+        None
+    }
 }
 
 /// One operation's connection to one node.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join;
-use splitpass_crypto::SigningKey;
+use splitpass_crypto::{SigningKey, SymmetricKey};
 
+use super::code_backup::CodeBackup;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
 use super::operation::Operation;
@@ -45,6 +46,8 @@ pub(super) struct Write<'a> {
     /// The new credential's device key, or `None` for a deletion.
     pub device_key: Option<SigningKey>,
     pub recovery_code: Option<RecoveryCode>,
+    /// Is saved under the new credential's export key before the value is sent.
+    pub backup: Option<(&'a CodeBackup, SymmetricKey)>,
 }
 
 /// The password to set, with the device key of its credential.
@@ -52,6 +55,7 @@ pub(super) struct NewPassword<'a> {
     pub username: &'a Username,
     pub password: &'a Password,
     pub device_key: SigningKey,
+    pub backup: Option<&'a CodeBackup>,
 }
 
 impl Client {
@@ -59,7 +63,7 @@ impl Client {
     /// `cluster.json`, deals again: a share that is sealed to a destroyed key would be lost.
     pub(super) async fn set_password(
         &self,
-        NewPassword { username, password, device_key }: NewPassword<'_>,
+        NewPassword { username, password, device_key, backup }: NewPassword<'_>,
         build_value: &(dyn Fn(Credential) -> WriteValue + Sync),
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
@@ -71,7 +75,7 @@ impl Client {
         loop {
             let cluster = self.get_cluster();
             let account = username.derive_account(cluster.get_id());
-            let (credential, ()) = try_join(
+            let ((credential, export_key), ()) = try_join(
                 self.deal_credential(&cluster, username, password, &device_key),
                 self.check_raised_minimum(account, new_password.filter(|_| operation.is_none())),
             )
@@ -82,6 +86,7 @@ impl Client {
                 new_password,
                 device_key: Some(device_key.clone()),
                 recovery_code: recovery_code.clone(),
+                backup: backup.map(|backup| (backup, export_key)),
             };
             let operation = operation.get_or_insert_with(|| Operation::new(self, account));
             if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
@@ -106,6 +111,7 @@ impl Client {
             new_password: None,
             device_key: Some(device_key.clone()),
             recovery_code: Some(recovery_code),
+            backup: None,
         };
         let operation = &mut Operation::new(self, account);
         loop {
@@ -113,7 +119,7 @@ impl Client {
                 return Ok(receipt);
             }
             let cluster = self.get_cluster();
-            let credential =
+            let (credential, _) =
                 self.deal_credential(&cluster, &username, &password, &device_key).await?;
             write.value = WriteValue::Register { credential, recovery_key };
         }
@@ -160,6 +166,9 @@ impl Write<'_> {
                 if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs) {
                     return Ok(None);
                 }
+            }
+            if let Some((backup, export_key)) = &self.backup {
+                backup.save(export_key).await?;
             }
             let receipt = self.commit(operation, authorization, device.as_deref_mut()).await?;
             if receipt.is_some() {

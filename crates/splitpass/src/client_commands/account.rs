@@ -14,14 +14,14 @@ use splitpass_protocol::cluster::Settings;
 
 use super::CommonOptions;
 use super::input::{SecretReader, read_text};
-use super::output::Report;
+use super::output::{Output, Report};
 use super::state::StateDirectory;
 
 /// The arguments of every command that names an account.
 #[derive(clap::Args)]
 pub struct AccountArguments {
     /// The account; case is ignored
-    username: String,
+    pub(super) username: String,
     /// Read each password or code as one line of standard input, instead of prompting
     #[arg(long)]
     password_stdin: bool,
@@ -62,6 +62,7 @@ pub(super) async fn register(
     RegisterArguments { account, grant }: &RegisterArguments,
     client: &Client,
     state: &StateDirectory,
+    output: &Output,
 ) -> anyhow::Result<Report> {
     let read_grant = |path: &PathBuf| {
         let read = || anyhow::Ok(Grant::parse(&read_text(std::fs::File::open(path)?)?)?);
@@ -71,6 +72,7 @@ pub(super) async fn register(
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_new_secret("new password")?;
     let device = Some(&mut device.state);
+    output.begin_write()?;
     let receipt = client
         .register(&account.username, &password, RegisterOptions { grant: grant.as_ref(), device })
         .await?;
@@ -100,7 +102,7 @@ pub(super) async fn log_in(
 
     let session_key = hex::encode(session.session_key.expose_secret());
     let operators @ [first, second, third] = session.get_operators();
-    Ok(Report {
+    let mut report = Report {
         text: format!(
             "Logged in through operators {first}, {second} and {third}.\nSession key: {session_key}"
         ),
@@ -110,18 +112,24 @@ pub(super) async fn log_in(
             "proof": session.compute_proof(),
             "operators": operators,
         }),
-    })
+    };
+    if let Some(code) = &session.recovery_code {
+        report.add_recovery_code("Recovery code of an interrupted command", code);
+    }
+    Ok(report)
 }
 
 pub(super) async fn change_password(
     account: &AccountArguments,
     client: &Client,
     state: &StateDirectory,
+    output: &Output,
 ) -> anyhow::Result<Report> {
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     let (old, new) =
         (reader.read_secret("current password")?, reader.read_new_secret("new password")?);
     let device = Some(&mut device.state);
+    output.begin_write()?;
     let receipt =
         client.change_password(&account.username, &old, &new, WriteOptions { device }).await?;
     Ok(report_write("Changed the password.", &receipt))
@@ -131,10 +139,12 @@ pub(super) async fn reset_password(
     account: &AccountArguments,
     client: &Client,
     state: &StateDirectory,
+    output: &Output,
 ) -> anyhow::Result<Report> {
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     let code = RecoveryCode::parse(&reader.read_secret("recovery code")?)?;
     let password = reader.read_new_secret("new password")?;
+    output.begin_write()?;
     let receipt = client
         .reset(
             &account.username,
@@ -150,9 +160,11 @@ pub(super) async fn delete_account(
     account: &AccountArguments,
     client: &Client,
     state: &StateDirectory,
+    output: &Output,
 ) -> anyhow::Result<Report> {
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_secret("password")?;
+    output.begin_write()?;
     let receipt = client
         .delete(&account.username, &password, WriteOptions { device: Some(&mut device.state) })
         .await?;

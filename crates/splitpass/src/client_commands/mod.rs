@@ -9,6 +9,7 @@ mod verify;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,7 +18,7 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
 pub use self::input::SecretReader;
-use self::output::Report;
+use self::output::{Output, Report};
 use self::state::StateDirectory;
 use self::verify::VerifyArguments;
 use crate::arguments::ClusterFile;
@@ -65,17 +66,29 @@ struct CommonOptions {
 /// Runs `command` and prints its result.
 pub fn run(command: ClientCommand) -> ExitCode {
     let options = command.get_options();
+    let output = Arc::new(Output::new(options.json));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let prepared = runtime.context("cannot start the runtime").and_then(|runtime| {
-        let state = StateDirectory::locate(options.state_dir.clone(), options.cluster.load()?)?;
-        Ok((runtime, create_client(state.get_cluster(), options.build_config()?), state))
+        let state = StateDirectory::locate(options.state_dir.clone(), options.cluster.load()?);
+        let client = create_client(state.get_cluster(), options.build_config()?);
+        let storage = state.create_code_storage(Arc::clone(&output));
+        Ok((runtime, client.with_storage(Some(storage)), state))
     });
     let (runtime, client, state) = match prepared {
         Ok(prepared) => prepared,
-        Err(error) => return output::print_result(Err(error), options.json),
+        Err(error) => return output.print_result(Err(error)),
     };
     let exit_code = runtime.block_on(async {
-        let exit_code = output::print_result(command.execute(&client, &state).await, options.json);
+        let outcome = command.execute(&client, &state, &output).await;
+        let has_code = outcome.as_ref().is_ok_and(Report::has_recovery_code);
+        let exit_code = output.print_result(outcome);
+        if has_code
+            && exit_code == ExitCode::SUCCESS
+            && let Some(username) = command.get_code_recipient()
+            && let Err(error) = client.confirm_recovery_code(username).await
+        {
+            output::print_warning(&error.to_string());
+        }
         let is_idle = tokio::time::timeout(EXIT_DELAY, client.wait_until_idle()).await.is_ok();
         if !is_idle && client.is_refreshing() {
             client.wait_until_idle().await;
@@ -100,13 +113,38 @@ impl ClientCommand {
         }
     }
 
-    async fn execute(&self, client: &Client, state: &StateDirectory) -> anyhow::Result<Report> {
+    /// Returns the username if the command's output is where its user expects a recovery code.
+    fn get_code_recipient(&self) -> Option<&str> {
         match self {
-            Self::Register(arguments) => account::register(arguments, client, state).await,
+            Self::Register(RegisterArguments { account, .. }) | Self::Reset(account) => {
+                Some(&account.username)
+            }
+            // A program that reads the JSON of a login usually discards all but the token.
+            Self::Login(LoginArguments { account, .. }) if !account.options.json => {
+                Some(&account.username)
+            }
+            _ => None,
+        }
+    }
+
+    async fn execute(
+        &self,
+        client: &Client,
+        state: &StateDirectory,
+        output: &Output,
+    ) -> anyhow::Result<Report> {
+        match self {
+            Self::Register(arguments) => account::register(arguments, client, state, output).await,
             Self::Login(arguments) => account::log_in(arguments, client, state).await,
-            Self::Passwd(arguments) => account::change_password(arguments, client, state).await,
-            Self::Reset(arguments) => account::reset_password(arguments, client, state).await,
-            Self::Delete(arguments) => account::delete_account(arguments, client, state).await,
+            Self::Passwd(arguments) => {
+                account::change_password(arguments, client, state, output).await
+            }
+            Self::Reset(arguments) => {
+                account::reset_password(arguments, client, state, output).await
+            }
+            Self::Delete(arguments) => {
+                account::delete_account(arguments, client, state, output).await
+            }
             Self::Verify(arguments) => verify::verify_login(arguments, client).await,
         }
     }

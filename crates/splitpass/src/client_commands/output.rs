@@ -1,8 +1,12 @@
 //! Results as text or JSON, and exit statuses.
 
+use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::Context;
 use serde_json::{Value, json};
 use splitpass_client::{ClientError, RecoveryCode};
 
@@ -26,28 +30,114 @@ pub(super) struct Report {
     pub fields: Value,
 }
 
-/// Prints the outcome of a command and returns its exit status.
-pub(super) fn print_result(outcome: anyhow::Result<Report>, is_json: bool) -> ExitCode {
-    let is_ok = outcome.is_ok();
-    let (result, mut report) = match outcome {
-        Ok(report) => ("ok", report),
-        Err(error) => describe_error(&error),
-    };
-    report.fields["result"] = result.into();
-    // The exit status reports what happened to the account, whether or not anyone reads the output.
-    let written = match (is_json, is_ok) {
-        (true, _) => writeln!(std::io::stdout(), "{}", report.fields),
-        (false, true) => writeln!(std::io::stdout(), "{}", report.text),
-        (false, false) => writeln!(std::io::stderr(), "error: {}", report.text),
-    };
-    if let Err(error) = written {
-        let _ = writeln!(std::io::stderr(), "warning: cannot print the result {result}: {error}");
+/// The label of a recovery code whose write is not acknowledged.
+const TENTATIVE_CODE_LABEL: &str = "Recovery code if the write takes effect";
+
+/// The standard output of one command. With `--json`, all parts together are one object.
+pub(super) struct Output {
+    is_json: bool,
+    has_begun_write: AtomicBool,
+    has_printed_code: AtomicBool,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json, has_begun_write: false.into(), has_printed_code: false.into() }
     }
-    let status = RESULTS.iter().position(|other| *other == result);
-    ExitCode::from(status.expect("RESULTS lists every code") as u8)
+
+    /// Prints the start of a write's output, so that a command without an output changes nothing.
+    pub fn begin_write(&self) -> anyhow::Result<()> {
+        print_text(if self.is_json { "{" } else { "Contacting the operators.\n" })?;
+        self.has_begun_write.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Prints `code` once, after [`Self::begin_write`].
+    pub fn print_code_before_write(&self, code: &RecoveryCode) -> anyhow::Result<()> {
+        if self.has_printed_code.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let code = code.expose_text();
+        print_text(&match self.is_json {
+            true => format!(r#""recovery_code":"{}","#, *code),
+            false => format!("{TENTATIVE_CODE_LABEL}: {}\n", *code),
+        })?;
+        flush_output_file()
+    }
+
+    /// Prints the outcome of a command, and returns its exit status.
+    pub fn print_result(&self, outcome: anyhow::Result<Report>) -> ExitCode {
+        let (mut result, report) = match outcome {
+            Ok(report) => ("ok", report),
+            Err(error) => describe_error(&error),
+        };
+        let has_code = report.has_recovery_code();
+        let summary = if result == "ok" { "" } else { report.text.lines().next().unwrap_or("") };
+        let summary = summary.to_owned();
+        let printed = self.print_report(result, report);
+        if let Err(error) =
+            printed.and_then(|()| if has_code { flush_output_file() } else { Ok(()) })
+        {
+            let advice =
+                if has_code { "Repeat the command to get the recovery code." } else { &summary };
+            let _ =
+                writeln!(std::io::stderr(), "error: {error:#}. The result is {result}. {advice}");
+            if result == "ok" {
+                // `invalid_input` promises that nothing was written.
+                let has_written = self.has_begun_write.load(Ordering::Relaxed);
+                result = if has_written { "outcome_unknown" } else { "invalid_input" };
+            }
+        }
+        let status = RESULTS.iter().position(|other| *other == result);
+        ExitCode::from(status.expect("RESULTS lists every code") as u8)
+    }
+
+    fn print_report(
+        &self,
+        result: &str,
+        Report { text, mut fields }: Report,
+    ) -> anyhow::Result<()> {
+        if !self.is_json {
+            return match result {
+                "ok" => print_text(&format!("{text}\n")),
+                _ => Ok(writeln!(std::io::stderr(), "error: {text}")?),
+            };
+        }
+        fields["result"] = result.into();
+        if self.has_printed_code.load(Ordering::Relaxed)
+            && let Some(members) = fields.as_object_mut()
+        {
+            members.remove("recovery_code");
+        }
+        let printed_byte_count = usize::from(self.has_begun_write.load(Ordering::Relaxed));
+        print_text(&format!("{fields}\n")[printed_byte_count..])
+    }
+}
+
+pub(super) fn print_warning(text: &str) {
+    let _ = writeln!(std::io::stderr(), "warning: {text}");
+}
+
+fn print_text(text: &str) -> anyhow::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    (stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()))
+        .context("cannot write to standard output")
+}
+
+/// Makes standard output durable if it is a file, which may then hold the only copy of a code.
+fn flush_output_file() -> anyhow::Result<()> {
+    let flush = || {
+        let file = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+        if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
+    };
+    flush().context("cannot flush standard output to its disk")
 }
 
 impl Report {
+    pub fn has_recovery_code(&self) -> bool {
+        self.fields.get("recovery_code").is_some()
+    }
+
     pub fn add_recovery_code(&mut self, label: &str, code: &RecoveryCode) {
         let code = code.expose_text();
         self.text += &format!("\n{label}: {}", *code);
@@ -65,7 +155,7 @@ fn describe_error(error: &anyhow::Error) -> (&'static str, Report) {
                     report.fields["retry_after_s"] = json!(retry_after_s);
                 }
                 ClientError::OutcomeUnknown { recovery_code: Some(code), .. } => {
-                    report.add_recovery_code("Recovery code if the write takes effect", code);
+                    report.add_recovery_code(TENTATIVE_CODE_LABEL, code);
                 }
                 _ => {}
             }

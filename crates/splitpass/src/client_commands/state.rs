@@ -1,21 +1,24 @@
-//! The state directory: `CLUSTER_ID/cluster.json` and one `CLUSTER_ID/ACCOUNT_ID.device` per account.
+//! The state directory: `CLUSTER_ID/cluster.json`, one `CLUSTER_ID/ACCOUNT_ID.device` per account,
+//! and the client's backups of recovery codes.
 //!
-//! Its contents can be obtained again, so a file that cannot be read or written is only a warning.
+//! A file that cannot be read or written is only a warning. A recovery code that cannot be saved is
+//! printed before its write is sent, and the other contents can be obtained again.
 
-use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
-use splitpass_client::{Cluster, DeviceState, Username};
+use splitpass_client::{
+    Cluster, DeviceState, FileStorage, PlatformFuture, RecoveryCode, Storage, StorageError,
+    Username,
+};
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::cluster::ClusterDocument;
 
-const CLUSTER_FILE_NAME: &str = "cluster.json";
+use super::output::{Output, print_warning};
 
 /// One cluster's subdirectory.
 pub(super) struct StateDirectory {
-    path: PathBuf,
+    files: FileStorage,
     /// The pinned `cluster.json` with the updates that earlier commands have saved.
     cluster: Arc<Cluster>,
 }
@@ -23,21 +26,23 @@ pub(super) struct StateDirectory {
 /// One account's state, which is saved when it is dropped.
 pub(super) struct DeviceFile {
     pub state: DeviceState,
-    path: PathBuf,
+    files: FileStorage,
+    key: String,
     initial_bytes: Zeroizing<Vec<u8>>,
 }
 
+struct CodeStorage {
+    files: FileStorage,
+    output: Arc<Output>,
+}
+
 impl StateDirectory {
-    pub fn locate(root: Option<PathBuf>, pinned: Cluster) -> anyhow::Result<Self> {
-        let get_default =
-            || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("splitpass"));
-        let root =
-            root.or_else(get_default).context("there is no home directory; use --state-dir")?;
-        let path = root.join(pinned.get_id().to_string());
-        let updated = load_file(&path.join(CLUSTER_FILE_NAME), |bytes| {
+    pub fn locate(root: Option<PathBuf>, pinned: Cluster) -> Self {
+        let files = root.map(FileStorage::new).unwrap_or_default();
+        let updated = load_file(&files, &build_cluster_key(&pinned), |bytes| {
             Ok(pinned.merge(&ClusterDocument::from_json(std::str::from_utf8(bytes)?)?)?)
         });
-        Ok(Self { path, cluster: Arc::new(updated.flatten().unwrap_or(pinned)) })
+        Self { files, cluster: Arc::new(updated.flatten().unwrap_or(pinned)) }
     }
 
     pub fn get_cluster(&self) -> Arc<Cluster> {
@@ -48,15 +53,22 @@ impl StateDirectory {
     pub fn save_cluster(&self, cluster: &Cluster) {
         if cluster.get_digest() != self.cluster.get_digest() {
             let text = cluster.get_document().to_json();
-            save_file(&self.path.join(CLUSTER_FILE_NAME), text.as_bytes());
+            save_file(&self.files, &build_cluster_key(cluster), text.as_bytes());
         }
     }
 
     pub fn open_device(&self, username: &str) -> anyhow::Result<DeviceFile> {
-        let account = Username::parse(username)?.derive_account(self.cluster.get_id());
-        let path = self.path.join(format!("{account}.device"));
-        let state = load_file(&path, |bytes| Ok(DeviceState::decode(bytes)?)).unwrap_or_default();
-        Ok(DeviceFile { initial_bytes: state.encode(), state, path })
+        let (files, cluster_id) = (self.files.clone(), self.cluster.get_id());
+        let account = Username::parse(username)?.derive_account(cluster_id);
+        let key = format!("{cluster_id}/{account}.device");
+        let state =
+            load_file(&files, &key, |bytes| Ok(DeviceState::decode(bytes)?)).unwrap_or_default();
+        Ok(DeviceFile { initial_bytes: state.encode(), state, files, key })
+    }
+
+    /// Returns the client's storage, which prints to `output` a recovery code that it cannot save.
+    pub fn create_code_storage(&self, output: Arc<Output>) -> Arc<dyn Storage> {
+        Arc::new(CodeStorage { files: self.files.clone(), output })
     }
 }
 
@@ -64,30 +76,50 @@ impl Drop for DeviceFile {
     fn drop(&mut self) {
         let bytes = self.state.encode();
         if bytes != self.initial_bytes {
-            save_file(&self.path, &bytes);
+            save_file(&self.files, &self.key, &bytes);
         }
     }
 }
 
-fn load_file<T>(path: &Path, parse: impl FnOnce(&[u8]) -> anyhow::Result<T>) -> Option<T> {
-    let result = match std::fs::read(path) {
-        Ok(bytes) => parse(&Zeroizing::new(bytes)),
-        Err(error) if error.kind() == ErrorKind::NotFound => return None,
-        Err(error) => Err(error.into()),
-    };
-    result.inspect_err(|error| eprintln!("warning: ignoring {}: {error:#}", path.display())).ok()
+impl Storage for CodeStorage {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        self.files.load_item(key)
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        self.files.save_item(key, value)
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        self.files.remove_item(key)
+    }
+
+    fn show_unsaved_code(
+        &self,
+        code: &RecoveryCode,
+        error: StorageError,
+    ) -> Result<(), StorageError> {
+        (self.output.print_code_before_write(code))
+            .map_err(|output_error| StorageError(format!("{error}; {output_error:#}")))
+    }
 }
 
-/// Replaces the file atomically. Only its owner can read it.
-fn save_file(path: &Path, bytes: &[u8]) {
-    let save = || {
-        let directory = path.parent().context("the path has no parent")?;
-        std::fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(bytes)?;
-        anyhow::Ok(file.persist(path)?)
-    };
-    if let Err(error) = save() {
-        eprintln!("warning: cannot save {}: {error:#}", path.display());
+fn build_cluster_key(cluster: &Cluster) -> String {
+    format!("{}/cluster.json", cluster.get_id())
+}
+
+fn load_file<T>(
+    files: &FileStorage,
+    key: &str,
+    parse: impl FnOnce(&[u8]) -> anyhow::Result<T>,
+) -> Option<T> {
+    let load = || files.read_file(key)?.map(|bytes| parse(&Zeroizing::new(bytes))).transpose();
+    let warn = |error: &_| print_warning(&format!("ignoring {key} in --state-dir: {error:#}"));
+    load().inspect_err(warn).ok()?
+}
+
+fn save_file(files: &FileStorage, key: &str, bytes: &[u8]) {
+    if let Err(error) = files.write_file(key, bytes) {
+        print_warning(&format!("cannot save a file in --state-dir: {error}"));
     }
 }

@@ -79,7 +79,8 @@ async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
         );
     }
     let config = ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::default() };
-    let client = create_client(Arc::clone(&cluster), config);
+    // The cluster is temporary, so its recovery code needs no backup.
+    let client = create_client(Arc::clone(&cluster), config).with_storage(None);
 
     println!("2. {USERNAME} registers with {PASSWORD:?}. No operator sees the password.");
     let receipt = client.register(USERNAME, PASSWORD, Default::default()).await?;

@@ -100,6 +100,10 @@ pub(super) async fn prove_password(
 }
 
 impl Proof {
+    pub fn get_export_key(&self) -> SymmetricKey {
+        self.envelope.get_export_key()
+    }
+
     /// Returns `None` if the credential's author wrapped no key under its export key.
     pub fn unwrap_device_key(&self) -> Option<SigningKey> {
         let export_key = self.envelope.get_export_key();
