@@ -34,7 +34,7 @@ export abstract class BaseClient {
   /** @internal */
   protected constructor(runtime: Runtime, storage: DeviceStorage) {
     this.#runtime = runtime;
-    this.#storage = storage;
+    this.#storage = runtime.host.storage = storage;
   }
 
   /** @internal */
@@ -65,7 +65,7 @@ export abstract class BaseClient {
     }
   }
 
-  /** Registers a free username. */
+  /** Registers a free username. Until `confirmRecoveryCode`, a repetition returns the same code. */
   register(
     username: string,
     password: string,
@@ -82,9 +82,9 @@ export abstract class BaseClient {
   }
 
   /** Logs in through the first three operators that agree. */
-  login(username: string, password: string, options?: LoginOptions): Promise<Session> {
+  async login(username: string, password: string, options?: LoginOptions): Promise<Session> {
     const challenge = options?.challenge;
-    return this.#runOperation(username, options, (device) =>
+    const session = await this.#runOperation<Session>(username, options, (device) =>
       this.#runtime.core.login(
         device,
         username,
@@ -95,6 +95,8 @@ export abstract class BaseClient {
         challenge && checkText("challenge.publicKey", challenge.publicKey),
       ),
     );
+    // An application that serializes the session must not send the code with it.
+    return Object.defineProperty(session, "recoveryCode", { enumerable: false });
   }
 
   /** Replaces the password. The recovery code stays valid. */
@@ -114,7 +116,7 @@ export abstract class BaseClient {
     );
   }
 
-  /** Sets a new password and a new recovery code. */
+  /** Sets a new password and a new recovery code. It can be repeated as `register` can. */
   reset(
     username: string,
     recoveryCode: string,
@@ -129,6 +131,15 @@ export abstract class BaseClient {
         checkText("newPassword", newPassword),
       ),
     );
+  }
+
+  /**
+   * Removes the device's backup of the recovery code that a call has returned for `username`. Call
+   * it when the user has saved the code. Until then, `login` returns the code too; the first login
+   * after ten minutes does so for the last time.
+   */
+  confirmRecoveryCode(username: string): Promise<void> {
+    return this.#runOperation(username, {}, () => this.#runtime.core.confirmRecoveryCode(username));
   }
 
   /**

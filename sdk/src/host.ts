@@ -1,7 +1,7 @@
 // The services that the WebAssembly core imports: see `crates/splitpass-wasm/src/platform.rs`.
 
 import { SplitpassError } from "./error.js";
-import type { OperatorReply } from "./types.js";
+import type { DeviceStorage, OperatorReply } from "./types.js";
 import type { WorkerPool } from "./worker-pool.js";
 
 /** One operation's route to one node. */
@@ -81,6 +81,31 @@ export class Host {
         throw Object.assign(new Error(message), { isNotSent: error instanceof ConnectError });
       }
     });
+  }
+
+  /** Holds the backups of recovery codes. A verifier has none. */
+  storage?: DeviceStorage;
+
+  loadItem(key: string): Promise<Uint8Array | undefined> {
+    return this.#useStorage(async (storage) => {
+      const value = await storage.get(key);
+      return value?.length ? Uint8Array.from(value) : undefined;
+    });
+  }
+
+  saveItem(key: string, value: Uint8Array): Promise<void> {
+    return this.#useStorage((storage) => storage.set(key, value));
+  }
+
+  removeItem(key: string): Promise<void> {
+    return this.#useStorage((storage) =>
+      storage.delete ? storage.delete(key) : storage.set(key, new Uint8Array()),
+    );
+  }
+
+  async #useStorage<T>(use: (storage: DeviceStorage) => T | Promise<T>): Promise<T> {
+    if (!this.storage) throw new Error("the host has no storage");
+    return use(this.storage);
   }
 
   /** The latest failure of a worker. The core reports it only as an unusable Argon2 profile. */

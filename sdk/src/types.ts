@@ -28,15 +28,21 @@ export interface ClientOptions extends CommonOptions {
     /** Whether to reject commonly used passwords. Default: `true`. */
     rejectCommon?: boolean;
   };
-  /** Default: `localStorage` in a browser, and the command line's state directory in Node.js. */
+  /** Default: `localStorage` and IndexedDB, or in Node.js the command line's state directory. */
   storage?: DeviceStorage;
 }
 
-/** Holds device keys and updates to `cluster.json`. Both can be obtained again. */
+/**
+ * Holds device keys, updates to `cluster.json` and encrypted backups of new recovery codes.
+ * `register` and `reset` write nothing unless `set` succeeds. No other failure stops a call.
+ */
 export interface DeviceStorage {
   /** `key` has the form `HEX/NAME.EXTENSION`. */
   get(key: string): Uint8Array | undefined | Promise<Uint8Array | undefined>;
+  /** Completes when `value` is durable. */
   set(key: string, value: Uint8Array): void | Promise<void>;
+  /** Default: sets an empty value. */
+  delete?(key: string): void | Promise<void>;
 }
 
 export interface OperatorReply {
@@ -90,6 +96,11 @@ export interface Session {
   proof: string;
   /** The three operators that signed, in ascending order. */
   operators: number[];
+  /**
+   * The code of this device's registration or reset, if the user may not have it yet. Show it, and
+   * then call `confirmRecoveryCode`. Not enumerable.
+   */
+  recoveryCode?: string;
 }
 
 /** A write that three operators have stored. */
@@ -98,6 +109,6 @@ export interface WriteReceipt {
 }
 
 export interface RecoveryReceipt extends WriteReceipt {
-  /** Resets the password. Show it to the user once; nobody can retrieve it later. */
+  /** Resets the password. Show it to the user, and then call `confirmRecoveryCode`. */
   recoveryCode: string;
 }

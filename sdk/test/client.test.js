@@ -49,6 +49,24 @@ test("register, change, reset and delete", async () => {
   await expectCode("invalid_credentials", client.login("alice", PASSWORD));
 });
 
+test("a code is returned again until it is confirmed, and no write precedes its backup", async () => {
+  const items = new Map();
+  const storage = { get: (key) => items.get(key), set: (key, value) => void items.set(key, value) };
+  const device = await createClient({ storage });
+  const receipt = await device.register("olga", PASSWORD);
+  assert.deepEqual(await device.register("olga", PASSWORD), receipt);
+  const session = await device.login("olga", PASSWORD);
+  assert.equal(session.recoveryCode, receipt.recoveryCode);
+  assert.ok(!JSON.stringify(session).includes(receipt.recoveryCode));
+  await device.confirmRecoveryCode("olga");
+  await expectCode("conflict", device.register("olga", PASSWORD));
+
+  storage.set = () => Promise.reject(new Error("the quota is exceeded"));
+  const reset = (client) => client.reset("olga", receipt.recoveryCode, NEW_PASSWORD);
+  await expectCode("invalid_input", reset(device), /`storage`.*the quota is exceeded/);
+  assert.equal((await reset(client)).version, 2);
+});
+
 test("three operators approve a reset", async () => {
   await client.register("bob", PASSWORD);
   const { resetKey, recoveryCode } = client.requestReset("bob");

@@ -71,6 +71,9 @@ test("wrong guesses throttle a new device, but not the owner's after a reload", 
   assert.match(await logIn(guesser, "carol", PASSWORD), /^Too many wrong guesses/);
   await owner.reload();
   assert.equal(await logIn(owner, "carol", PASSWORD), LOGGED_IN);
+
+  const code = await owner.locator("#recovery-code").textContent();
+  assert.equal(await submitForm(guesser, "Log in", { "Recovery code": code }), LOGGED_IN);
 });
 
 test("a change revokes the old password and the other sessions", async () => {
@@ -125,6 +128,70 @@ test("logins continue with one operator paused and with two stopped, but not wit
   assert.match(await logInAgain(), /^Fewer than three operators answered/);
   await controlOperators(page, "Start", [2, 4, 5], 5);
   assert.equal(await logIn(page, "frank", PASSWORD), LOGGED_IN);
+});
+
+test("a tab cannot overwrite the note of a user who logged in in another tab", async () => {
+  const first = await signUp("ivan");
+  const second = await first.context().newPage();
+  await second.goto(demo.url);
+  await submitForm(second, "Log out");
+  assert.equal(await submitForm(first, "Save"), "The session has ended.");
+  assert.equal(await logIn(first, "ivan", PASSWORD), LOGGED_IN);
+
+  await second.getByRole("link", { name: "Create an account" }).click();
+  await submitForm(second, "Sign up", { Username: "judy", Password: PASSWORD });
+  assert.match(await submitForm(second, "Save", { "Private note": "Judy's" }), /^Saved/);
+  assert.match(await submitForm(first, "Save", { "Private note": "Ivan's" }), /was not saved/);
+  assert.equal(await first.locator("#recovery-code").textContent(), "");
+  assert.equal((await (await first.request.get(`${demo.url}/api/session`)).json()).note, "Judy's");
+});
+
+test("a recovery code leaves the page with its session", async () => {
+  const [page, other] = [await signUp("kate"), await signUp("leo")];
+  await submitForm(other, "Log out");
+  await logIn(other, "kate", PASSWORD);
+  await other.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  await submitForm(other, "Change password", fields);
+  assert.match(await submitForm(page, "Save"), /the session has ended/);
+  assert.equal(await page.locator("#recovery-code").textContent(), "");
+  assert.equal(await logIn(page, "leo", PASSWORD), LOGGED_IN);
+  assert.equal(await page.locator("#recovery-code").textContent(), "");
+});
+
+test("a page that closes during sign-up shows the code at each login until it is saved", async () => {
+  const closing = await openPage(browser, `${demo.url}/#sign-up`);
+  const page = await closing.context().newPage();
+  await closing.route("**/api/challenge", () => closing.close());
+  await assert.rejects(submitForm(closing, "Sign up", { Username: "mia", Password: PASSWORD }));
+  await page.goto(demo.url);
+  assert.equal(await logIn(page, "mia", PASSWORD), LOGGED_IN);
+  const code = await page.locator("#recovery-code").textContent();
+  assert.match(await submitForm(page, "I have saved it"), /no longer holds/);
+  await submitForm(page, "Log out");
+  assert.equal(await logIn(page, "mia", PASSWORD), LOGGED_IN);
+  assert.equal(await page.locator("#recovery-code").textContent(), "");
+
+  await submitForm(page, "Log out");
+  await page.getByRole("link", { name: "Forgot your password?" }).click();
+  const fields = { Username: "mia", "Recovery code": code, "New password": NEW_PASSWORD };
+  assert.match(await submitForm(page, "Reset password", fields), /^Your password is reset/);
+});
+
+test("the page shows no false state offline or without a quorum", async () => {
+  const page = await signUp("nina");
+  await page.context().setOffline(true);
+  assert.match(await submitForm(page, "Log out"), /^You are still logged in, because/);
+  await page.context().setOffline(false);
+  assert.match(await submitForm(page, "Save"), /^Saved/);
+
+  await controlOperators(page, "Stop", [1, 2, 3], 2);
+  await page.reload();
+  await page.getByRole("heading", { name: "Your session cannot be checked" }).waitFor();
+  assert.ok(await page.locator("#log-in").isHidden());
+  await controlOperators(page, "Start", [1, 2, 3], 5);
+  assert.equal(await submitForm(page, "Try again"), LOGGED_IN);
+  assert.deepEqual(page.errors, []);
 });
 
 test("a username and a note that contain HTML stay text", async () => {

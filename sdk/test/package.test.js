@@ -99,6 +99,55 @@ test("the guide's Vite production build reaches a verified login", async () => {
   assert.match(await signUpAndLogIn(pageUrl, "alice"), /^Logged in as [0-9a-f]{32}$/);
 });
 
+/** Opens the guide's page with the form filled in. */
+async function openForm(username) {
+  const page = await openPage(browser, pageUrl);
+  await page.getByLabel("Username").fill(username);
+  await page.getByLabel("Password").fill(PASSWORD);
+  return page;
+}
+
+async function expectWorkingCode(page, username) {
+  const code = await page.locator("code:not(:empty)").textContent();
+  const options = ["--cluster", "cluster/cluster.json", "--password-stdin", "--timeout", "60"];
+  runCommand(BINARY, ["reset", username, ...options], { cwd, env, input: `${code}\n${PASSWORD}` });
+}
+
+test("both submissions of a double click on Sign up show the account's code", async () => {
+  const page = await openForm("double");
+  const messages = page.evaluate(() => {
+    const texts = [];
+    return new Promise((resolve) => {
+      const status = document.querySelector("p");
+      const record = () => texts.push(status.textContent) === 2 && resolve(texts);
+      new MutationObserver(record).observe(status, { childList: true });
+    });
+  });
+  await page.getByRole("button", { name: "Sign up" }).dblclick();
+  assert.deepEqual(await messages, Array(2).fill("Save your recovery code."));
+  await expectWorkingCode(page, "double");
+});
+
+test("after a network cut during Sign up, a reloaded page gets the account's code", async () => {
+  const page = await openForm("offline");
+  const writeTag = 5;
+  const committed = new Promise((resolve) => {
+    void page.route(`http://localhost:${basePort + 20}/**`, async (route) => {
+      if (route.request().postDataBuffer()?.[1] !== writeTag) return route.continue();
+      // The write commits, but the page gets no reply.
+      resolve(await route.fetch().catch(() => undefined));
+    });
+  });
+  await page.getByRole("button", { name: "Sign up" }).click();
+  await committed;
+  await page.reload();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByLabel("Username").fill("offline");
+  await page.getByLabel("Password").fill(PASSWORD);
+  await page.getByRole("button", { name: "Sign up" }).click();
+  await expectWorkingCode(page, "offline");
+});
+
 test("the guide's page also works under Vite's development server", async () => {
   const config = { server: { proxy: { "^/(challenge|login)$": pageUrl } } };
   writeFileSync(join(cwd, "proxy.config.js"), `export default ${JSON.stringify(config)}`);

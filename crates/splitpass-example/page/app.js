@@ -1,79 +1,110 @@
-// With a bundler: import { Client } from "splitpass";
-import { Client } from "/splitpass/browser/index.js";
-import { callApi, callAuthenticatedApi, deleteSessionKey, saveSessionKey } from "/api.js";
+// With a bundler: import { Client, SplitpassError } from "splitpass";
+import { Client, SplitpassError } from "/splitpass/browser/index.js";
+import { ApiError, callApi, callAuthenticatedApi, deleteSessionKey, saveSessionKey } from "/api.js";
 
-const client = await Client.create({
-  ...(await callApi("GET", "/api/config")),
-  timeoutMs: 5000,
-  onReply: (reply) => notifySidePanel("reply", reply),
-});
-let account = null;
+let client;
+/** The session that this tab shows: `null` if there is none, `undefined` if that is unknown. */
+let account;
 let isBusy = false;
 
-async function logIn(username, password) {
+async function loadSession() {
+  try {
+    client ??= await Client.create({
+      ...(await callApi("GET", "/api/config")),
+      timeoutMs: 5000,
+      onReply: (reply) => notifySidePanel("reply", reply),
+    });
+    showAccount(await callApi("GET", "/api/session"));
+  } catch (error) {
+    showAccount(error.status === 401 ? null : undefined);
+    throw error;
+  }
+}
+
+async function logIn(username, password, options) {
   const startTime = performance.now();
   notifySidePanel("start");
   const challenge = await callApi("POST", "/api/challenge");
-  const { token, proof, sessionKey, operators } = await client.login(username, password, {
-    challenge,
-  });
+  const login = await client.login(username, password, { challenge, ...options });
+  const { token, proof, sessionKey, operators, recoveryCode } = login;
   const session = await callApi("POST", "/api/login", { json: { username, token, proof } });
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });
   await saveSessionKey(sessionKey);
   showAccount(session);
+  if (recoveryCode) showRecoveryCode(username, recoveryCode);
 }
 
-/** The write has taken effect even if the login fails, so both outcomes show its `message`. */
-async function logInAfterWrite(username, password, message) {
+/** The write has taken effect even if the login fails, so both outcomes show its `message` and code. */
+async function logInAfterWrite(username, password, { recoveryCode }, message) {
   try {
     await logIn(username, password);
     return message;
-  } catch (cause) {
+  } catch {
     history.replaceState(null, "", "/");
     showAccount(null);
-    throw new Error(`${message} Log in with the new password`, { cause });
+    throw new ApiError(`${message} Log in with the new password`);
+  } finally {
+    if (recoveryCode) showRecoveryCode(username, recoveryCode);
   }
 }
 
 /** Each form's action. It returns the message for its success. */
 const actions = {
-  async "log-in-form"({ username, password }) {
-    await logIn(username, password);
+  async "retry-form"() {
+    await loadSession();
+    return account ? "You are logged in." : "You are logged out.";
+  },
+  async "log-in-form"({ username, password, recoveryCode }) {
+    await logIn(username, password, { recoveryCode: recoveryCode || undefined });
     return "You are logged in.";
   },
   async "sign-up-form"({ username, newPassword }) {
-    showRecoveryCode(await client.register(username, newPassword));
-    return logInAfterWrite(username, newPassword, "Your account is created.");
+    const receipt = await client.register(username, newPassword);
+    return logInAfterWrite(username, newPassword, receipt, "Your account is created.");
   },
   async "reset-form"({ username, recoveryCode, newPassword }) {
-    showRecoveryCode(await client.reset(username, recoveryCode, newPassword));
+    const receipt = await client.reset(username, recoveryCode, newPassword);
     return logInAfterWrite(
       username,
       newPassword,
+      receipt,
       "Your password is reset. The previous recovery code no longer works.",
     );
   },
   async "change-form"({ username, password, newPassword }) {
-    await client.changePassword(username, password, newPassword);
+    const receipt = await client.changePassword(username, password, newPassword);
     return logInAfterWrite(
       username,
       newPassword,
+      receipt,
       "Your password is changed. All other sessions have ended.",
     );
   },
   async "note-form"({ note }) {
-    showAccount(await callAuthenticatedApi("PUT", "/api/note", note));
+    showAccount(await callAuthenticatedApi("PUT", "/api/note", account.subject, note));
     return "Saved. The application verified the request's MAC.";
   },
   async "log-out-form"() {
-    await Promise.all([callApi("DELETE", "/api/session"), deleteSessionKey()]);
-    showRecoveryCode({});
+    // Only the back end can end the session, because scripts cannot remove its cookie.
+    await callApi("DELETE", "/api/session").catch((error) => {
+      throw new ApiError(`you are still logged in, because ${error.message}`);
+    });
     showAccount(null);
+    await deleteSessionKey();
     return "You are logged out.";
+  },
+  async "recovery-form"({ username }) {
+    await client.confirmRecoveryCode(username);
+    showRecoveryCode();
+    return "This browser no longer holds your recovery code.";
   },
 };
 
 function describeError(error, form) {
+  if (!(error instanceof SplitpassError || error instanceof ApiError)) {
+    console.error(error);
+    return "This page has failed. Reload it and try again.";
+  }
   switch (error.code) {
     case "invalid_credentials":
       if (form.id === "sign-up-form") return "Sign-up is closed.";
@@ -83,6 +114,7 @@ function describeError(error, form) {
     case "unavailable":
       return "Fewer than three operators answered. Try again later.";
     case "outcome_unknown":
+      if (error.recoveryCode) return "The operators did not confirm. Submit this form again.";
       return "The operators did not confirm the new password. It may still take effect, so try it.";
     default:
       return `${error.message[0].toUpperCase()}${error.message.slice(1)}.`;
@@ -95,11 +127,19 @@ async function submitForm(form) {
   form.ariaBusy = "true";
   showMessages({});
   notifySidePanel("start");
+  const fields = Object.fromEntries(new FormData(form));
+  // Without a session, the next form may come from another user.
+  if (!account) showRecoveryCode();
   try {
-    showMessages({ status: await actions[form.id](Object.fromEntries(new FormData(form))) });
+    showMessages({ status: await actions[form.id](fields) });
   } catch (error) {
-    if (error.recoveryCode) showRecoveryCode(error);
     if (error.status === 401) showAccount(null);
+    // Another tab has replaced the session. A failure to load it shows the retry form.
+    if (error.status === 409) await loadSession().catch(() => {});
+    if (error.recoveryCode) showRecoveryCode(fields.username, error.recoveryCode);
+    if (error.code === "throttled" && form.id === "log-in-form") {
+      getElement("log-in-recovery").hidden = false;
+    }
     showMessages({ error: describeError(error, form) });
   } finally {
     isBusy = false;
@@ -108,8 +148,11 @@ async function submitForm(form) {
 }
 
 function showAccount(session) {
+  if (!session || session.subject !== account?.subject) showRecoveryCode();
   account = session;
-  for (const input of document.querySelectorAll("[type=password], #reset-code")) input.value = "";
+  getElement("log-in-recovery").hidden = true;
+  const secretInputs = document.querySelectorAll("[type=password], [name=recoveryCode]");
+  for (const input of secretInputs) input.value = "";
   getElement("account-name").textContent = getElement("change-username").value =
     session?.username ?? "";
   getElement("account-subject").textContent = session?.subject ?? "";
@@ -121,13 +164,14 @@ function showAccount(session) {
 
 function showSection() {
   const requestedId = ["sign-up", "reset"].find((id) => location.hash === `#${id}`) ?? "log-in";
-  const section = getElement(account ? "account" : requestedId);
+  const section = getElement(account ? "account" : account === null ? requestedId : "retry");
   if (!section.hidden) return;
   for (const other of document.querySelectorAll("main > section")) other.hidden = other !== section;
-  section.querySelector(account ? "h2" : "input").focus();
+  section.querySelector(account === null ? "input" : "h2").focus();
 }
 
-function showRecoveryCode({ recoveryCode = "" }) {
+function showRecoveryCode(username = "", recoveryCode = "") {
+  getElement("recovery-username").value = username;
   getElement("recovery-code").textContent = recoveryCode;
   getElement("recovery").hidden = !recoveryCode;
 }
@@ -161,9 +205,4 @@ addEventListener("hashchange", () => {
   showSection();
 });
 
-try {
-  showAccount(await callApi("GET", "/api/session"));
-} catch (error) {
-  showAccount(null);
-  showMessages({ error: describeError(error) });
-}
+await loadSession().catch((error) => showMessages({ error: describeError(error) }));

@@ -62,8 +62,8 @@ pub async fn log_out(
     (cookies.remove(COOKIE_NAME), Json(()))
 }
 
-/// Needs `X-Counter`, and `X-Mac`: HMAC-SHA-256 of the method, path, counter and body. A stolen
-/// cookie is not enough, because the session key never leaves the browser.
+/// Needs `X-Subject`, `X-Counter`, and `X-Mac`: HMAC-SHA-256 of the method, path, subject, counter
+/// and body. A stolen cookie is not enough, because the session key never leaves the browser.
 pub async fn save_note(
     State(application): State<Arc<Application>>,
     cookies: CookieJar,
@@ -77,16 +77,21 @@ pub async fn save_note(
     let mac = get_header("x-mac").and_then(|text| hex::decode(text).ok());
     let (counter, mac) =
         counter.zip(mac).ok_or_else(|| build_error("X-Counter or X-Mac is missing"))?;
+    let subject = session.login.get_subject();
+    if get_header("x-subject") != Some(&subject.to_string()) {
+        let reason = "the note was not saved, because another user has logged in in this browser";
+        return Err(ApiError(StatusCode::CONFLICT, reason.to_owned()));
+    }
     Hmac::<Sha256>::new_from_slice(session.login.session_key.expose_secret())
         .expect("HMAC accepts a key of any length")
-        .chain_update(format!("PUT /api/note\n{counter}\n{note}"))
+        .chain_update(format!("PUT /api/note\n{subject}\n{counter}\n{note}"))
         .verify_slice(&mac)
         .map_err(|_| build_error("X-Mac does not match the session key"))?;
     if session.last_counter.fetch_max(counter, Ordering::Relaxed) >= counter {
         return Err(build_error("X-Counter is not higher than the previous request's"));
     }
 
-    let (mut notes, subject) = (application.notes.lock(), session.login.get_subject());
+    let mut notes = application.notes.lock();
     if notes.len() >= MAX_ENTRY_COUNT && !notes.contains_key(&subject) {
         return Err(ApiError(StatusCode::INSUFFICIENT_STORAGE, "no room for a note".to_owned()));
     }

@@ -188,6 +188,7 @@ impl Core {
                 ("sessionKey", export_key(&session.session_key)),
                 ("token", export_json(serde_json::to_string(&session.encode_token()))),
                 ("proof", session.compute_proof().to_string().into()),
+                ("recoveryCode", export_recovery_code(session.recovery_code.as_ref())),
                 ("operators", operators.iter().collect::<Array>().into()),
             ]))
         }))
@@ -230,6 +231,16 @@ impl Core {
                     .reset(&username, &code, &password, WriteOptions { device: Some(device) })
                     .await?,
             ))
+        })
+    }
+
+    /// Starts [`Client::confirm_recovery_code`].
+    #[wasm_bindgen(js_name = confirmRecoveryCode)]
+    pub fn confirm_recovery_code(&self, username: String) -> Operation {
+        let client = self.client.clone();
+        Operation::start(&self.platform, &[], async move |_| {
+            client.confirm_recovery_code(&username).await?;
+            Ok(JsValue::UNDEFINED)
         })
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use js_sys::{Promise, Uint8Array};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
-use splitpass_protocol::client::{Channel, ChannelError, Platform, PlatformFuture};
+use splitpass_protocol::client::{
+    Channel, ChannelError, Platform, PlatformFuture, Storage, StorageError,
+};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
 use splitpass_protocol::message::{MAX_REPLY_BYTES, REQUEST_PATH};
 use splitpass_protocol::{OperatorIndex, Timestamp};
@@ -29,6 +31,12 @@ extern "C" {
     fn post_request(this: &Host, target: &JsValue, body: Uint8Array) -> Task;
     #[wasm_bindgen(method)]
     fn stretch(this: &Host, bytes: Uint8Array, memory_kib: u32, passes: u32, lanes: u32) -> Task;
+    #[wasm_bindgen(method, js_name = loadItem)]
+    fn load(this: &Host, key: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = saveItem)]
+    fn save(this: &Host, key: &str, value: Uint8Array) -> Promise;
+    #[wasm_bindgen(method, js_name = removeItem)]
+    fn remove(this: &Host, key: &str) -> Promise;
 
     type Task;
     #[wasm_bindgen(method, getter)]
@@ -42,6 +50,8 @@ extern "C" {
     #[wasm_bindgen(method, getter, js_name = isNotSent)]
     fn is_not_sent(this: &TransportError) -> bool;
 
+    #[wasm_bindgen(js_name = String)]
+    fn describe_exception(error: &JsValue) -> String;
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn get_monotonic_ms() -> f64;
     #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
@@ -128,6 +138,24 @@ impl Platform for WebPlatform {
         ]);
         Box::new(WebChannel { platform: self.clone(), target })
     }
+
+    fn create_storage(&self) -> Option<Arc<dyn Storage>> {
+        Some(Arc::new(self.host.clone()))
+    }
+}
+
+impl Storage for Host {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        wait_for_storage(self.load(key), |value| value.dyn_ref().map(Uint8Array::to_vec))
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        wait_for_storage(self.save(key, value[..].into()), drop)
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        wait_for_storage(self.remove(key), drop)
+    }
 }
 
 impl Channel for WebChannel {
@@ -151,6 +179,16 @@ impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.cancel();
     }
+}
+
+fn wait_for_storage<T: 'static>(
+    promise: Promise,
+    convert: fn(JsValue) -> T,
+) -> PlatformFuture<Result<T, StorageError>> {
+    let result = JsFuture::from(promise);
+    Box::pin(async move {
+        result.await.map(convert).map_err(|error| StorageError(describe_exception(&error)))
+    })
 }
 
 fn run_task(task: Task) -> impl Future<Output = Result<JsValue, JsValue>> {

@@ -2,6 +2,7 @@ import { BaseClient } from "../client.js";
 import { createFetchTransport } from "../fetch-transport.js";
 import type { Environment } from "../runtime.js";
 import type { ClientOptions } from "../types.js";
+import { createBrowserStorage } from "./storage.js";
 
 export * from "../error.js";
 export type * from "../types.js";
@@ -39,16 +40,7 @@ const environment: Environment = {
 
   transport: createFetchTransport(({ address, path }) => new URL(`https://${address}${path}`)),
 
-  createStorage: () => ({
-    get(key) {
-      const text = localStorage.getItem(`splitpass/${key}`);
-      return text === null ? undefined : Uint8Array.from(text, (unit) => unit.charCodeAt(0));
-    },
-    set(key, value) {
-      const text = Array.from(value, (byte) => String.fromCharCode(byte)).join("");
-      localStorage.setItem(`splitpass/${key}`, text);
-    },
-  }),
+  createStorage: createBrowserStorage,
 };
 
 export class Client extends BaseClient {

@@ -1,4 +1,4 @@
-import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
+import { mkdir, open, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join } from "node:path";
 
@@ -19,9 +19,13 @@ export function createFileStorage(directory: string = getStateDirectory()): Devi
       const path = join(directory, key);
       const temporaryPath = `${path}.${crypto.randomUUID()}`;
       await mkdir(dirname(path), { recursive: true });
-      await writeFile(temporaryPath, value, { mode: 0o600 });
+      await writeFile(temporaryPath, value, { mode: 0o600, flush: true });
       await rename(temporaryPath, path);
+      if (process.platform === "win32") return;
+      const parent = await open(dirname(path));
+      await parent.sync().finally(() => parent.close());
     },
+    delete: (key) => rm(join(directory, key), { force: true }),
   };
 }
 

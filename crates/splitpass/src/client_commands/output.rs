@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
@@ -37,12 +38,12 @@ const TENTATIVE_CODE_LABEL: &str = "Recovery code if the write takes effect";
 pub(super) struct Output {
     is_json: bool,
     has_begun_write: AtomicBool,
-    has_printed_code: AtomicBool,
+    printed_code: OnceLock<RecoveryCode>,
 }
 
 impl Output {
     pub fn new(is_json: bool) -> Self {
-        Self { is_json, has_begun_write: false.into(), has_printed_code: false.into() }
+        Self { is_json, has_begun_write: false.into(), printed_code: OnceLock::new() }
     }
 
     /// Prints the start of a write's output, so that a command without an output changes nothing.
@@ -54,7 +55,7 @@ impl Output {
 
     /// Prints `code` once, after [`Self::begin_write`].
     pub fn print_code_before_write(&self, code: &RecoveryCode) -> anyhow::Result<()> {
-        if self.has_printed_code.swap(true, Ordering::Relaxed) {
+        if self.printed_code.set(code.clone()).is_err() {
             return Ok(());
         }
         let code = code.expose_text();
@@ -72,16 +73,14 @@ impl Output {
             Err(error) => describe_error(&error),
         };
         let has_code = report.has_recovery_code();
-        let summary = if result == "ok" { "" } else { report.text.lines().next().unwrap_or("") };
-        let summary = summary.to_owned();
         let printed = self.print_report(result, report);
         if let Err(error) =
             printed.and_then(|()| if has_code { flush_output_file() } else { Ok(()) })
         {
-            let advice =
-                if has_code { "Repeat the command to get the recovery code." } else { &summary };
-            let _ =
-                writeln!(std::io::stderr(), "error: {error:#}. The result is {result}. {advice}");
+            let _ = writeln!(std::io::stderr(), "error: {error:#}; the result was {result}");
+            if has_code {
+                print_warning("repeat the command to get the recovery code");
+            }
             if result == "ok" {
                 // `invalid_input` promises that nothing was written.
                 let has_written = self.has_begun_write.load(Ordering::Relaxed);
@@ -104,7 +103,8 @@ impl Output {
             };
         }
         fields["result"] = result.into();
-        if self.has_printed_code.load(Ordering::Relaxed)
+        if let Some(code) = self.printed_code.get()
+            && fields["recovery_code"] == *code.expose_text()
             && let Some(members) = fields.as_object_mut()
         {
             members.remove("recovery_code");

@@ -18,6 +18,7 @@ mod peer_port;
 mod prompt;
 mod raw_http;
 mod recovery;
+mod recovery_codes;
 mod resharding;
 mod rotation;
 mod runbook;

@@ -8,6 +8,7 @@ mod liars;
 mod lifecycle;
 mod login;
 mod precedence;
+mod recovery_codes;
 mod sealing;
 mod shedding;
 mod verifier;
