@@ -1,7 +1,31 @@
 # The size of the npm package
 
-The goal is an archive of at most 200 KB. The first version had 373 KB; it now has 197 KB, and a test fails above 200,000 bytes. The
-margin is small: the last section lists what to do when the client grows.
+A test fails if the archive exceeds 320,000 bytes. The first section describes today's build. The others describe how release 0.1.0
+got from 373 KB to 197 KB under a limit of 200 KB.
+
+## Back to stable Rust
+
+The 200 KB limit cost a compiler fixed at one version, `RUSTC_BOOTSTRAP`, a rebuilt standard library, LLVM options, and a JSON
+deserializer of our own that read the root of trust. All of these are gone. What stays is stable: SIMD, `sha2`'s compact back end, the
+512 KiB stack, the options of `wasm-opt`, and the engine's NFC.
+
+| Step, Rust 1.95 | Archive |
+|---|---|
+| Release 0.1.0 | 197 KB |
+| Stable flags, `serde_json` and `serde_path_to_error`, changed together | 282,577 |
+| Licence texts and third-party notices, with some client changes | 291,973 |
+| More client changes; tokens parsed without path tracking | 295,964 |
+
+| Tried on the last row, one at a time | Archive | Kept |
+|---|---|---|
+| No `serde_path_to_error` | 286,794 | No. A page passes `cluster.json` as an object, so a line and column would point nowhere. |
+| Parsing into `serde_json::Value` first, in the hope of smaller visitors | 295,300 | No. It loses line numbers and the refusal of duplicate keys. |
+
+Measured on the gzipped module: the 512 KiB stack saves about 1.2 KB, and the options of `wasm-opt` save 4.6 KB over a plain `-Oz`.
+`--converge` and `--gufa` would each save another 0.6 KB, and are not in use.
+
+`serde_json` reports a sixth element of a five-element array as "trailing characters". `json::from_str` therefore checks the syntax
+first, and then names that error by its path.
 
 ## Where the bytes were
 
@@ -57,7 +81,7 @@ as a medial one, which gave `ΝΙΚΟΣ` and `Νικος` two accounts, and it r
 
 ## JSON
 
-`json/engine.rs` is a Serde deserializer over `JSON.parse`, so the types and their validation stay the native ones. It calls one visitor
+`json/engine.rs` (commit 8cd5739) was a Serde deserializer over `JSON.parse`, so the types and their validation stay the native ones. It calls one visitor
 method per type, which lets the linker drop the others, and needs no floating-point tables. It cannot misread the root of trust unnoticed:
 `cluster_id` is the hash of the parsed genesis, and updates are signed in their parsed form. `serde-wasm-bindgen` was not tried, because
 it looks up only known fields, which defeats `deny_unknown_fields`.
@@ -100,4 +124,5 @@ messages, so the build uses `shallow`.
 ## When the client grows
 
 - Ordering functions by the similarity of their bytes gave 178,064 against 183,616. It needs a build step of our own, so it is not in use.
+- The list of common passwords is about 11 KB, and the standard library's sorts about 7 KB.
 - `parking_lot` is about 1.8 KB, and the client's `Exchange` is instantiated for several tag types (4.7 KB in all).

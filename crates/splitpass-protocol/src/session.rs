@@ -7,7 +7,7 @@ use splitpass_crypto::{Digest, Element, Signature, SymmetricKey};
 
 use crate::encoding::encode_with_domain;
 use crate::statement::{Certified, OperatorSignature, SessionClaims};
-use crate::{OperatorIndex, THRESHOLD, json};
+use crate::{OperatorIndex, THRESHOLD};
 
 /// The longest accepted [`Token::payload`] or [`TokenSignature::protected`].
 const MAX_SEGMENT_BYTES: usize = 4096;
@@ -76,7 +76,9 @@ impl Token {
     /// Reverses [`Self::encode`], and rejects every other encoding. It verifies no signature.
     pub fn decode(&self) -> Result<Certified<SessionClaims>, MalformedToken> {
         let statement = decode_segment(&self.payload)
-            .and_then(|bytes| json::from_str::<SessionClaims>(str::from_utf8(&bytes).ok()?).ok())
+            .and_then(|bytes| {
+                serde_json::from_str::<SessionClaims>(str::from_utf8(&bytes).ok()?).ok()
+            })
             .filter(|claims| claims.encode_payload() == self.payload)
             .ok_or(MalformedToken("payload"))?;
         let [first, second, third] = self.signatures.each_ref().map(TokenSignature::decode);

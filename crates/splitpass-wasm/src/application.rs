@@ -138,7 +138,7 @@ fn parse_private_key(text: String) -> Result<ExchangeKey, Error> {
 }
 
 fn parse_token(json: &str) -> Result<Token, Error> {
-    splitpass_protocol::json::from_str(json).map_err(|_| build_rejection("the token is malformed"))
+    serde_json::from_str(json).map_err(|_| build_rejection("the token is malformed"))
 }
 
 fn build_rejection(reason: impl std::fmt::Display) -> Error {
