@@ -45,3 +45,8 @@ entry from before the password was set and no owner's entry from after. That nee
 
 The tests of the bound asserted exactly 20 guesses for a stolen device key. They now assert exactly 18, and
 `guesses_across_resets_stop_at_the_bound` reaches exactly 20.
+
+## Does the simulator find them?
+
+With the first two fixes removed, 35 of 200 random scenarios violate availability: 23 by a reset and 12 by a change.
+Without the held entry, and without both checks of key epochs, the matching timed attack fails in all 12 of its seeds.

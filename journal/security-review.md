@@ -111,7 +111,7 @@ from the code.
 | 19 | The checker | Correct logins that time out while three operators are down excuse a later lockout, which reservations must prevent. The model's test fails. | Fixed: the simulator records when an operator is certainly stopped. Test: `logins_that_fewer_than_three_operators_answer_cause_no_lockout` |
 | 20 | One operator | 27,900 nodes in descending order made each verification of `cluster.json` take 468 ms, against 43 ms in ascending order | Fixed: at most 4,096 nodes. Not timed again. |
 | 21 | Anyone near a node | Deriving a fake share takes 1.4 us longer than decrypting a real one with AWS-LC, and free reservations do either. Measured. | Narrowed by padding, as finding 27 says: see [fake-credential-timing.md](fake-credential-timing.md) |
-| 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | A start that would renew an entry validates its `KE1` first. Test: `overlapping_starts_with_an_invalid_ke1_record_nothing`. |
+| 22 | Anyone | A start is now recorded before `KE1` is validated. Two overlapping starts with one invalid `KE1` leave an entry, and an invalid key share renews one. | A start that would renew an entry validates its `KE1` first. Test: `start_with_an_invalid_key_share_renews_no_entry`. |
 
 ### The guess limit and the client's reactions
 

@@ -10,7 +10,7 @@ use splitpass_protocol::message::{
 use splitpass_protocol::statement::Statement;
 use splitpass_sim::guesser::Verdict;
 
-use super::{ALL, CONTEXT_LIFETIME, Fixture, PASSWORD, SECOND, USERNAME};
+use super::{ALL, CONTEXT_LIFETIME, Fixture, PASSWORD, SECOND, USERNAME, WINDOW};
 
 const CHANGE: WriteIntent = WriteIntent { kind: WriteKind::Change, value_digest: Digest([1; 32]) };
 
@@ -175,13 +175,16 @@ fn operators_shed_the_same_starts() {
 }
 
 #[test]
-fn overlapping_starts_with_an_invalid_ke1_record_nothing() {
+fn start_with_an_invalid_key_share_renews_no_entry() {
     let fixture = Fixture::new(17);
-    let mut request = fixture.prepare_guess(PASSWORD).request;
-    request.ke1.0[64..].fill(0);
-    let (node, request) = (fixture.simulation.get_node(ALL[0].into()), Request::Start(request));
-    let replies =
-        fixture.block_on(join_all([(); 2].map(|()| node.handle_request(request.clone()))));
-    assert!(replies.iter().all(|reply| matches!(reply.result, Err(Refusal::InvalidRequest(_)))));
+    let mut guess = fixture.prepare_guess("wrong");
+    fixture.block_on(guess.request_evaluations(&ALL));
+    fixture.sleep(WINDOW);
+    guess.request.timestamp = guess.request.timestamp + WINDOW;
+    guess.request.ke1.0[64..].fill(0);
+    for result in fixture.block_on(guess.request_evaluations(&ALL)) {
+        assert!(result.is_err_and(|error| error.to_string().contains("key share")));
+    }
+    fixture.sleep(4 * CONTEXT_LIFETIME);
     assert_eq!(fixture.count_attempts(), [0; 5]);
 }
