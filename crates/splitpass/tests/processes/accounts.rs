@@ -135,7 +135,9 @@ fn subset_rotation_with_successful_logins_stays_within_the_guess_bound() {
             result => assert_eq!(result, "throttled"),
         }
     }
-    assert_eq!((guess_count, success_count), (5 * GUESS_LIMIT / 3, 5 * GUESS_LIMIT / 3));
+    // The last entry is held for a newly set password.
+    let bound = 5 * (GUESS_LIMIT - 1) / 3;
+    assert_eq!((guess_count, success_count), (bound, bound));
 }
 
 #[test]
