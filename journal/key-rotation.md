@@ -67,3 +67,13 @@ to the nodes, would overwrite a newer HPKE key. Commands compare the keys with t
 
 `rcgen::KeyPair::generate` was assumed to give P-256. It gave P-384, which took 37% of the load generator's
 CPU time until the algorithm was named explicitly.
+
+## Transport keys
+
+Requests are sealed to a key that retirement must erase, so it cannot be the HPKE key for shares. The options were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Upgrade by a rotation | It makes every account refresh its credential. |
+| A random key for each existing epoch | A new format of key files and backups, and a copy to every node before the key may be published. |
+| Derive it from the seed of the epoch's 3DH key (chosen) | Both have the same holders and lifetime. The upgrade is one signed update. |

@@ -18,7 +18,7 @@ use crate::authority::Authority;
 use crate::directory::{CLUSTER_FILE, KEY_FILE, TEMPLATE_FILE, write_authority};
 use crate::files::{
     Access, FORMAT_VERSION, create_empty_directory, create_file, encode_json, parse_file,
-    read_cluster, read_json, write_cluster, write_file,
+    read_cluster, read_json, read_json_with_keys, write_cluster, write_file,
 };
 use crate::{BackupPassphrase, OperatorDirectory, Proposal};
 
@@ -62,7 +62,7 @@ pub fn generate_keys(
     let rng = &mut rand::rng();
     let (epoch_keys, authority) = (EpochKeys::generate(rng), Authority::generate()?);
     let entry = EntryFile {
-        format_version: FORMAT_VERSION,
+        format_version: ClusterDocument::FORMAT_VERSION,
         operator,
         keys: epoch_keys.build_public_keys(authority.root.clone()),
         nodes,
@@ -82,7 +82,7 @@ pub fn assemble_cluster(entry_paths: &[PathBuf], settings: Settings) -> Result<C
     settings.validate()?;
     let mut entries = BTreeMap::new();
     for path in entry_paths {
-        let file: EntryFile = read_json(path)?;
+        let file: EntryFile = read_json_with_keys(path)?;
         let operator = file.operator;
         let duplicate = entries.insert(operator, file.into_entry(settings.partition_count));
         ensure!(duplicate.is_none(), "{}: a second entry of operator {operator}", path.display());
@@ -166,7 +166,7 @@ pub fn rejoin_cluster(
 
 /// Returns the fingerprint of the entry file `path`, which its owner confirms to the others.
 pub fn read_fingerprint(path: &Path) -> Result<Digest> {
-    read_json(path).map(|file: EntryFile| compute_fingerprint(&file.keys, &file.nodes))
+    read_json_with_keys(path).map(|file: EntryFile| compute_fingerprint(&file.keys, &file.nodes))
 }
 
 pub(crate) fn compute_fingerprint(keys: &PublicKeys, nodes: &[NodeAddress]) -> Digest {
@@ -203,8 +203,8 @@ impl<'a> PendingDirectory<'a> {
     fn validate_entry(&self, cluster: &Cluster) -> Result<()> {
         let operator = self.keys.get_operator();
         let path = get_entry_path(self.path, operator);
-        let expected =
-            read_json::<EntryFile>(&path)?.into_entry(cluster.get_settings().partition_count);
+        let expected = read_json_with_keys::<EntryFile>(&path)?
+            .into_entry(cluster.get_settings().partition_count);
         let actual = cluster.get_operator(operator);
         ensure!(
             *actual.get_current_keys() == expected.keys

@@ -12,9 +12,12 @@ use splitpass_protocol::cluster::{
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::{NodeConfig, initialize_data_directory};
 
+use crate::OperatorDirectory;
 use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
 use crate::directory::CLUSTER_FILE;
-use crate::files::{Access, create_empty_directory, create_file, write_cluster, write_file};
+use crate::files::{
+    Access, create_empty_directory, create_file, read_cluster, write_cluster, write_file,
+};
 use crate::node_directory::{CONFIG_FILE, get_node_path, merge_tables};
 use crate::{BackupPassphrase, parse_node_address};
 
@@ -157,6 +160,30 @@ impl DevelopmentDirectory {
         write_roots(&self.0.join("ca.pem"), &cluster)?;
         write_cluster(&self.get_cluster_path(), &cluster)?;
         Ok(cluster)
+    }
+
+    /// Runs `operator upgrade` for all five operators without their nodes, unless the public
+    /// `cluster.json` lists all transport keys. Returns whether it did.
+    pub fn upgrade_cluster(&self) -> Result<bool> {
+        let mut cluster = read_cluster(&self.get_cluster_path())?;
+        let is_upgraded = |operator| {
+            cluster.get_operator(operator).iter_epochs_without_transport_key().count() == 0
+        };
+        if OperatorIndex::ALL.into_iter().all(is_upgraded) {
+            return Ok(false);
+        }
+        let mut directories =
+            map_operators(|operator| OperatorDirectory::open(&self.get_operator_path(operator)))?;
+        for directory in &mut directories {
+            directory.add_transport_keys()?;
+            cluster = cluster.merge(directory.get_cluster().get_document())?.unwrap_or(cluster);
+        }
+        for directory in &mut directories {
+            directory.merge_document(cluster.get_document())?;
+            directory.write_derived_files()?;
+        }
+        write_cluster(&self.get_cluster_path(), &cluster)?;
+        Ok(true)
     }
 
     /// Returns the settings with a new default application and a new registrar.

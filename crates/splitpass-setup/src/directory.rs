@@ -106,6 +106,19 @@ impl OperatorDirectory {
         self.sign_change(change)
     }
 
+    /// Lists the transport key of each active epoch that lacks one. The nodes already hold them.
+    pub fn add_transport_keys(&mut self) -> Result<()> {
+        let _lock = self.lock()?;
+        let key_epochs: Vec<_> = self.get_entry().iter_epochs_without_transport_key().collect();
+        for key_epoch in key_epochs {
+            let key = (self.keys.get_transport_key(key_epoch))
+                .with_context(|| format!("{KEY_FILE} lacks key epoch {key_epoch} of cluster.json"))?
+                .get_public_key();
+            self.sign_change(OperatorChange::AddTransportKey { key_epoch, key })?;
+        }
+        Ok(())
+    }
+
     /// Generates and lists the keys and the TLS root of the next epoch, unless that is already done.
     ///
     /// Returns that epoch.

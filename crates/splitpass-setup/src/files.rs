@@ -8,7 +8,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use splitpass_protocol::cluster::{Cluster, parse_versioned_json};
+use splitpass_protocol::cluster::{
+    Cluster, ClusterDocument, parse_json_up_to, parse_versioned_json,
+};
 use zeroize::Zeroizing;
 
 /// The `format_version` of every file that this crate writes.
@@ -62,6 +64,11 @@ pub fn create_file(path: &Path, access: Access, text: &str) -> Result<()> {
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_file(path, Access::Public, parse_versioned_json)
+}
+
+/// As [`read_json`], for a file that may list a transport key.
+pub(crate) fn read_json_with_keys<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_file(path, Access::Public, |text| parse_json_up_to(text, ClusterDocument::FORMAT_VERSION))
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Zeroizing<String> {

@@ -7,15 +7,15 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{SymmetricKey, seal};
 use splitpass_protocol::cluster::{
-    Cluster, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings, SettingsUpdate,
-    SignedUpdate,
+    Cluster, ClusterDocument, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings,
+    SettingsUpdate, SignedUpdate,
 };
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{OperatorIndex, THRESHOLD, implement_signable};
 
 use crate::OperatorDirectory;
 use crate::ceremony::EntryFile;
-use crate::files::{Access, FORMAT_VERSION, encode_json, read_json, write_file};
+use crate::files::{Access, FORMAT_VERSION, encode_json, read_json_with_keys, write_file};
 
 const ASSOCIATED_DATA: &[u8] = b"splitpass/1/sealed-enumeration-key";
 
@@ -58,7 +58,7 @@ impl Proposal {
         views: &[(OperatorIndex, Cluster)],
         entry_path: &Path,
     ) -> Result<Self> {
-        let file: EntryFile = read_json(entry_path)?;
+        let file: EntryFile = read_json_with_keys(entry_path)?;
         let operator = file.operator;
         let change =
             OperatorChange::Replace(file.into_entry(cluster.get_settings().partition_count));
@@ -69,7 +69,7 @@ impl Proposal {
 
     /// Reads a proposal file.
     pub fn read(path: &Path) -> Result<Self> {
-        read_json(path)
+        read_json_with_keys(path)
     }
 
     /// Writes a proposal file.
@@ -196,7 +196,11 @@ impl Proposal {
 
     fn new(update: Update) -> Self {
         let (signatures, enumeration_keys) = (Vec::new(), Vec::new());
-        Self { format_version: FORMAT_VERSION, update, signatures, enumeration_keys }
+        let format_version = match update {
+            Update::Settings(_) => FORMAT_VERSION,
+            Update::Replacement(_) => ClusterDocument::FORMAT_VERSION,
+        };
+        Self { format_version, update, signatures, enumeration_keys }
     }
 }
 

@@ -19,7 +19,7 @@ use crate::setup::NodeTemplate;
 /// The options of `splitpass dev`.
 #[derive(clap::Args)]
 pub struct DevArguments {
-    /// The cluster's files. An existing cluster is reused as it is
+    /// The cluster's files. An existing cluster is reused, and upgraded if it is an earlier release's
     #[arg(long, default_value_os_t = get_default_dev_directory())]
     dir: PathBuf,
     /// The first of the 200 ports that the nodes may use
@@ -54,6 +54,9 @@ pub fn run(arguments: DevArguments) -> Result<()> {
     let cluster_path = directory.get_cluster_path();
     if cluster_path.exists() {
         println!("Reusing {}; options apply only to a new cluster.", arguments.dir.display());
+        if directory.upgrade_cluster()? {
+            println!("Added the operators' transport keys to cluster.json.");
+        }
     } else {
         directory.create_cluster(&build_options(&arguments)?)?;
         println!("Created a cluster in {}.", arguments.dir.display());

@@ -3,21 +3,21 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpass_crypto::Digest;
+use splitpass_crypto::{Digest, PublicSealingKey};
 
 use super::{ClusterError, NodeAddress, OperatorEntry, PublicKeys, Settings, ShardMap};
 use crate::encoding::hash_with_domain;
 use crate::statement::OperatorSignature;
 use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable, json};
 
-/// The `format_version` of `cluster.json` and of the files that accompany it.
+/// The `format_version` of the files that list no transport key.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(try_from = "JsonDocument", into = "JsonDocument")]
 pub struct ClusterDocument {
-    /// Always [`Self::FORMAT_VERSION`].
+    /// [`Self::FORMAT_VERSION`], or 1 in a verified document that lists no transport key.
     pub format_version: u32,
     /// The state at setup.
     pub genesis: Genesis,
@@ -94,6 +94,13 @@ pub enum OperatorChange {
     SetShardMap(ShardMap),
     /// Starts at the next multiple of 10,000 as key epoch and retires all others. Signed by three operators.
     Replace(OperatorEntry),
+    /// Completes the keys of an active epoch that was listed in format version 1.
+    AddTransportKey {
+        /// The epoch.
+        key_epoch: u32,
+        /// Its [`PublicKeys::transport_key`].
+        key: PublicSealingKey,
+    },
 }
 
 /// One link in the chain of the settings. Signed by three operators.
@@ -110,8 +117,8 @@ implement_signable!(OperatorUpdate, "splitpass/1/operator-update");
 implement_signable!(SettingsUpdate, "splitpass/1/settings-update");
 
 impl ClusterDocument {
-    /// The format that this release reads and writes.
-    pub const FORMAT_VERSION: u32 = FORMAT_VERSION;
+    /// The format of `cluster.json`, and of other files that list a transport key.
+    pub const FORMAT_VERSION: u32 = 2;
 
     /// Returns the document of a new cluster.
     pub fn new(genesis: Genesis) -> Self {
@@ -126,7 +133,19 @@ impl ClusterDocument {
 
     /// Parses `text`, which may start with a byte-order mark. Nothing is verified.
     pub fn from_json(text: &str) -> Result<Self, ClusterError> {
-        parse_versioned_json(text)
+        parse_json_up_to(text, Self::FORMAT_VERSION)
+    }
+
+    /// Returns the lowest format version that can hold this document.
+    pub(super) fn compute_format_version(&self) -> u32 {
+        let has_key = |keys: &PublicKeys| keys.transport_key.is_some();
+        let is_listed = self.genesis.operators.iter().any(|entry| has_key(&entry.keys))
+            || self.iter_updates().any(|signed| match &signed.update.change {
+                OperatorChange::AddKeys(keys) => has_key(keys),
+                OperatorChange::Replace(entry) => has_key(&entry.keys),
+                change => matches!(change, OperatorChange::AddTransportKey { .. }),
+            });
+        if is_listed { Self::FORMAT_VERSION } else { FORMAT_VERSION }
     }
 
     /// Returns the text of `cluster.json`.
@@ -197,8 +216,16 @@ impl SettingsUpdate {
     }
 }
 
-/// Parses a JSON object with a `format_version` member. `text` may start with a byte-order mark.
+/// Parses a JSON object of `format_version` 1. `text` may start with a byte-order mark.
 pub fn parse_versioned_json<T: DeserializeOwned>(text: &str) -> Result<T, ClusterError> {
+    parse_json_up_to(text, FORMAT_VERSION)
+}
+
+/// As [`parse_versioned_json`], for a file that has the format versions 1 to `max_version`.
+pub fn parse_json_up_to<T: DeserializeOwned>(
+    text: &str,
+    max_version: u32,
+) -> Result<T, ClusterError> {
     #[derive(Deserialize)]
     #[serde(expecting = "an object")]
     struct Header {
@@ -207,7 +234,9 @@ pub fn parse_versioned_json<T: DeserializeOwned>(text: &str) -> Result<T, Cluste
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let convert_error = |error: json::Error| ClusterError::Syntax(error.to_string());
     match json::from_str::<Header>(text).map_err(convert_error)?.format_version {
-        None | Some(FORMAT_VERSION) => json::from_str(text).map_err(convert_error),
-        Some(version) => Err(ClusterError::UnknownFormatVersion(version)),
+        Some(version) if !(1..=max_version).contains(&version) => {
+            Err(ClusterError::UnknownFormatVersion(version))
+        }
+        _ => json::from_str(text).map_err(convert_error),
     }
 }

@@ -1,5 +1,7 @@
 //! One operator's public keys, nodes and shard map.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use litemap::LiteMap;
 use serde::{Deserialize, Serialize};
@@ -34,7 +36,7 @@ pub struct OperatorEntry {
 }
 
 /// An operator's public keys of one key epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicKeys {
     /// Verifies tokens, authorizations, votes and updates to `cluster.json`.
@@ -43,6 +45,9 @@ pub struct PublicKeys {
     pub exchange_key: Element,
     /// The HPKE key to which clients seal shares.
     pub sealing_key: PublicSealingKey,
+    /// The HPKE key to which clients seal requests. Format version 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transport_key: Option<PublicSealingKey>,
     /// The DER certificate of the authority that issues the nodes' TLS certificates.
     #[serde(with = "hex")]
     pub tls_root: Vec<u8>,
@@ -74,6 +79,32 @@ pub struct Operator {
     shard_map_version: u64,
     pub(super) revision: u64,
     pub(super) head: Digest,
+}
+
+/// Keys without a `transport_key` keep the encoding of format version 1, which is hashed and signed.
+/// In version 2 the `transport_key` follows an empty `tls_root`, which version 1 does not allow.
+impl BorshSerialize for PublicKeys {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(&mut *writer, &(self.signing_key, self.exchange_key, self.sealing_key))?;
+        if let Some(transport_key) = self.transport_key {
+            borsh::to_writer(&mut *writer, &(Vec::<u8>::new(), transport_key))?;
+        }
+        borsh::to_writer(writer, &self.tls_root)
+    }
+}
+
+impl BorshDeserialize for PublicKeys {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (signing_key, exchange_key, sealing_key, tls_root): (_, _, _, Vec<u8>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (transport_key, tls_root) = match tls_root.is_empty() {
+            true => {
+                BorshDeserialize::deserialize_reader(reader).map(|(key, root)| (Some(key), root))?
+            }
+            false => (None, tls_root),
+        };
+        Ok(Self { signing_key, exchange_key, sealing_key, transport_key, tls_root })
+    }
 }
 
 impl NodeAddress {
@@ -123,6 +154,17 @@ impl Operator {
         policy: KeyPolicy,
     ) -> Result<&PublicKeys, SignatureError> {
         self.get_epoch(key_epoch, policy).map(|(keys, _)| keys)
+    }
+
+    /// Returns the transport key of `key_epoch`, if that epoch is active and has one.
+    pub fn get_transport_key(&self, key_epoch: u32) -> Option<&PublicSealingKey> {
+        self.get_keys(key_epoch, KeyPolicy::Active).ok()?.transport_key.as_ref()
+    }
+
+    /// Iterates over the active epochs whose keys have format version 1.
+    pub fn iter_epochs_without_transport_key(&self) -> impl Iterator<Item = u32> {
+        (self.oldest_active_epoch..=self.get_newest_key_epoch())
+            .filter(|key_epoch| self.get_transport_key(*key_epoch).is_none())
     }
 
     /// Returns the parsed signing key of `key_epoch`.
@@ -247,6 +289,15 @@ impl Operator {
             OperatorChange::SetShardMap(shard_map) => {
                 self.set_shard_map(shard_map, partition_count)?
             }
+            &OperatorChange::AddTransportKey { key_epoch, key } => {
+                ensure_valid!(
+                    self.iter_epochs_without_transport_key().any(|it| it == key_epoch),
+                    "key epoch {key_epoch} is not active, or already has a transport_key"
+                );
+                let keys =
+                    PublicKeys { transport_key: Some(key), ..self.keys[&key_epoch].0.clone() };
+                self.add_keys(key_epoch, &keys)?;
+            }
             OperatorChange::Replace(entry) => {
                 self.revision += u64::from(REPLACEMENT_STEP) - 1;
                 let key_epoch = (self.key_epoch + 1).next_multiple_of(REPLACEMENT_STEP);
@@ -334,6 +385,10 @@ pub(super) fn parse_keys(keys: &PublicKeys) -> Result<VerifyingKey, ClusterError
         VerifyingKey::parse(&keys.signing_key).map_err(name_field("signing_key"))?;
     validate_element(&keys.exchange_key, "public key").map_err(name_field("exchange_key"))?;
     validate_sealing_key(&keys.sealing_key).map_err(name_field("sealing_key"))?;
+    if let Some(transport_key) = &keys.transport_key {
+        validate_sealing_key(transport_key).map_err(name_field("transport_key"))?;
+        ensure_valid!(*transport_key != keys.sealing_key, "transport_key equals sealing_key");
+    }
     ensure_valid!(
         (1..=MAX_TLS_ROOT_BYTES).contains(&keys.tls_root.len()),
         "tls_root has {} bytes; it must have 1 to {MAX_TLS_ROOT_BYTES}",

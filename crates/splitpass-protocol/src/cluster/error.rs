@@ -9,7 +9,7 @@ pub enum ClusterError {
     #[error("{0}")]
     Syntax(String),
     /// The document was written by a release with another format.
-    #[error("unknown format_version {0}; this release reads version 1")]
+    #[error("unknown format_version {0}; this release cannot read it")]
     UnknownFormatVersion(u32),
     /// A value is out of range or contradicts another.
     #[error("{0}")]

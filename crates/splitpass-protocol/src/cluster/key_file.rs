@@ -1,7 +1,6 @@
 //! The text of private key files: JSON with a `format_version` and hexadecimal seeds.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -96,11 +95,11 @@ impl OperatorKeys {
     pub fn from_file_text(text: &str) -> Result<Self, ClusterError> {
         let file: OperatorKeyFile = parse_file(text)?;
         let epochs = file.epochs.iter().map(|(&key_epoch, seeds)| {
-            let keys = EpochKeys {
-                signing_key: Arc::new(SigningKey::from_seed(&seeds.signing_key.0)),
-                exchange_key: Arc::new(ExchangeKey::from_seed(&seeds.exchange_key.0)),
-                sealing_key: SealingKey::from_seed(&seeds.sealing_key.0),
-            };
+            let keys = EpochKeys::new(
+                SigningKey::from_seed(&seeds.signing_key.0),
+                ExchangeKey::from_seed(&seeds.exchange_key.0),
+                SealingKey::from_seed(&seeds.sealing_key.0),
+            );
             (key_epoch, keys)
         });
         let mut keys = Self::new(

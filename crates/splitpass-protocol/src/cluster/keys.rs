@@ -26,6 +26,8 @@ pub struct EpochKeys {
     pub exchange_key: Arc<ExchangeKey>,
     /// Opens the shares of the credentials that were dealt in this epoch.
     pub sealing_key: SealingKey,
+    /// Opens requests. It derives from the seed of `exchange_key`, and is erased with it.
+    pub transport_key: Arc<SealingKey>,
 }
 
 /// One operator's private keys, as its nodes hold them.
@@ -52,10 +54,22 @@ implement_signable!(EnumerationContribution, "splitpass/1/enumeration-contributi
 impl EpochKeys {
     /// Draws new keys.
     pub fn generate(rng: &mut (impl CryptoRng + ?Sized)) -> Self {
+        Self::new(SigningKey::generate(rng), ExchangeKey::generate(rng), SealingKey::generate(rng))
+    }
+
+    /// Derives the transport key, so that every key file and backup, however old, holds it.
+    pub(super) fn new(
+        signing_key: SigningKey,
+        exchange_key: ExchangeKey,
+        sealing_key: SealingKey,
+    ) -> Self {
+        let seed = SymmetricKey::from_bytes(exchange_key.expose_seed());
+        let seed = seed.derive("splitpass/2/transport-key", &[]);
         Self {
-            signing_key: Arc::new(SigningKey::generate(rng)),
-            exchange_key: Arc::new(ExchangeKey::generate(rng)),
-            sealing_key: SealingKey::generate(rng),
+            signing_key: Arc::new(signing_key),
+            exchange_key: Arc::new(exchange_key),
+            sealing_key,
+            transport_key: Arc::new(SealingKey::from_seed(seed.expose_secret())),
         }
     }
 
@@ -65,6 +79,7 @@ impl EpochKeys {
             signing_key: self.signing_key.get_public_key(),
             exchange_key: self.exchange_key.get_public_key(),
             sealing_key: self.sealing_key.get_public_key(),
+            transport_key: Some(self.transport_key.get_public_key()),
             tls_root,
         }
     }
@@ -74,6 +89,9 @@ impl EpochKeys {
         self.signing_key.get_public_key() == public_keys.signing_key
             && self.exchange_key.get_public_key() == public_keys.exchange_key
             && self.sealing_key.get_public_key() == public_keys.sealing_key
+            && public_keys
+                .transport_key
+                .is_none_or(|key| key == self.transport_key.get_public_key())
     }
 
     fn sign(
@@ -113,7 +131,7 @@ impl OperatorKeys {
         operator_keys
     }
 
-    /// Returns these keys without the signing and 3DH keys of the epochs that `cluster` retires.
+    /// Returns these keys without the signing, 3DH and transport keys of the epochs that `cluster` retires.
     pub fn without_retired_keys(&self, cluster: &Cluster) -> Result<Self, ClusterError> {
         self.validate(cluster)?;
         let mut keys = self.clone();
@@ -160,6 +178,11 @@ impl OperatorKeys {
     pub fn get_sealing_key(&self, key_epoch: u32) -> Option<&SealingKey> {
         let active_key = self.epochs.get(&key_epoch).map(|keys| &keys.sealing_key);
         active_key.or_else(|| self.retired_sealing_keys.get(&key_epoch))
+    }
+
+    /// Returns the key that opens the requests of `key_epoch`, until a retirement erases it.
+    pub fn get_transport_key(&self, key_epoch: u32) -> Option<&Arc<SealingKey>> {
+        self.epochs.get(&key_epoch).map(|keys| &keys.transport_key)
     }
 
     /// Returns the highest epoch of these keys.

@@ -84,6 +84,7 @@ impl Cluster {
             cluster.digest =
                 hash_with_domain("splitpass/1/cluster-forks", &(cluster.digest, forks));
         }
+        document.format_version = document.compute_format_version();
         cluster.document = document;
         Ok(cluster)
     }
@@ -113,12 +114,12 @@ impl Cluster {
         vouching: Vouching,
     ) -> Result<Option<Self>, ClusterError> {
         self.check_genesis(document)?;
+        validate_format_version(document)?;
         let reject_retired_keys = |signatures: &[OperatorSignature]| match vouching {
             Vouching::Nobody => self.reject_retired_keys(signatures),
             Vouching::ThreeOperators => Ok(()),
         };
         let mut merged = self.document.clone();
-        merged.format_version = document.format_version;
         let mut refusal = Ok(None);
         for operator in OperatorIndex::ALL {
             let offset = operator.to_offset();
@@ -226,9 +227,7 @@ impl Cluster {
     }
 
     fn from_genesis(document: &ClusterDocument) -> Result<Self, ClusterError> {
-        if document.format_version != ClusterDocument::FORMAT_VERSION {
-            return Err(ClusterError::UnknownFormatVersion(document.format_version));
-        }
+        validate_format_version(document)?;
         let genesis = &document.genesis;
         validate_size("genesis", genesis, MAX_PART_BYTES)?;
         validate_size("settings_updates", &document.settings_updates, MAX_PART_BYTES)?;
@@ -374,6 +373,13 @@ pub(super) fn count_replacements(chain: &[SignedUpdate<OperatorUpdate>]) -> usiz
 
 pub(super) fn needs_quorum(update: &OperatorUpdate) -> bool {
     matches!(update.change, OperatorChange::Replace(_))
+}
+
+fn validate_format_version(document: &ClusterDocument) -> Result<(), ClusterError> {
+    match document.format_version {
+        1..=ClusterDocument::FORMAT_VERSION => Ok(()),
+        version => Err(ClusterError::UnknownFormatVersion(version)),
+    }
 }
 
 fn name_chain(operator: OperatorIndex) -> String {

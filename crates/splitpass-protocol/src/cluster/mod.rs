@@ -22,7 +22,7 @@ mod tests;
 pub use self::agreement::{AcceptedEpochs, Reports};
 pub use self::document::{
     ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
-    parse_versioned_json,
+    parse_json_up_to, parse_versioned_json,
 };
 pub use self::entry::{NodeAddress, Operator, OperatorEntry, PublicKeys};
 pub use self::error::{ClusterError, SignatureError};

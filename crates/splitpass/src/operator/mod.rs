@@ -53,6 +53,8 @@ enum OperatorCommand {
     /// Rotate the signing, 3DH, HPKE and TLS keys
     #[command(subcommand)]
     Rotate(rotate::RotateCommand),
+    /// Publish the transport keys that a cluster from release 0.1.0 lacks
+    Upgrade,
     /// Issue new certificates to the nodes and the administrator, under the same TLS root
     RenewCertificates,
     /// Approve one password reset. The user needs the approvals of three operators
@@ -109,6 +111,13 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             data_loss::accept_data_loss(open_session().await?, yes).await
         }
         OperatorCommand::Rotate(command) => rotate::run(open_session().await?, command).await,
+        OperatorCommand::Upgrade => {
+            let mut session = open_session().await?;
+            session.directory.add_transport_keys()?;
+            session.propagate_cluster().await?;
+            println!("cluster.json lists the transport key of each active key epoch.");
+            Ok(())
+        }
         OperatorCommand::RenewCertificates => {
             // It works without any node, because expired certificates leave none reachable.
             let directory = match open_directory(&arguments.dir).await {

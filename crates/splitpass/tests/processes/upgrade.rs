@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use splitpass_fixtures::get_path;
+use splitpass_protocol::cluster::Cluster;
 use splitpass_setup::OperatorDirectory;
 use splitpass_setup::development::BACKUP_PASSPHRASE;
 use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, wait_until};
@@ -25,6 +26,30 @@ const NEW_PASSWORD: &str = "a password after the upgrade";
 
 #[test]
 fn a_development_cluster_of_version_1_opens_whole() {
+    let (_lock, cluster) = extract_cluster();
+    check_key_backups(&cluster);
+    upgrade_cluster(&cluster);
+    check_guess_counts_and_device_keys(&cluster);
+    cluster.start_operators(&OPERATORS);
+    check_accounts(&cluster);
+    check_recovery_codes(&cluster);
+    check_data_backup(&cluster);
+}
+
+#[test]
+fn each_operator_of_a_running_cluster_of_version_1_publishes_its_transport_key() {
+    let (_lock, cluster) = extract_cluster();
+    renew_certificates(&cluster);
+    cluster.start_operators(&OPERATORS);
+    for operator in OPERATORS {
+        cluster.run_operator(operator, &["upgrade"]).assert_success();
+    }
+    check_transport_keys(&cluster, cluster.open_operator(5).get_cluster());
+    cluster.login("changed", CHANGED_PASSWORD).assert_result("ok");
+}
+
+/// Also returns the lock on the fixture's ports.
+fn extract_cluster() -> (Option<TcpListener>, TestCluster) {
     let mut lock = None;
     wait_until("no other process uses the fixture's ports", || {
         lock = TcpListener::bind(LOCK_ADDRESS).ok();
@@ -34,13 +59,7 @@ fn a_development_cluster_of_version_1_opens_whole() {
     for operator in OPERATORS {
         rebind_guard_file(&cluster.get_operator_path(operator).join("node-1"));
     }
-    check_key_backups(&cluster);
-    upgrade_cluster(&cluster);
-    check_guess_counts_and_device_keys(&cluster);
-    cluster.start_operators(&OPERATORS);
-    check_accounts(&cluster);
-    check_recovery_codes(&cluster);
-    check_data_backup(&cluster);
+    (lock, cluster)
 }
 
 /// Puts the identity of the extracted database file into the guard file, in the layout of version
@@ -59,14 +78,29 @@ fn rebind_guard_file(node_directory: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Follows the upgrade steps of `CHANGELOG.md`.
-fn upgrade_cluster(cluster: &TestCluster) {
-    // Not part of an upgrade: the fixture's node certificates have expired. Its roots last until 2044.
+/// Not part of an upgrade: the fixture's node certificates have expired. Its roots last until 2044.
+fn renew_certificates(cluster: &TestCluster) {
     for operator in OPERATORS {
         cluster.run_operator(operator, &["renew-certificates"]).assert_success();
     }
+}
+
+/// Follows the upgrade steps of `CHANGELOG.md`.
+fn upgrade_cluster(cluster: &TestCluster) {
+    renew_certificates(cluster);
     let mut command = build_command(&["dev", "--init-only", "--dir"]);
     run_command(command.arg(&cluster.get_directory().0), "").assert_success();
+    check_transport_keys(cluster, &cluster.read_cluster());
+}
+
+fn check_transport_keys(cluster: &TestCluster, document: &Cluster) {
+    for operator in OPERATORS {
+        let directory = cluster.open_operator(operator);
+        let key_epoch = directory.get_entry().get_key_epoch();
+        let key = directory.get_keys().get_transport_key(key_epoch).unwrap().get_public_key();
+        let entry = document.get_operator(directory.get_operator());
+        assert_eq!(entry.get_transport_key(key_epoch), Some(&key));
+    }
 }
 
 fn check_key_backups(cluster: &TestCluster) {

@@ -268,7 +268,7 @@ fn json_loads_with_byte_order_mark_and_crlf_and_errors_name_the_cause() {
     assert_eq!(loaded.get_digest(), cluster.get_digest());
     for (from, to, expected) in [
         ("guess_limit", "guess_limt", "guess_limt"),
-        ("\"format_version\": 1", "\"format_version\": 2", "unknown format_version 2"),
+        ("\"format_version\": 2", "\"format_version\": 3", "unknown format_version 3"),
         ("\"guess_limit\": 12", "\"guess_limit\": 99", "the file was edited"),
         ("\"activate_keys\": 1", "\"activate_keys\": 2", "not validly signed"),
     ] {
