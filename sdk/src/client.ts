@@ -1,8 +1,9 @@
 import { checkOptionalText, checkText } from "./arguments.js";
-import type { SplitpassError } from "./error.js";
+import { SplitpassError } from "./error.js";
 import type { Operation } from "./generated/splitpass.js";
 import { createRuntime, type Environment, type Runtime } from "./runtime.js";
 import type {
+  Challenge,
   ClientOptions,
   DeviceStorage,
   LoginOptions,
@@ -28,6 +29,7 @@ interface Outcome<T> {
 export abstract class BaseClient {
   readonly #runtime: Runtime;
   readonly #storage: DeviceStorage;
+  #audience?: string;
   #savedDigest = "";
   #lastPreconnect = { username: "", time: 0 };
 
@@ -45,6 +47,7 @@ export abstract class BaseClient {
   ): Promise<T> {
     const runtime = await createRuntime(environment, options);
     const client = construct(runtime, options.storage ?? environment.createStorage());
+    client.#audience = checkOptionalText("audience", options.audience);
     const savedCluster = await client.#loadItem(CLUSTER_ITEM);
     if (savedCluster) runtime.core.restoreCluster(savedCluster);
     client.#savedDigest = runtime.core.getClusterDigest();
@@ -90,7 +93,7 @@ export abstract class BaseClient {
         username,
         checkText("password", password),
         checkOptionalText("recoveryCode", options?.recoveryCode),
-        checkOptionalText("audience", options?.audience ?? challenge?.audience),
+        selectAudience(options?.audience ?? this.#audience, challenge),
         challenge && checkText("challenge.nonce", challenge.nonce),
         challenge && checkText("challenge.publicKey", challenge.publicKey),
       ),
@@ -201,6 +204,16 @@ export abstract class BaseClient {
       console.warn(`splitpass: cannot save ${name}:`, error);
     }
   }
+}
+
+/** A back end that chose the audience could pass on another application's challenge. */
+function selectAudience(audience = "default", challenge?: Challenge): string {
+  checkText("audience", audience);
+  if (challenge?.audience !== undefined && challenge.audience !== audience) {
+    const message = `the challenge is for ${JSON.stringify(challenge.audience)}, but the client's audience option is "${audience}"`;
+    throw new SplitpassError("invalid_input", message);
+  }
+  return audience;
 }
 
 async function waitForOutcome<T>(operation: Operation, signal?: AbortSignal): Promise<Outcome<T>> {

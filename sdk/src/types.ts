@@ -21,6 +21,8 @@ export interface CommonOptions {
 }
 
 export interface ClientOptions extends CommonOptions {
+  /** The application's name. Never take it from the back end. Default: `"default"`. */
+  audience?: string;
   /** Applies only when a password is set. The cluster's `min_password_length` is a lower bound. */
   passwordPolicy?: {
     /** In Unicode code points. Default: 8. */
@@ -69,7 +71,7 @@ export interface RegisterOptions extends OperationOptions {
 export interface LoginOptions extends OperationOptions {
   /** From the back end. Without it, the login is for the audience's static key in `cluster.json`. */
   challenge?: Challenge;
-  /** The application's name. Default: the challenge's, or `"default"`. */
+  /** Replaces the client's `audience`. A challenge for another one is refused. */
   audience?: string;
   /** Admits a new device while other people's guesses throttle the account. */
   recoveryCode?: string;

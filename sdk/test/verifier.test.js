@@ -7,7 +7,6 @@ import { after, before, test } from "node:test";
 import { createLocalJWKSet, flattenedVerify, generalVerify } from "jose";
 import { Client, createFileStorage, Verifier } from "splitpass";
 
-import { MemoryStore } from "../dist/node/expiring-store.js";
 import {
   BINARY,
   createTemporaryDirectory,
@@ -39,7 +38,18 @@ function register(username, grantedUsername = username) {
 }
 
 async function logIn(username = "alice", issuer = verifier) {
-  return client.login(username, PASSWORD, { challenge: await issuer.createChallenge() });
+  const challenge = await issuer.createChallenge();
+  return client.login(username, PASSWORD, { challenge, audience: "shop" });
+}
+
+/** Returns a store whose entries outlast every test. */
+function createStore() {
+  const entries = new Map();
+  return {
+    add: (key, value) => !entries.has(key) && Boolean(entries.set(key, value)),
+    get: async (key) => entries.get(key),
+    delete: (key) => entries.delete(key),
+  };
 }
 
 function expectRejection(promise, message) {
@@ -84,7 +94,7 @@ test("altered and malformed requests are rejected, and do not use up the challen
 });
 
 test("verifiers with one store share challenges, but not audiences", async () => {
-  const store = new MemoryStore("refuse", 10);
+  const store = createStore();
   const create = (audience) => Verifier.create({ ...options, store, audience });
   const [first, second, other] = await Promise.all(["shop", "shop", "bank"].map(create));
   const session = await logIn("alice", first);
@@ -138,6 +148,44 @@ test("isCurrent is false once a change is acknowledged", async () => {
   assert.equal(await verifier.isCurrent(token), false);
 });
 
+test("a login that is held back across a change is refused", async () => {
+  await register("erin");
+  const session = await logIn("erin");
+  await client.changePassword("erin", PASSWORD, NEW_PASSWORD);
+  await expectRejection(verifier.verify(session), /changed/);
+});
+
+test("the client's audience is its own setting, and not the challenge's", async () => {
+  const challenge = await verifier.createChallenge();
+  const logInAt = async (audience, challenge) =>
+    (await Client.create({ ...options, storage, audience })).login("alice", PASSWORD, {
+      challenge,
+    });
+  for (const audience of ["forum", undefined]) {
+    await assert.rejects(logInAt(audience, challenge), {
+      code: "invalid_input",
+      message: /"shop", but the client's audience option/,
+    });
+  }
+  const relabeled = await logInAt("forum", { ...challenge, audience: "forum" });
+  await expectRejection(verifier.verify(relabeled), /audience/);
+  await verifier.verify(await logInAt("shop", challenge));
+});
+
+test("a failing store makes the verifier unavailable", async () => {
+  const add = () => {
+    throw new Error("connection lost");
+  };
+  const verifier = await Verifier.create({
+    ...options,
+    store: { ...createStore(), add },
+  });
+  await assert.rejects(verifier.createChallenge(), {
+    code: "unavailable",
+    message: /lost/,
+  });
+});
+
 test("the verifier and the client follow a key rotation, and the client saves it", async () => {
   const initialKeyCount = verifier.getJwks().keys.length;
   const oldSession = await client.login("alice", PASSWORD);
@@ -164,25 +212,5 @@ test("the verifier and the client follow a key rotation, and the client saves it
   const signerDirectory = join(cluster.directory, `operator-${oldSession.operators[0]}`);
   runCommand(BINARY, ["operator", "--dir", signerDirectory, "rotate", "retire", "--immediately"]);
   await expectRejection(verifyOldSession(), /retired/);
-});
-
-test("a full memory store evicts challenges, but never an unexpired token", (context) => {
-  let time = 0;
-  context.mock.method(Date, "now", () => time);
-  const [challenges, tokens] = [new MemoryStore("evict", 2), new MemoryStore("refuse", 2)];
-  for (const key of ["a", "b", "c"]) challenges.add(key, key, 10);
-  assert.deepEqual(
-    ["a", "b", "c"].map((key) => challenges.get(key)),
-    [undefined, "b", "c"],
-  );
-  assert.deepEqual(
-    ["a", "b", "a"].map((key) => tokens.add(key, key, 10)),
-    [true, true, false],
-  );
-  assert.throws(() => tokens.add("c", "c", 10), { code: "unavailable" });
-  time = 10;
-  assert.deepEqual(
-    ["c", "a"].map((key) => tokens.add(key, key, 10)),
-    [true, true],
-  );
+  assert.equal(await verifier.isCurrent(oldSession.token), true);
 });

@@ -21,6 +21,11 @@ impl FileStorage {
         Self { directory: Some(directory.into()) }
     }
 
+    /// Returns the directory, or `None` for the default without a home directory.
+    pub fn get_directory(&self) -> Option<&Path> {
+        self.directory.as_deref()
+    }
+
     /// As [`Storage::load_item`], blocking this thread.
     pub fn read_file(&self, key: &str) -> Result<Option<Vec<u8>>, StorageError> {
         self.access_existing_file(key, |path| std::fs::read(path))

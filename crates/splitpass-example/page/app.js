@@ -25,7 +25,11 @@ async function logIn(username, password, options) {
   const startTime = performance.now();
   notifySidePanel("start");
   const challenge = await callApi("POST", "/api/challenge");
-  const login = await client.login(username, password, { challenge, ...options });
+  const login = await client.login(username, password, {
+    challenge,
+    audience: "example",
+    ...options,
+  });
   const { token, proof, sessionKey, operators, recoveryCode } = login;
   const session = await callApi("POST", "/api/login", { json: { username, token, proof } });
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });

@@ -27,7 +27,7 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde_json::json;
 use splitpass_client::{Client, ClientConfig, create_client};
-use splitpass_verifier::{Cluster, ExchangeKey, Nonce, Subject, Verifier};
+use splitpass_verifier::{Cluster, Subject, Verifier, VerifierConfig, VerifyError};
 use tower_http::services::ServeDir;
 use tower_http::set_header::SetResponseHeaderLayer;
 
@@ -35,7 +35,6 @@ use crate::expiring_map::ExpiringMap;
 use crate::session::Session;
 
 const AUDIENCE: &str = "example";
-const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
 const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 3600);
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_ENTRY_COUNT: usize = 100_000;
@@ -58,7 +57,6 @@ struct Application {
     client: Client,
     verifier: Verifier,
     development_relay: Option<String>,
-    challenges: Mutex<ExpiringMap<Nonce, Arc<ExchangeKey>>>,
     sessions: Mutex<ExpiringMap<String, Arc<Session>>>,
     notes: Mutex<HashMap<Subject, String>>,
 }
@@ -81,11 +79,11 @@ pub fn build_router(config: Config) -> Router {
     let policy = HeaderValue::try_from(policy).expect("development_relay is a URL");
     let page = include_str!("../page/index.html").replace("<!-- side panel -->", config.side_panel);
     let client = create_client(config.cluster, ClientConfig::default());
+    let verifier_config = VerifierConfig { audience: AUDIENCE.to_owned(), ..Default::default() };
     let application = Arc::new(Application {
-        verifier: Verifier::new(client.clone(), AUDIENCE),
+        verifier: Verifier::new(client.clone(), verifier_config),
         client,
         development_relay: config.development_relay,
-        challenges: Mutex::new(ExpiringMap::new(CHALLENGE_LIFETIME, MAX_ENTRY_COUNT)),
         sessions: Mutex::new(ExpiringMap::new(SESSION_LIFETIME, MAX_ENTRY_COUNT)),
         notes: Mutex::default(),
     });
@@ -131,6 +129,15 @@ async fn follow_cluster_updates(application: Weak<Application>) {
 impl ApiError {
     fn build_unauthorized(reason: impl ToString) -> Self {
         Self(StatusCode::UNAUTHORIZED, reason.to_string())
+    }
+}
+
+impl From<VerifyError> for ApiError {
+    fn from(error: VerifyError) -> Self {
+        match error.get_code() {
+            "unavailable" => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+            _ => Self::build_unauthorized(error),
+        }
     }
 }
 

@@ -11,8 +11,8 @@ use axum_extra::extract::cookie::{Cookie, SameSite};
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;
-use splitpass_client::{ClientError, Username};
-use splitpass_verifier::VerifiedSession;
+use splitpass_client::Username;
+use splitpass_verifier::{CheckOptions, VerifiedSession};
 
 use crate::{ApiError, Application, MAX_ENTRY_COUNT};
 
@@ -101,16 +101,16 @@ pub async fn save_note(
 }
 
 /// Asks three operators on every request whether the password is still current. A busier
-/// application would cache the answer for as long as it can tolerate a revoked session.
+/// application would set `max_age` to as long as it can tolerate a revoked session.
 async fn find_session(
     application: &Application,
     cookies: &CookieJar,
 ) -> Result<Arc<Session>, ApiError> {
     let session = get_session_id(cookies).and_then(|id| application.sessions.lock().get(&id));
     let session = session.ok_or_else(|| ApiError::build_unauthorized("the session has ended"))?;
-    match session.login.check_revocation(&application.client).await {
-        Ok(()) => Ok(session),
-        Err(ClientError::InvalidCredentials) => {
+    match application.verifier.is_current(&session.login.token, &CheckOptions::default()).await {
+        Ok(true) => Ok(session),
+        Ok(false) => {
             end_session(application, cookies);
             Err(ApiError::build_unauthorized("the password was changed, so the session has ended"))
         }

@@ -10,7 +10,7 @@ use crate::writes::Writes;
 use crate::{Action, Operation, OperatorSet, Outcome, Parameters};
 
 /// How long after an outage a client may need to retry and finish. An earlier outage is no excuse.
-const RETRY_DELAY_US: u64 = 6_000_000;
+pub(crate) const RETRY_DELAY_US: u64 = 6_000_000;
 
 /// How long after its client's result a reset may keep operators from authorizing other writes.
 const RESET_PRECEDENCE_US: u64 = 5_000_000;

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::outages::Outages;
 use crate::writes::{Writes, has_competitor};
-use crate::{History, Operation, OperatorSet, Outcome, availability, guesses, linearizability};
+use crate::{
+    History, Operation, OperatorSet, Outcome, availability, guesses, linearizability, verifications,
+};
 
 /// The most violations that a [`Report`] describes.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -18,11 +20,13 @@ pub enum Promise {
     /// Each account behaves as one register: no acknowledged write is lost or undone, no failed one
     /// takes effect, and of competing writes at most one wins.
     Linearizability,
-    /// No password succeeds after the acknowledgement of the write that replaced it.
+    /// No client and no application accepts a password after the acknowledgement of the write that
+    /// replaced it.
     Revocation,
     /// No request is refused while three of its operators work and the account is under its limit.
     Availability,
-    /// Every session that a client accepts is one that an application accepts.
+    /// Every session that a client accepts is one that an application accepts, unless a later write
+    /// may have replaced its password.
     Validity,
     /// No window holds more wrong guesses than the bound.
     GuessLimit,
@@ -58,12 +62,17 @@ pub struct Report {
 
 /// Checks `history` against every [`Promise`]. It sorts the operations, and may move their starts.
 pub fn check(history: &mut History) -> Report {
-    history.operations.sort_unstable_by_key(|operation| (operation.account, operation.start_us));
+    history.operations.sort_unstable_by_key(|operation| {
+        (operation.account, operation.action.is_verification(), operation.start_us)
+    });
     let outages = Outages::new(&history.outages);
     let parameters = &history.parameters;
     let mut report =
         Report { operation_count: history.operations.len() as u64, ..Report::default() };
     for operations in history.operations.chunk_by_mut(|left, right| left.account == right.account) {
+        let account = operations[0].account;
+        let index = operations.partition_point(|operation| !operation.action.is_verification());
+        let (operations, verifications) = operations.split_at_mut(index);
         if parameters.malicious_count > 0 {
             move_held_logins(&outages, operations);
         }
@@ -71,7 +80,6 @@ pub fn check(history: &mut History) -> Report {
         let guess_count = guesses::count_busiest_window(parameters, operations);
         report.account_count += 1;
         report.max_window_guess_count = report.max_window_guess_count.max(guess_count);
-        let account = operations[0].account;
         let mut add_violation = |promise, detail| {
             report.add_violation(Violation { promise, account, detail });
         };
@@ -105,6 +113,11 @@ pub fn check(history: &mut History) -> Report {
         }
         for (write, operation) in list_revoked_successes(operations) {
             add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
+        }
+        for (promise, detail) in
+            verifications::list_violations(parameters, &outages, operations, verifications)
+        {
+            add_violation(promise, detail);
         }
         let operations: Vec<_> = (operations.iter())
             .filter(|operation| !obligations.may_be_false_rejection(operation))

@@ -11,6 +11,7 @@ mod guesses;
 mod linearizability;
 mod operation;
 mod outages;
+mod verifications;
 mod writes;
 
 pub use check::{Promise, Report, Violation, check};

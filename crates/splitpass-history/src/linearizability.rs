@@ -208,7 +208,7 @@ impl State {
                 (self.recovery_code == Some(recovery_code), Self::new(Some(new_password)))
             }
             Action::Delete { password } => (self.password == Some(password), Self::new(None)),
-            Action::Guess => (false, self),
+            Action::Guess | Action::Verify { .. } => (false, self),
         };
         is_permitted.then_some(successor)
     }

@@ -37,7 +37,7 @@ pub struct Parameters {
     pub initial_password: Option<PasswordId>,
 }
 
-/// One call of the client library, or one guess.
+/// One call of the client library or of a verifier, or one guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Operation {
@@ -85,6 +85,11 @@ pub enum Action {
     },
     /// An attacker's test of a wrong password. [`Outcome::Rejected`] means that it ruled one out.
     Guess,
+    /// The application's verdict on a session that three operators signed for `generation`.
+    /// [`Outcome::Rejected`] means that it found the password replaced.
+    Verify {
+        generation: u64,
+    },
 }
 
 /// A result.
@@ -206,7 +211,7 @@ impl Action {
             Self::Login { password }
             | Self::Change { password, .. }
             | Self::Delete { password } => Some(password),
-            Self::Register { .. } | Self::Reset { .. } | Self::Guess => None,
+            Self::Register { .. } | Self::Reset { .. } | Self::Guess | Self::Verify { .. } => None,
         }
     }
 
@@ -216,13 +221,17 @@ impl Action {
             Self::Register { new_password }
             | Self::Change { new_password, .. }
             | Self::Reset { new_password, .. } => Some(new_password),
-            Self::Login { .. } | Self::Delete { .. } | Self::Guess => None,
+            Self::Login { .. } | Self::Delete { .. } | Self::Guess | Self::Verify { .. } => None,
         }
     }
 
     /// Returns whether the action changes the account when it succeeds.
     pub fn is_write(self) -> bool {
-        !matches!(self, Self::Login { .. } | Self::Guess)
+        !matches!(self, Self::Login { .. } | Self::Guess | Self::Verify { .. })
+    }
+
+    pub(crate) fn is_verification(self) -> bool {
+        matches!(self, Self::Verify { .. })
     }
 
     /// Returns whether the action asks operators to evaluate a password.

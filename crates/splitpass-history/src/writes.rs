@@ -15,8 +15,8 @@ const SETTLEMENT_DELAY_US: u64 = 10_000_000;
 /// The writes of one account that may have taken effect.
 pub(crate) struct Writes(Vec<Write>);
 
-struct Write {
-    operation: Operation,
+pub(crate) struct Write {
+    pub(crate) operation: Operation,
     /// The time after which each operator certainly has the write, if it took effect.
     repair_times: [u64; OPERATOR_COUNT],
 }
@@ -93,6 +93,18 @@ impl Writes {
         start_us.max(minimum_us).min(login.start_us)
     }
 
+    /// Iterates over the writes that began by `time_us` and may have ended `generation`.
+    pub(crate) fn iter_successors(
+        &self,
+        generation: u64,
+        time_us: u64,
+    ) -> impl Iterator<Item = &Write> {
+        self.0.iter().filter(move |Write { operation, .. }| {
+            operation.start_us <= time_us
+                && !matches!(operation.outcome, Outcome::Ok { version } if version <= generation)
+        })
+    }
+
     /// Iterates over the writes other than `operation` that began before its end.
     fn iter_begun(&self, operation: &Operation) -> impl Iterator<Item = &Write> {
         (self.0.iter())
@@ -116,7 +128,7 @@ pub(crate) fn has_competitor(
 }
 
 impl Write {
-    fn list_stale(&self, time_us: u64) -> OperatorSet {
+    pub(crate) fn list_stale(&self, time_us: u64) -> OperatorSet {
         OperatorSet::ALL.iter().filter(|it| time_us <= self.repair_times[it.to_offset()]).collect()
     }
 }

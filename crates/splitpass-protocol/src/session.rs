@@ -1,5 +1,7 @@
 //! The session token, and the session key and proof that a client and an application derive.
 
+use std::time::Duration;
+
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
@@ -7,11 +9,27 @@ use splitpass_crypto::{Digest, Element, Signature, SymmetricKey};
 
 use crate::encoding::encode_with_domain;
 use crate::statement::{Certified, OperatorSignature, SessionClaims};
-use crate::{OperatorIndex, THRESHOLD};
+use crate::{Nonce, OperatorIndex, THRESHOLD};
+
+/// How long after it signs a session an operator withholds the acknowledgement of a write that ends
+/// the session's password. A verifier asks no operator while its challenge is younger than this.
+pub const LEASE_DURATION: Duration = Duration::from_secs(3);
 
 /// The longest accepted [`Token::payload`] or [`TokenSignature::protected`].
 const MAX_SEGMENT_BYTES: usize = 4096;
 const PROOF_LABEL: &str = "splitpass/1/proof";
+
+/// An application's one-time nonce and public key. It is not secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Challenge {
+    /// The application that claims to have issued it. A client compares this with its own setting.
+    pub audience: String,
+    /// Random, so the operators signed a token that holds it after the challenge was created.
+    pub nonce: Nonce,
+    /// The application's key for this login only.
+    pub public_key: Element,
+}
 
 /// A JWS in general JSON serialization (RFC 7515) with three operators' EdDSA signatures.
 ///

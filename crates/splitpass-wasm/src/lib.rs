@@ -11,6 +11,7 @@ mod client;
 mod operation;
 mod platform;
 mod values;
+mod verifier;
 
 use std::alloc::System;
 

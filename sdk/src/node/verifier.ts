@@ -1,23 +1,34 @@
 import { checkInteger, checkOptionalText, checkText } from "../arguments.js";
 import { SplitpassError } from "../error.js";
-import { type Core, decodeClaims, validateApplicationKey } from "../generated/splitpass.js";
+import { type Core, VerifierCore } from "../generated/splitpass.js";
 import { createRuntime } from "../runtime.js";
 import type { Challenge, CommonOptions, Token } from "../types.js";
 import { environment } from "./environment.js";
-import { type ExpiringStore, MemoryStore } from "./expiring-store.js";
+import { createAsyncStore, type ExpiringStore } from "./expiring-store.js";
 
 export interface VerifierOptions extends CommonOptions {
   /** The application's name, which tokens must carry. Default: `"default"`. */
   audience?: string;
   /**
    * The text of the application's static key file, to also accept logins without a challenge.
-   * Those save one request, but whoever later steals the key can derive their session keys.
+   * Each of those needs a request to the operators, and whoever later steals the key can derive
+   * their session keys.
    */
   applicationKey?: string;
   /** How far a token may be ahead of this clock or past its expiry. Default: 35,000. */
   clockToleranceMs?: number;
-  /** Must be shared by all processes that verify. Default: this verifier's memory. */
+  /**
+   * Must be shared by all processes that verify, and with `applicationKey` outlast a restart.
+   * Default: this verifier's memory.
+   */
   store?: ExpiringStore;
+  /** The most that the clocks of the verifiers that share `store` differ. Default: 1,000. */
+  maxClockSkewMs?: number;
+}
+
+export interface CheckOptions {
+  /** How long an answer of `true` is reused, and a session may outlast its password. Default: 0. */
+  maxAgeMs?: number;
 }
 
 /** What a client sends to the back end. `verify` treats every member as untrusted. */
@@ -54,42 +65,23 @@ export interface JsonWebKeySet {
   keys: { kty: "OKP"; crv: "Ed25519"; alg: "EdDSA"; kid: string; x: string }[];
 }
 
-type Verdict =
-  | { sessionKey: Uint8Array<ArrayBuffer>; expiryMs: number }
-  | { reason: string; mayNeedClusterUpdate: boolean };
-
-const CHALLENGE_LIFETIME_MS = 300_000;
-const MAX_CHALLENGE_COUNT = 100_000;
-const MAX_USED_TOKEN_COUNT = 1_000_000;
 const MAX_TOKEN_LENGTH = 8192;
-/** Operators retire keys, so `cluster.json` is refreshed in the background at this age. */
-const UPDATE_INTERVAL_MS = 60_000;
-/** At this age, as after a start or an idle period, `verify` waits for the refresh. */
-const MAX_CLUSTER_AGE_MS = 120_000;
-/** Anyone can send a token that names an unknown key, so those refreshes are limited. */
-const MIN_UPDATE_INTERVAL_MS = 1000;
 
 /** Verifies logins in an application's back end, each at most once. */
 export class Verifier {
   readonly #core: Core;
-  readonly #options: VerifierOptions;
-  readonly #audience: string;
-  readonly #challenges: ExpiringStore;
-  readonly #usedTokens: ExpiringStore;
-  #updateTime = -Infinity;
-  #update?: Promise<unknown>;
+  readonly #verifier: VerifierCore;
 
   private constructor(core: Core, options: VerifierOptions) {
-    const { applicationKey, store } = options;
-    if (applicationKey !== undefined) {
-      validateApplicationKey(checkText("applicationKey", applicationKey));
-    }
-    checkInteger("clockToleranceMs", options.clockToleranceMs, 0);
     this.#core = core;
-    this.#options = options;
-    this.#audience = checkOptionalText("audience", options.audience) ?? "default";
-    this.#challenges = store ?? new MemoryStore("evict", MAX_CHALLENGE_COUNT);
-    this.#usedTokens = store ?? new MemoryStore("refuse", MAX_USED_TOKEN_COUNT);
+    this.#verifier = new VerifierCore(
+      core,
+      checkOptionalText("audience", options.audience),
+      checkOptionalText("applicationKey", options.applicationKey),
+      options.store && createAsyncStore(options.store),
+      checkInteger("clockToleranceMs", options.clockToleranceMs, 0),
+      checkInteger("maxClockSkewMs", options.maxClockSkewMs, 0),
+    );
   }
 
   /** Loads the WebAssembly module and verifies `cluster.json`. It contacts no operator. */
@@ -97,57 +89,39 @@ export class Verifier {
     return new Verifier((await createRuntime(environment, options)).core, options);
   }
 
-  /** Returns a fresh nonce and key for one login within five minutes. */
+  /**
+   * Returns a fresh nonce and key for one login within five minutes. Have the page fetch it when the
+   * user submits the password: a login that arrives within 3 s needs no request to the operators.
+   */
   async createChallenge(): Promise<Challenge> {
-    const generated: unknown = this.#core.generateChallenge();
-    const { nonce, publicKey, privateKey } = generated as Challenge & { privateKey: string };
-    await this.#challenges.add(`challenge/${nonce}`, privateKey, CHALLENGE_LIFETIME_MS);
-    return { audience: this.#audience, nonce, publicKey };
-  }
-
-  /** Checks three signatures and the proof. Rejects with `invalid_credentials`, also for a replay. */
-  async verify(request: LoginRequest): Promise<VerifiedSession> {
-    const { token, proof, username } = Object(request) as LoginRequest;
-    const tokenJson = encodeToken(token);
-    const claims = decodeClaims(tokenJson) as Claims;
-    if (typeof proof !== "string") throw createRejection("the proof is not a string");
-    if (username !== undefined && !this.#isAccountOf(username, claims)) {
-      throw createRejection("the token is for another username");
-    }
-    const challengeItem = `challenge/${claims.nonce}`;
-    const challengeKey = await this.#challenges.get(challengeItem);
-    const key = challengeKey ?? this.#options.applicationKey;
-    if (key === undefined)
-      throw createRejection("the token's challenge is used, expired or unknown");
-
-    const tolerance = this.#options.clockToleranceMs;
-    const getVerdict = () =>
-      this.#core.verify(tokenJson, proof, key, this.#audience, tolerance) as Verdict;
-    const update = this.#updateCluster(UPDATE_INTERVAL_MS);
-    if (performance.now() > this.#updateTime + MAX_CLUSTER_AGE_MS) await update;
-    let verdict = getVerdict();
-    if ("reason" in verdict && verdict.mayNeedClusterUpdate) {
-      await this.#updateCluster(MIN_UPDATE_INTERVAL_MS);
-      verdict = getVerdict();
-    }
-    if ("reason" in verdict) throw createRejection(verdict.reason);
-
-    // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
-    const lifetimeMs = Math.max(verdict.expiryMs - Date.now(), 0) + 1000;
-    const isFirstUse = challengeKey
-      ? await this.#challenges.delete(challengeItem)
-      : await this.#usedTokens.add(`token/${claims.jti}`, "used", lifetimeMs);
-    if (!isFirstUse) throw createRejection("the token was already used");
-    return { subject: claims.sub, sessionKey: verdict.sessionKey, token, claims };
+    return (await this.#verifier.createChallenge()) as Challenge;
   }
 
   /**
-   * Asks three operators whether a verified token's password is still current, also after its
-   * expiry. The answer is never `true` after an acknowledged change, reset or deletion.
+   * Checks three signatures and the proof. Rejects with `invalid_credentials`, also for a replay and
+   * after an acknowledged change, reset or deletion; or with `unavailable` if it cannot decide.
    */
-  async isCurrent(token: Token): Promise<boolean> {
+  async verify(request: LoginRequest): Promise<VerifiedSession> {
+    const { token, proof, username } = Object(request) as LoginRequest;
+    const tokenJson = encodeToken(token);
+    if (typeof proof !== "string") throw createRejection("the proof is not a string");
+    if (username !== undefined && typeof username !== "string") {
+      throw createRejection("the username is not a string");
+    }
+    const result: unknown = await this.#verifier.verify(tokenJson, proof, username);
+    const { sessionKey, claims } = result as Pick<VerifiedSession, "sessionKey" | "claims">;
+    return { subject: claims.sub, sessionKey, token, claims };
+  }
+
+  /**
+   * Asks three operators whether a verified token's password is still current, also after its expiry
+   * and the retirement of its keys. From `maxAgeMs` after an acknowledged change, reset or deletion,
+   * the answer is never `true`.
+   */
+  async isCurrent(token: Token, options?: CheckOptions): Promise<boolean> {
+    const maxAgeMs = checkInteger("maxAgeMs", options?.maxAgeMs ?? 0, 0);
     try {
-      return (await this.#core.checkSession(encodeToken(token))) as boolean;
+      return (await this.#verifier.isCurrent(encodeToken(token), maxAgeMs)) as boolean;
     } catch (error) {
       if (error instanceof SplitpassError && error.code === "invalid_credentials") return false;
       throw error;
@@ -156,7 +130,10 @@ export class Verifier {
 
   /** Returns the operators' active signing keys. A token's signatures alone prove no login. */
   getJwks(): JsonWebKeySet {
-    const keys = this.#core.listSigningKeys() as { kid: string; publicKey: Uint8Array }[];
+    const keys = this.#core.listSigningKeys() as {
+      kid: string;
+      publicKey: Uint8Array;
+    }[];
     return {
       keys: keys.map(({ kid, publicKey }) => {
         const x = Buffer.from(publicKey).toString("base64url");
@@ -175,24 +152,6 @@ export class Verifier {
       checkText("username", username),
       checkInteger("lifetimeSeconds", options.lifetimeSeconds ?? 3600, 1),
     ) as string;
-  }
-
-  #isAccountOf(username: string, claims: Claims): boolean {
-    try {
-      return this.#core.deriveAccount(checkText("username", username)) === claims.acc;
-    } catch {
-      return false;
-    }
-  }
-
-  /** Returns the update in progress, after starting one if the last is older than `maxAgeMs`. */
-  #updateCluster(maxAgeMs: number): Promise<unknown> | undefined {
-    if (!this.#update && performance.now() > this.#updateTime + maxAgeMs) {
-      this.#update = this.#core.updateCluster().finally(() => {
-        [this.#update, this.#updateTime] = [undefined, performance.now()];
-      });
-    }
-    return this.#update;
   }
 }
 

@@ -86,6 +86,11 @@ impl Clients {
                 format!("chaos-{:016x}-", rand::random::<u64>()),
                 operation_count.div_ceil(OPERATIONS_PER_ACCOUNT) as usize,
                 get_time,
+                Client::new(
+                    Arc::clone(&cluster),
+                    Arc::clone(&pooled_platform),
+                    ClientConfig::default(),
+                ),
                 parse_file(application_key_path, Access::Private, parse_application_key)?,
             ),
             updater: Client::new(

@@ -177,14 +177,10 @@ impl Driver {
     ) -> Result<u64> {
         let (token, proof, now) =
             (session.encode_token(), session.compute_proof(), self.native.get_wall_time());
-        let verified = OfflineVerifier::new(client.get_cluster(), AUDIENCE).verify(
-            &token,
-            &proof,
-            &self.application_key,
-            Some(nonce),
-            now,
-        )?;
-        let claims = &verified.certified.statement;
+        let verified = OfflineVerifier::new(client.get_cluster(), AUDIENCE)
+            .with_expected_nonce(*nonce)
+            .verify(&token, &proof, &self.application_key, now)?;
+        let claims = &verified.claims;
         ensure!(
             verified.session_key.expose_secret() == session.session_key.expose_secret(),
             "the application derived another session key"

@@ -2,6 +2,7 @@
 
 mod availability;
 mod malicious;
+mod verifications;
 
 use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
 use splitpass_history::Outcome::{Abandoned, Conflict, Invalid, Rejected, Taken};

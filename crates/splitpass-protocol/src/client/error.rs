@@ -86,6 +86,16 @@ pub enum InputError {
     /// The audience is too long.
     #[error("the audience has {0} bytes; the maximum is {MAX_AUDIENCE_BYTES}")]
     AudienceTooLong(usize),
+    /// The challenge is another application's than the client's.
+    #[error(
+        "the challenge is for the audience {actual:?}, but the client's audience is {expected:?}"
+    )]
+    WrongAudience {
+        /// The client's setting.
+        expected: String,
+        /// The challenge's.
+        actual: String,
+    },
     /// `cluster.json` has no static key for the audience.
     #[error("cluster.json lists no application with the audience {0:?}")]
     UnknownAudience(String),

@@ -43,7 +43,7 @@ use crate::account::{WriteValue, is_outdated};
 use crate::cluster::{Cluster, Settings};
 use crate::encoding::encode;
 use crate::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
-use crate::session::{Token, derive_session_key};
+use crate::session::{Challenge, Token, derive_session_key};
 use crate::statement::{Certified, SessionClaims, Statement};
 use crate::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 
@@ -63,7 +63,8 @@ pub struct ClientConfig {
     /// The longest that one operation waits for operators. Default: 10 s.
     ///
     /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
-    /// An operation is extended at most three times.
+    /// An operation is extended at most three times. The acknowledgement of a write that replaces
+    /// a password is awaited for at least 4 s.
     pub timeout: Duration,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,
@@ -85,7 +86,7 @@ impl Default for ClientConfig {
 /// The application that a login is for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SessionRequest {
-    /// The application's name.
+    /// The application's name. Never take it from the back end: see [`Self::from_challenge`].
     pub audience: String,
     /// The application's challenge, or `None` for a random nonce.
     pub nonce: Option<Nonce>,
@@ -154,6 +155,11 @@ impl Client {
     /// With `None`, a code is lost if the program ends during its write.
     pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
         Self { storage, ..self.clone() }
+    }
+
+    /// Returns the platform that the client was created with.
+    pub fn get_platform(&self) -> &dyn Platform {
+        &*self.shared.platform
     }
 
     /// Returns the latest `cluster.json`. Save it when its digest has changed.
@@ -425,6 +431,20 @@ impl Client {
 }
 
 impl SessionRequest {
+    /// Returns the request that answers `challenge`.
+    ///
+    /// `audience` must be the client's own setting. If it came from the back end, that could pass on
+    /// another application's challenge and have the user log in there for it.
+    pub fn from_challenge(audience: &str, challenge: &Challenge) -> Result<Self, InputError> {
+        let Challenge { nonce, public_key, .. } = *challenge;
+        if challenge.audience != audience {
+            let (expected, actual) = (audience.to_owned(), challenge.audience.clone());
+            return Err(InputError::WrongAudience { expected, actual });
+        }
+        let audience = audience.to_owned();
+        Ok(Self { audience, nonce: Some(nonce), application_key: Some(public_key) })
+    }
+
     fn select_application_key(&self, cluster: &Cluster) -> Result<Element, InputError> {
         if self.audience.len() > MAX_AUDIENCE_BYTES {
             return Err(InputError::AudienceTooLong(self.audience.len()));

@@ -20,11 +20,15 @@ use crate::encoding::encode;
 use crate::message::{
     AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
 };
+use crate::session::LEASE_DURATION;
 use crate::statement::{Authorization, Certified, Statement};
 use crate::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 /// How often a write checks whether the `cluster.json` that it waits for has arrived.
 const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
+const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
 
 /// Why operators should authorize a write.
 #[derive(Clone, Copy)]
@@ -155,6 +159,7 @@ impl Write<'_> {
         operation: &mut Operation,
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
+        let mut is_first_commit = true;
         loop {
             let authorization = self.authorize(operation, device.as_deref_mut()).await?;
             if let Some(Credential { header, .. }) = self.value.get_credential() {
@@ -169,6 +174,11 @@ impl Write<'_> {
             }
             if let Some((backup, export_key)) = &self.backup {
                 backup.save(export_key).await?;
+            }
+            if std::mem::take(&mut is_first_commit) && authorization.statement.instance.version > 1
+            {
+                let now = operation.get_platform().get_monotonic_time();
+                operation.deadline = operation.deadline.max(now + MIN_COMMIT_TIMEOUT);
             }
             let receipt = self.commit(operation, authorization, device.as_deref_mut()).await?;
             if receipt.is_some() {

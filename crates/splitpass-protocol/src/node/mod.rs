@@ -1,6 +1,7 @@
 //! One node of one operator: logins, the guess limit, writes, repair and recovery.
 
 mod environment;
+mod lease;
 pub mod login;
 mod peer;
 mod pending_resets;
@@ -67,6 +68,7 @@ pub struct Node {
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
     pending_resets: pending_resets::PendingResets,
+    leases: lease::Leases,
     login: login::State,
     write: write::State,
     repair: repair::State,
@@ -79,6 +81,7 @@ impl Node {
         parameters.cluster = recovery::load_cluster(&parameters)?;
         let node = Arc::new(Self {
             recovery: recovery::State::load(&parameters)?,
+            leases: lease::Leases::new(),
             login: login::State::load(&parameters)?,
             write: write::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,

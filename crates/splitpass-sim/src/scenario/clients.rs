@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, join3, select};
+use futures::future::{join_all, join4, select};
 use splitpass_history::Action;
 use splitpass_protocol::OperatorIndex;
 
@@ -17,7 +17,7 @@ impl Scenario {
     pub(super) async fn run_clients(&self) {
         let owners = join_all((0..self.sample_range(2..=6)).map(|_| self.run_owner()));
         let guessers = join_all((0..self.sample_range(0..=3)).map(|_| self.run_guesser()));
-        join3(owners, guessers, self.run_stale_operator_client()).await;
+        join4(owners, guessers, self.run_stale_operator_client(), self.run_held_logins()).await;
     }
 
     /// Finds each account's password, then uses it on each subset of three honest operators.
@@ -95,6 +95,18 @@ impl Scenario {
             let subsets: Vec<_> = SUBSETS.iter().filter(|it| it.contains(&operator)).collect();
             let subset = subsets[self.sample_range(0..subsets.len())];
             self.run_first_account_action(subset, |it| !it.is_write()).await;
+        }
+    }
+
+    /// Holds logins to the guessed account open across its owner's writes.
+    async fn run_held_logins(&self) {
+        let is_enabled = self.sample_bool(0.5);
+        while is_enabled && self.is_guessing() {
+            let caller =
+                self.build_caller(self.simulation.create_client_driver(), &OperatorIndex::ALL);
+            let write = self.run_first_account_action(&OperatorIndex::ALL, |it| it.is_write());
+            self.workload.run_held_login(caller, 0, write).await;
+            self.sleep_randomly(0.5, 8.0).await;
         }
     }
 

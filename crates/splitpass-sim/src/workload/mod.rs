@@ -3,6 +3,8 @@
 //! The code uses only [`Platform`], so it runs in the simulator and against real test clusters.
 
 mod account;
+mod application;
+mod held_login;
 mod stretch_delay;
 
 use std::sync::Arc;
@@ -19,9 +21,10 @@ use splitpass_protocol::client::{
 };
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
-use splitpass_verifier::{ExchangeKey, OfflineVerifier};
+use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
 
 use self::account::Account;
+pub use self::held_login::HeldLogin;
 use self::stretch_delay::StretchDelay;
 use crate::guesser::{Guess, Guesser, SUBSETS};
 use crate::hooks::HookedPlatform;
@@ -35,7 +38,8 @@ pub struct Workload {
     /// The client's explanation of each operation that got no answer, by its start time.
     refusals: Mutex<Vec<(u64, String)>>,
     get_time: Box<dyn Fn() -> Duration + Send + Sync>,
-    application_key: ExchangeKey,
+    verifier: Verifier,
+    application_key: Element,
 }
 
 /// How one operation reaches the cluster.
@@ -53,6 +57,14 @@ pub struct Caller {
     pub has_device_state: bool,
     /// Whether a login may go on to replace an outdated credential.
     pub refresh_at_login: bool,
+}
+
+/// What a client's call returned.
+struct Success {
+    /// As in [`Outcome::Ok`].
+    version: u64,
+    recovery_code: Option<RecoveryCode>,
+    session: Option<Session>,
 }
 
 /// Records an operation when dropped: as abandoned, unless it got an outcome.
@@ -86,20 +98,26 @@ impl Caller {
 }
 
 impl Workload {
-    /// `get_time` returns the time since the Unix epoch. `application_key` verifies each session.
+    /// `get_time` returns the time since the Unix epoch. The application verifies each session
+    /// with its own `application_client`, and so its own `cluster.json`.
     pub fn new(
         username_prefix: String,
         account_count: usize,
         get_time: impl Fn() -> Duration + Send + Sync + 'static,
+        application_client: Client,
         application_key: ExchangeKey,
     ) -> Self {
+        let public_key = application_key.get_public_key();
+        let config =
+            VerifierConfig { application_key: Some(application_key), ..Default::default() };
         Self {
             username_prefix,
             accounts: (0..account_count).map(|_| Mutex::default()).collect(),
             operations: Mutex::default(),
             refusals: Mutex::default(),
             get_time: Box::new(get_time),
-            application_key,
+            verifier: Verifier::new(application_client, config),
+            application_key: public_key,
         }
     }
 
@@ -107,7 +125,13 @@ impl Workload {
     pub fn for_simulation(simulation: &Simulation, account_count: usize) -> Self {
         let clock = Clock::new(&simulation.scheduler);
         let get_time = move || clock.get_wall_time().saturating_duration_since(Timestamp(0));
-        Self::new("user".to_owned(), account_count, get_time, simulation.application_key.clone())
+        Self::new(
+            "user".to_owned(),
+            account_count,
+            get_time,
+            simulation.create_client(),
+            simulation.application_key.clone(),
+        )
     }
 
     /// Returns the number of accounts.
@@ -171,14 +195,18 @@ impl Workload {
         }
     }
 
-    /// Runs and records an `action` from [`Self::draw_action`], or a login. Dropping the future
-    /// records it as abandoned.
+    /// Runs and records an `action` from [`Self::draw_action`], or a login and its verification.
+    /// Dropping the future records it as abandoned.
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
         let hooks = StretchDelay { duration: caller.stretch_delay, first_end_time: Arc::default() };
         let platform = Arc::new(HookedPlatform { inner: Arc::clone(&caller.platform), hooks });
         let mut config = Simulation::build_client_config(&caller.operators);
         config.refresh_at_login = caller.refresh_at_login;
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
+        let challenge = match action {
+            Action::Login { .. } => Some(self.draw_challenge(&caller).await),
+            _ => None,
+        };
         let mut recording = self.start_recording(account, action, &caller.operators);
         let (mut device, write_count) = self.accounts[account].lock().begin(action);
         if !caller.has_device_state {
@@ -187,18 +215,19 @@ impl Workload {
         let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
         let had_device_key = device.device_key.is_some() && has_current_key();
         let call_time = platform.get_monotonic_time();
-        let result = self.call_client(&client, account, action, &mut device).await;
-        let outcome = result.as_ref().map_or_else(Outcome::from, |(outcome, _)| *outcome);
+        let result = self.call_client(&client, account, action, challenge, &mut device).await;
+        let outcome = result
+            .as_ref()
+            .map_or_else(Outcome::from, |success| Outcome::Ok { version: success.version });
         if let Err(error @ (ClientError::Unavailable(_) | ClientError::OutcomeUnknown { .. })) =
             &result
         {
             self.refusals.lock().push((recording.operation.start_us, error.to_string()));
         }
-        let recovery_code = match result {
-            Ok((_, recovery_code)) | Err(ClientError::OutcomeUnknown { recovery_code, .. }) => {
-                recovery_code
-            }
-            Err(_) => None,
+        let (recovery_code, session) = match result {
+            Ok(Success { recovery_code, session, .. }) => (recovery_code, session),
+            Err(ClientError::OutcomeUnknown { recovery_code, .. }) => (recovery_code, None),
+            Err(_) => (None, None),
         };
         let operation = &mut recording.operation;
         operation.outcome = outcome;
@@ -210,6 +239,12 @@ impl Workload {
             operation.start_us += operation.held_us;
         }
         self.accounts[account].lock().end(action, outcome, recovery_code, device, write_count);
+        drop(recording);
+        if let Some(session) = session {
+            let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+            let generation = session.certified.statement.generation;
+            self.run_verification(account, generation, &request, Some(&session.session_key)).await;
+        }
         outcome
     }
 
@@ -267,21 +302,20 @@ impl Workload {
         client: &Client,
         account: usize,
         action: Action,
+        challenge: Option<Challenge>,
         device: &mut DeviceState,
-    ) -> Result<(Outcome, Option<RecoveryCode>), ClientError> {
+    ) -> Result<Success, ClientError> {
         let (username, device) = (&self.format_username(account), Some(device));
-        let format_password = |password: PasswordId| format!("password {password}");
         let WriteReceipt { version, recovery_code, .. } = match action {
             Action::Login { password } => {
-                let request = SessionRequest::default();
+                let challenge = challenge.expect("a login has a challenge");
+                let request =
+                    SessionRequest::from_challenge(Settings::DEFAULT_AUDIENCE, &challenge)?;
                 let session = client
                     .login(username, &format_password(password), &request, LoginOptions { device })
                     .await?;
-                let outcome = match self.verify_session(client, &session) {
-                    true => Outcome::Ok { version: session.certified.statement.generation },
-                    false => Outcome::Invalid,
-                };
-                return Ok((outcome, None));
+                let version = session.certified.statement.generation;
+                return Ok(Success { version, recovery_code: None, session: Some(session) });
             }
             Action::Register { new_password } => {
                 client
@@ -313,18 +347,11 @@ impl Workload {
             Action::Delete { password } => {
                 client.delete(username, &format_password(password), WriteOptions { device }).await?
             }
-            Action::Guess => unreachable!("run_guess sends guesses"),
+            Action::Guess | Action::Verify { .. } => {
+                unreachable!("{action:?} is no call of a client")
+            }
         };
-        Ok((Outcome::Ok { version }, recovery_code))
-    }
-
-    /// Returns whether the application accepts `session` and derives the same key.
-    fn verify_session(&self, client: &Client, session: &Session) -> bool {
-        let (token, proof) = (session.encode_token(), session.compute_proof());
-        let now = Timestamp(0) + (self.get_time)();
-        OfflineVerifier::new(client.get_cluster(), Settings::DEFAULT_AUDIENCE)
-            .verify(&token, &proof, &self.application_key, None, now)
-            .is_ok_and(|verified| verified.session_key == session.session_key)
+        Ok(Success { version, recovery_code, session: None })
     }
 
     fn format_username(&self, account: usize) -> String {
@@ -350,6 +377,10 @@ impl Workload {
         };
         Recording { workload: self, operation }
     }
+}
+
+fn format_password(password: PasswordId) -> String {
+    format!("password {password}")
 }
 
 impl Drop for Recording<'_> {

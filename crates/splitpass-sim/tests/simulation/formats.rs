@@ -61,6 +61,8 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
         assert_eq!(store.get_origin() == StoreOrigin::Intact, !is_backup(name.operator.get()));
         let disk = Disk::new(&simulation.scheduler, DiskImage::default());
         disk.write(copy_rows(&store)).unwrap();
+        // The peers hold positions of the original log, and would take a shorter one for a rollback.
+        while disk.write(WriteBatch::default()).unwrap().0 < 10_000 {}
         simulation.replace_disk(*name, disk.copy_image(), StoreOrigin::Intact);
         simulation.start(*name);
         // No node can fetch from a peer what it fails to read.

@@ -4,6 +4,7 @@ mod account;
 mod input;
 mod output;
 mod state;
+mod used_tokens;
 mod verify;
 
 use std::collections::BTreeSet;
@@ -55,7 +56,7 @@ struct CommonOptions {
     /// The operators to contact
     #[arg(long, value_name = "LIST", default_value = "1,2,3,4,5")]
     operators: String,
-    /// Holds device keys and cluster.json updates [default: the platform's state directory]
+    /// Holds device keys, used tokens and cluster.json updates [default: the platform's state directory]
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
     /// The longest wait for operators
@@ -145,7 +146,7 @@ impl ClientCommand {
             Self::Delete(arguments) => {
                 account::delete_account(arguments, client, state, output).await
             }
-            Self::Verify(arguments) => verify::verify_login(arguments, client).await,
+            Self::Verify(arguments) => verify::verify_login(arguments, client, state).await,
         }
     }
 }

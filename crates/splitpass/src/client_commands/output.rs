@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::Context;
 use serde_json::{Value, json};
 use splitpass_client::{ClientError, RecoveryCode};
+use splitpass_verifier::VerifyError;
 
 use super::verify::InvalidToken;
 
@@ -162,7 +163,7 @@ fn describe_error(error: &anyhow::Error) -> (&'static str, Report) {
             error.get_code()
         }
         None if error.is::<InvalidToken>() => "invalid_credentials",
-        None => "invalid_input",
+        None => error.downcast_ref().map_or("invalid_input", VerifyError::get_code),
     };
     (result, report)
 }

@@ -7,6 +7,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::Context;
 use splitpass_client::{
     Cluster, DeviceState, FileStorage, PlatformFuture, RecoveryCode, Storage, StorageError,
     Username,
@@ -15,6 +16,7 @@ use splitpass_crypto::Zeroizing;
 use splitpass_protocol::cluster::ClusterDocument;
 
 use super::output::{Output, print_warning};
+use super::used_tokens::UsedTokens;
 
 /// One cluster's subdirectory.
 pub(super) struct StateDirectory {
@@ -55,6 +57,13 @@ impl StateDirectory {
             let text = cluster.get_document().to_json();
             save_file(&self.files, &build_cluster_key(cluster), text.as_bytes());
         }
+    }
+
+    /// Unlike the other files, these must be written, or `verify` would accept a replay.
+    pub fn open_used_tokens(&self) -> anyhow::Result<UsedTokens> {
+        let root =
+            self.files.get_directory().context("there is no home directory; use --state-dir")?;
+        Ok(UsedTokens(root.join(self.cluster.get_id().to_string()).join("used-tokens")))
     }
 
     pub fn open_device(&self, username: &str) -> anyhow::Result<DeviceFile> {

@@ -1,18 +1,21 @@
 //! `verify`: the application's side of a login.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::sync::Arc;
 
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use splitpass_client::{Client, ClientError};
+use splitpass_client::Client;
 use splitpass_protocol::cluster::Settings;
-use splitpass_verifier::{Digest, Nonce, Token, Verifier, parse_application_key};
+use splitpass_verifier::{
+    Digest, LoginRequest, Nonce, Token, Verifier, VerifierConfig, parse_application_key,
+};
 
 use super::CommonOptions;
 use super::input::read_text;
 use super::output::Report;
+use super::state::StateDirectory;
 
 /// The arguments of `verify`.
 #[derive(clap::Args)]
@@ -26,8 +29,8 @@ pub struct VerifyArguments {
     /// The challenge that the token must answer
     #[arg(long, value_name = "HEX")]
     nonce: Option<Nonce>,
-    /// Also ask three operators whether the password is still current
-    #[arg(long)]
+    /// No effect: `verify` always asks three operators whether the password is still current
+    #[arg(long, hide = true)]
     check_revocation: bool,
     #[command(flatten)]
     pub(super) options: CommonOptions,
@@ -47,6 +50,7 @@ struct LoginOutput {
 pub(super) async fn verify_login(
     arguments: &VerifyArguments,
     client: &Client,
+    state: &StateDirectory,
 ) -> anyhow::Result<Report> {
     let path = &arguments.application_key;
     let read_key = || anyhow::Ok(parse_application_key(&read_text(std::fs::File::open(path)?)?)?);
@@ -58,19 +62,15 @@ pub(super) async fn verify_login(
     let proof =
         Digest::deserialize(output.proof).context("malformed proof").context(InvalidToken)?;
 
-    let verifier = Verifier::new(client.clone(), &arguments.audience);
-    let result =
-        verifier.verify(&token, &proof, &key, arguments.nonce.as_ref(), SystemTime::now().into());
-    let session = result.await.context(InvalidToken)?;
-    if arguments.check_revocation {
-        match session.check_revocation(client).await {
-            Err(ClientError::InvalidCredentials) => {
-                let error = anyhow::anyhow!("its password was changed, reset or deleted");
-                return Err(error.context(InvalidToken));
-            }
-            result => result?,
-        }
-    }
+    let config = VerifierConfig {
+        audience: arguments.audience.clone(),
+        application_key: Some(key),
+        store: Some(Arc::new(state.open_used_tokens()?)),
+        ..VerifierConfig::default()
+    };
+    let mut request = LoginRequest::new(token, proof);
+    request.nonce = arguments.nonce;
+    let session = Verifier::new(client.clone(), config).verify(&request).await?;
 
     let subject = session.get_subject();
     let session_key = hex::encode(session.session_key.expose_secret());

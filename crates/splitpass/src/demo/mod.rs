@@ -154,8 +154,7 @@ fn compare_session_keys(
         parse_file(&directory.get_application_key_path(), Access::Private, parse_application_key)?;
     let now = Timestamp::from(SystemTime::now());
     let verifier = OfflineVerifier::new(cluster, Settings::DEFAULT_AUDIENCE);
-    let verified =
-        verifier.verify(&session.encode_token(), &session.compute_proof(), &key, None, now)?;
+    let verified = verifier.verify(&session.encode_token(), &session.compute_proof(), &key, now)?;
     println!("   client's session key:      {}", hex::encode(session.session_key.expose_secret()));
     println!("   application's session key: {}", hex::encode(verified.session_key.expose_secret()));
     ensure!(session.session_key == verified.session_key, "the session keys differ");

@@ -24,7 +24,11 @@ pub fn verify_login(
     login: &CommandOutput,
     options: &[&str],
 ) -> CommandOutput {
-    let mut command = cluster.build_command(&["verify", "--json", "--timeout", "60"]);
+    run_verify(cluster, login, &[&["--timeout", "60"], options].concat())
+}
+
+fn run_verify(cluster: &TestCluster, login: &CommandOutput, options: &[&str]) -> CommandOutput {
+    let mut command = cluster.build_command(&["verify", "--json"]);
     command.args(options).args(["--state-dir", &cluster.build_path("application")]);
     command.arg("--application-key").arg(cluster.get_directory().get_application_key_path());
     run_command(&mut command, &login.stdout)
@@ -172,13 +176,15 @@ fn grant_reset_and_deletion_work_with_an_operator_down() {
     let code = register("alice").assert_result("ok").get_string("recovery_code");
     register("alice").assert_result("conflict");
     let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
-    let check_revocation = || verify_login(&cluster, &login, &["--check-revocation"]);
-    let subject = check_revocation().assert_result("ok").get_string("subject");
+    let held_login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
+    let subject = verify_login(&cluster, &login, &["--check-revocation"])
+        .assert_result("ok")
+        .get_string("subject");
 
     let reset = |code: &str| cluster.run_client(&["reset", "alice"], &[code, NEW_PASSWORD]);
     let new_code = reset(&code.to_lowercase().replace('-', " ")).get_string("recovery_code");
     reset(&code).assert_result("invalid_credentials");
-    check_revocation().assert_result("invalid_credentials");
+    verify_login(&cluster, &held_login, &[]).assert_result("invalid_credentials");
     reset(&new_code).assert_result("ok");
 
     cluster.run_client(&["delete", "alice"], &[OLD_PASSWORD]).assert_result("invalid_credentials");
@@ -218,40 +224,59 @@ fn verify_rejects_a_token_without_its_proof() {
     let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
     let other = cluster.login("alice", OLD_PASSWORD).parse_json();
     for (pointer, expected) in [
-        ("/session_key", "ok"),
         ("/proof", "invalid_credentials"),
         ("/token/payload", "invalid_credentials"),
         ("/token/signatures/1", "invalid_credentials"),
+        // Last, because it uses up the token.
+        ("/session_key", "ok"),
     ] {
         let mut json = login.parse_json();
         *json.pointer_mut(pointer).unwrap() = other.pointer(pointer).unwrap().clone();
         let edited = CommandOutput { stdout: json.to_string(), ..login.clone() };
         verify_login(&cluster, &edited, &[]).assert_result(expected);
     }
+    let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
     verify_login(&cluster, &login, &["--audience", "other"]).assert_result("invalid_credentials");
     let truncated = CommandOutput { stdout: login.stdout[..100].to_owned(), ..login };
     verify_login(&cluster, &truncated, &[]).assert_result("invalid_input");
 }
 
 #[test]
+fn verify_accepts_a_login_once() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", OLD_PASSWORD).assert_result("ok");
+    let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
+    let verify = || verify_login(&cluster, &login, &[]).get_string("result");
+    let mut results = std::thread::scope(|scope| {
+        [(); 3].map(|()| scope.spawn(verify)).map(|thread| thread.join().unwrap())
+    });
+    results.sort();
+    assert_eq!(results, ["invalid_credentials", "invalid_credentials", "ok"]);
+    assert_eq!(verify(), "invalid_credentials");
+}
+
+#[test]
 fn verify_rejects_retired_keys_that_its_cluster_json_still_lists() {
     let cluster = TestCluster::start();
     cluster.register("alice", OLD_PASSWORD).assert_result("ok");
-    let login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
+    let logins = [(); 3].map(|()| cluster.login_through("1,2,3", "alice", OLD_PASSWORD));
     cluster.kill_operator(5);
-    for (step, expected) in
+    for ((step, expected), login) in
         std::iter::zip(crate::operations::ROTATION_STEPS, ["ok", "ok", "invalid_credentials"])
+            .zip(&logins)
     {
         cluster.run_operator(1, step).assert_success();
-        verify_login(&cluster, &login, &[]).assert_result(expected);
+        verify_login(&cluster, login, &[]).assert_result(expected);
     }
     let new_login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
-
-    // The state directory keeps the retirement.
-    cluster.kill_all();
-    let message = verify_login(&cluster, &login, &[]).get_string("message");
-    assert!(message.contains("operator 1 has retired key epoch 0"), "{message}");
     verify_login(&cluster, &new_login, &[]).assert_result("ok");
+    let new_login = cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
+
+    // The state directory keeps the retirement. A valid token needs three operators.
+    cluster.kill_all();
+    let message = verify_login(&cluster, &logins[2], &[]).get_string("message");
+    assert!(message.contains("operator 1 has retired key epoch 0"), "{message}");
+    run_verify(&cluster, &new_login, &["--timeout", "1"]).assert_result("unavailable");
 }
 
 #[test]

@@ -107,7 +107,6 @@ async fn run_operations(
                 &session.encode_token(),
                 &session.compute_proof(),
                 key,
-                None,
                 SystemTime::now().into(),
             )?;
             ensure!(verified.session_key == session.session_key, "the session keys differ");

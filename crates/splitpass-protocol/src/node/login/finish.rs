@@ -8,7 +8,7 @@ use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
 use super::{confirmation, credential, sign_statement};
 use crate::account::{Instance, is_outdated};
-use crate::cluster::{Cluster, KeyPolicy};
+use crate::cluster::{Cluster, KeyPolicy, SignatureError};
 use crate::message::{
     FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
 };
@@ -43,7 +43,15 @@ pub(in crate::node) async fn finish(
         let confirmation = handshake.key.to_confirmation(handshake.account);
         let has_other_entries = confirmation::apply_locked(node, &confirmation, &limits)?;
         guard.check_epochs(Some(handshake.epochs))?;
-        (credential::load_record(node, &handshake.account)?, has_other_entries)
+        let record = credential::load_record(node, &handshake.account)?;
+        // Under the lock, a write either precedes the version check or sees the lease.
+        if let (Purpose::Session { .. }, Some(credential)) = (&handshake.purpose, &record.account)
+            && record.version == handshake.key.version
+        {
+            let now = node.environment.get_monotonic_time();
+            node.leases.record_session(&handshake.account, credential.generation, now);
+        }
+        (record, has_other_entries)
     };
     // A crash may restore an account's only entry, but such entries must not accumulate.
     if has_other_entries {
@@ -106,11 +114,14 @@ pub(in crate::node) async fn check_session(
 ) -> Result<Response, Refusal> {
     let (claims, cluster) = (&certified.statement, node.get_cluster());
     // Without the quorum, anyone could probe an account's existence and generation.
-    if claims.cluster_id != *cluster.get_id()
-        || cluster.verify_quorum(certified, KeyPolicy::Active).is_err()
-    {
+    if claims.cluster_id != *cluster.get_id() {
         return Err(Refusal::InvalidProof);
     }
+    // A session outlasts the keys that signed its token, and may be newer than this node's.
+    cluster.verify_quorum(certified, KeyPolicy::Historical).map_err(|error| match error {
+        SignatureError::UnknownKeyEpoch(..) => Refusal::NotReady(error.to_string()),
+        _ => Refusal::InvalidProof,
+    })?;
     let (epochs, record) = {
         let guard = node.lock_account(&claims.account);
         (guard.check_serving()?, credential::load_record(node, &claims.account)?)

@@ -85,6 +85,8 @@ struct SlotState {
     leaving_until: Duration,
     /// The monotonic time until which the administrator accepts a loss. Serving ends it.
     loss_accepted_until: Duration,
+    /// The monotonic time at which this process loaded the partition or last completed it.
+    serving_start: Duration,
     row: PartitionRow,
 }
 
@@ -99,6 +101,7 @@ impl Ownership {
     /// Reads all rows. Those of a suspect store are rewritten as incomplete.
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         let mut slots = Vec::new();
+        let serving_start = parameters.environment.get_monotonic_time();
         for partition in iter_partitions(&parameters.cluster) {
             let key = build_row_key(partition);
             let mut row: PartitionRow =
@@ -108,7 +111,7 @@ impl Ownership {
                 write_row(&*parameters.store, partition, &row)?;
             }
             let slot = Slot {
-                state: Mutex::default(),
+                state: Mutex::new(SlotState { serving_start, ..SlotState::default() }),
                 data: AtomicU8::default(),
                 claimants: Default::default(),
             };
@@ -180,6 +183,12 @@ impl PartitionGuard<'_> {
             ));
         }
         Ok(self.state.epochs)
+    }
+
+    /// Returns a monotonic time after which no other process of this operator signed a session for
+    /// the partition that can still be completed with a new challenge.
+    pub(in crate::node) fn get_serving_start(&self) -> Duration {
+        self.state.serving_start
     }
 
     /// Fails unless this node may be a takeover's source under `rule`; returns the recorded epochs.
@@ -279,6 +288,7 @@ impl PartitionGuard<'_> {
         let row = PartitionRow { data, claims: self.state.row.claims.clone() };
         if data == DataState::Complete {
             write_row(&*self.node.store, self.partition, &row)?;
+            self.state.serving_start = self.node.environment.get_monotonic_time();
         }
         self.replace_row(row)
     }

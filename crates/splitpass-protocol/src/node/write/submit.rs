@@ -5,21 +5,23 @@ use std::time::Duration;
 
 use splitpass_crypto::{Element, VerifyingKey, validate_element};
 
-use super::Record;
 use super::driver::drive_instance;
 use super::proposal::verify_authorization;
 use super::proposer::Candidate;
-use crate::Epochs;
-use crate::account::WriteValue;
-use crate::message::{Refusal, Response, WriteRequest};
-use crate::node::{Node, repair};
+use super::{LoginRecord, Record};
+use crate::account::{WriteKind, WriteValue};
+use crate::message::{Refusal, Response, WriteOutcome, WriteRequest};
+use crate::node::{Node, Table, repair};
+use crate::session::LEASE_DURATION;
 use crate::statement::Authorization;
+use crate::{AccountId, Epochs};
 
 /// How long a request waits for the decision. It exceeds the lifetime of an authorization by the time
 /// that an abort takes.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(7);
 
-/// Proposes the value and reports the instance's outcome once that is durable at this node.
+/// Proposes the value and reports the instance's outcome once that is durable at this node, and
+/// the leases on the passwords that it replaced have expired.
 pub(in crate::node) async fn submit(
     node: &Arc<Node>,
     request: WriteRequest,
@@ -63,7 +65,33 @@ pub(in crate::node) async fn submit(
     }
     let outcome = record.find_outcome(&instance, &intent).ok_or(Refusal::Undecided)?;
     node.store.flush().await?;
+    if outcome == WriteOutcome::Committed && intent.kind != WriteKind::Refresh {
+        wait_for_leases(node, &instance.account).await?;
+    }
     Ok(Response::Write { outcome, epochs })
+}
+
+/// Waits until no application can accept, without asking, a session that this operator signed for
+/// an ended generation of `account`. That takes at most [`LEASE_DURATION`].
+async fn wait_for_leases(node: &Node, account: &AccountId) -> Result<(), Refusal> {
+    let expiry = {
+        let guard = node.lock_account(account);
+        guard.check_serving()?;
+        let record: LoginRecord = node.store.read(Table::Logins, &account.0)?.unwrap_or_default();
+        let generation = record.account.map(|credential| credential.generation);
+        // The first generation has no predecessor.
+        if generation == Some(1) {
+            return Ok(());
+        }
+        // An earlier process or owner may have signed until this one began to serve.
+        let inherited_expiry = guard.get_serving_start() + LEASE_DURATION;
+        node.leases.get_ended_expiry(account, generation).max(inherited_expiry)
+    };
+    let remaining = expiry.saturating_sub(node.environment.get_monotonic_time());
+    if !remaining.is_zero() {
+        node.environment.sleep(remaining).await;
+    }
+    Ok(())
 }
 
 /// Rejects a value with which its owner could not log in or reset.

@@ -173,7 +173,6 @@ fn verifier_accepts_new_keys_after_an_update() {
             &token,
             &proof,
             &fixture.application_key,
-            None,
             now,
         )
     };
@@ -200,10 +199,10 @@ fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_down
             }
         }
     });
-    (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
     let change =
         fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
+    (0..5).for_each(|_| drop(fixture.log_in(NEW_PASSWORD).0.unwrap()));
     assert_eq!(fixture.list_receivers(|request| *request == Request::GetCluster).len(), 2);
     assert_eq!(fixture.client.get_cluster().get_digest(), cluster.get_digest());
 }

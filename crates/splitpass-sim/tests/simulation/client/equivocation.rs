@@ -2,7 +2,7 @@
 
 use splitpass_protocol::cluster::{Cluster, OperatorChange};
 use splitpass_sim::equivocation::Equivocation;
-use splitpass_verifier::Verifier;
+use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
 use super::*;
 
@@ -16,10 +16,11 @@ fn log_in_and_verify(fixture: &Fixture, client: &Client, verifier_client: Client
     let (session, duration) = fixture.log_in_with(client, PASSWORD, None);
     let session = session.unwrap_or_else(|error| panic!("{label}: {error}"));
     assert!(duration < 3 * ROUND_TRIP, "{label}: {duration:?}");
-    let (token, proof) = (session.encode_token(), session.compute_proof());
-    let (verifier, key) = (Verifier::new(verifier_client, "default"), &fixture.application_key);
-    let now = fixture.get_clock(get_name(5)).get_wall_time();
-    let result = fixture.block_on(verifier.verify(&token, &proof, key, None, now));
+    let application_key = Some(fixture.application_key.clone());
+    let verifier =
+        Verifier::new(verifier_client, VerifierConfig { application_key, ..Default::default() });
+    let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+    let result = fixture.block_on(verifier.verify(&request));
     result.unwrap_or_else(|error| panic!("{label}: {error}"));
 }
 
@@ -91,7 +92,10 @@ fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
                 (genesis.get_document().clone(), *genesis.get_digest());
         }
     });
-    log_in_and_verify(&fixture, &fixture.create_client(), verifier_client.clone(), "one report");
+    // With a challenge, no revocation check shows the verifier the other operators' digests.
+    let verifier = Verifier::new(verifier_client.clone(), VerifierConfig::default());
+    let request = verifier::log_in_for(&fixture, &verifier);
+    verifier::verify_request(&fixture, &verifier, &request).unwrap();
     assert_eq!(verifier_client.get_cluster().get_revision(), 0);
 }
 

@@ -9,6 +9,7 @@ mod lifecycle;
 mod login;
 mod precedence;
 mod recovery_codes;
+mod revocation;
 mod sealing;
 mod shedding;
 mod verifier;
@@ -24,6 +25,7 @@ use splitpass_protocol::client::{
 };
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Evaluation, Reply, Request, Response, StartRequest};
+use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::{AccountId, OperatorIndex};
 use splitpass_sim::{Host, NetworkConditions, NodeName, Simulation, SimulationConfig};
 
@@ -65,7 +67,8 @@ impl Fixture {
         let client = simulation.create_client();
         simulation.block_on(client.register(USERNAME, PASSWORD, Default::default())).unwrap();
         let fixture = Self { simulation, client, requests: Arc::default() };
-        fixture.advance_time(SECOND);
+        // A node that has just started delays changes.
+        fixture.advance_time(LEASE_DURATION);
         fixture.intercept(|_, _| Duration::ZERO, |_, _| {});
         fixture
     }

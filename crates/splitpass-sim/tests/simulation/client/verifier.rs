@@ -1,12 +1,16 @@
 //! What an application accepts.
 
+use std::collections::BTreeMap;
+use std::future::ready;
+
 use splitpass_crypto::{Digest, ExchangeKey};
+use splitpass_protocol::client::InputError;
 use splitpass_protocol::cluster::SignatureError;
 use splitpass_protocol::session::Token;
 use splitpass_protocol::{Nonce, Subject, Timestamp};
 use splitpass_verifier::{
-    DEFAULT_CLOCK_TOLERANCE, MAX_CLUSTER_AGE, OfflineVerifier, VerifiedSession, Verifier,
-    VerifyError,
+    DEFAULT_CLOCK_TOLERANCE, ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier,
+    StoreFuture, VerifiedSession, Verifier, VerifierConfig, VerifyError,
 };
 
 use super::*;
@@ -44,7 +48,7 @@ fn verify_login(
     };
     edit(&mut presentation, session);
     let Presentation { verifier, token, proof, key, nonce, now } = presentation;
-    (verifier.verify(&token, &proof, &key, Some(&nonce), now))
+    (verifier.with_expected_nonce(nonce).verify(&token, &proof, &key, now))
         .inspect(|verified| assert_eq!(verified.session_key, session_key))
 }
 
@@ -107,65 +111,134 @@ fn token_is_accepted_within_the_clock_tolerance_and_not_beyond() {
     assert!(matches!(verify_late(limit), Err(VerifyError::Expired(_))));
 }
 
-#[test]
-fn revocation_check_fails_closed() {
-    let fixture = Fixture::new(5);
-    let (session, client) = (verify_login(&fixture, |_, _| {}).unwrap(), &fixture.client);
-    let check = || fixture.block_on(session.check_revocation(client));
-    assert_eq!(check(), Ok(()));
-    fixture.delay_requests(|operator, _| delay_if(operator >= 3, NEVER));
-    assert!(matches!(check(), Err(ClientError::Unavailable(_))));
-    fixture.delay_requests(|operator, _| delay_if(operator >= 4, NEVER));
-    fixture
-        .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
-        .unwrap();
-    assert_eq!(check(), Err(ClientError::InvalidCredentials));
+/// A store for several verifiers, whose entries outlast every test.
+#[derive(Default)]
+pub(super) struct SharedStore(Mutex<BTreeMap<String, String>>);
+
+impl ExpiringStore for SharedStore {
+    fn add(&self, key: &str, value: &str, _: Duration) -> StoreFuture<bool> {
+        ready(Ok(self.0.lock().insert(key.to_owned(), value.to_owned()).is_none())).boxed()
+    }
+
+    fn get(&self, key: &str) -> StoreFuture<Option<String>> {
+        ready(Ok(self.0.lock().get(key).cloned())).boxed()
+    }
+
+    fn delete(&self, key: &str) -> StoreFuture<bool> {
+        ready(Ok(self.0.lock().remove(key).is_some())).boxed()
+    }
 }
 
-/// Verifies `session` at the true time.
-fn verify_session(
+/// Returns a verifier that also has the static key.
+pub(super) fn create_verifier(fixture: &Fixture) -> Verifier {
+    let application_key = Some(fixture.application_key.clone());
+    Verifier::new(fixture.create_client(), VerifierConfig { application_key, ..Default::default() })
+}
+
+fn build_request(session: &Session) -> LoginRequest {
+    LoginRequest::new(session.encode_token(), session.compute_proof())
+}
+
+/// Answers a new challenge of `verifier` with a new client.
+pub(super) fn log_in_for(fixture: &Fixture, verifier: &Verifier) -> LoginRequest {
+    let (client, challenge) =
+        (fixture.create_client(), fixture.block_on(verifier.create_challenge()));
+    let request = SessionRequest::from_challenge("default", &challenge.unwrap()).unwrap();
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+    build_request(&fixture.block_on(login).unwrap())
+}
+
+pub(super) fn verify_request(
     fixture: &Fixture,
     verifier: &Verifier,
-    session: &Session,
-) -> Result<VerifiedSession, VerifyError> {
-    let (token, proof) = (session.encode_token(), session.compute_proof());
-    let now = fixture.get_clock(get_name(1)).get_wall_time();
-    fixture.block_on(verifier.verify(&token, &proof, &fixture.application_key, None, now))
+    request: &LoginRequest,
+) -> Result<(), VerifyError> {
+    fixture.block_on(verifier.verify(request)).map(drop)
+}
+
+#[test]
+fn login_is_accepted_once_and_only_a_valid_one_uses_up_its_challenge() {
+    let fixture = Fixture::new(5);
+    let verifier = create_verifier(&fixture);
+    let static_request = build_request(&fixture.log_in(PASSWORD).0.unwrap());
+    for request in [log_in_for(&fixture, &verifier), static_request] {
+        let verify_edited = |edit: fn(&mut LoginRequest)| {
+            let mut request = request.clone();
+            edit(&mut request);
+            verify_request(&fixture, &verifier, &request).unwrap_err()
+        };
+        assert_eq!(verify_edited(|it| it.proof.0[0] ^= 1), VerifyError::InvalidProof);
+        assert_eq!(verify_edited(|it| it.nonce = Some(Nonce([0; 32]))), VerifyError::WrongNonce);
+        assert_eq!(
+            verify_edited(|it| it.username = Some("bob".into())),
+            VerifyError::WrongUsername
+        );
+        fixture.advance_time(LEASE_DURATION);
+        let both = futures::future::join_all([(); 2].map(|()| verifier.verify(&request)));
+        let errors: Vec<_> = fixture.block_on(both).into_iter().filter_map(Result::err).collect();
+        assert_eq!(errors, [VerifyError::Replayed]);
+        fixture.advance_time(fixture.get_cluster().get_settings().get_token_lifetime());
+        verify_request(&fixture, &verifier, &request).unwrap_err();
+    }
+}
+
+#[test]
+fn back_end_cannot_pass_on_the_challenge_of_another_application() {
+    let fixture = Fixture::new(6);
+    let config = VerifierConfig { audience: "bank".to_owned(), ..Default::default() };
+    let bank = Verifier::new(fixture.create_client(), config);
+    let mut challenge = fixture.block_on(bank.create_challenge()).unwrap();
+    let result = SessionRequest::from_challenge("shop", &challenge);
+    assert!(matches!(result, Err(InputError::WrongAudience { .. })));
+
+    challenge.audience = "shop".to_owned();
+    let request = SessionRequest::from_challenge("shop", &challenge).unwrap();
+    let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+    let request = build_request(&fixture.block_on(login).unwrap());
+    let result = verify_request(&fixture, &bank, &request);
+    assert_eq!(result, Err(VerifyError::WrongAudience("shop".to_owned())));
 }
 
 #[test]
 fn new_and_running_verifiers_reject_retired_keys_with_two_operators_down() {
     let fixture = Fixture::new(20);
-    let session = fixture.log_in(PASSWORD).0.unwrap();
-    let [running, unused] = [(); 2].map(|()| Verifier::new(fixture.create_client(), "default"));
-    verify_session(&fixture, &running, &session).unwrap();
+    let request = build_request(&fixture.log_in(PASSWORD).0.unwrap());
+    let [running, idle, unused] = [(); 3].map(|()| create_verifier(&fixture));
+    let other_request = log_in_for(&fixture, &running);
+    verify_request(&fixture, &running, &request).unwrap();
+    verify_request(&fixture, &idle, &request).unwrap();
+    fixture.advance_time(MAX_CLUSTER_AGE / 2);
+    let local_request = log_in_for(&fixture, &running);
     fixture.rotate_keys();
     fixture.pause(get_name(1));
     fixture.crash(get_name(2));
 
-    let is_retired = |verifier| {
-        let error = verify_session(&fixture, verifier, &session).err();
+    let is_retired = |verifier, request| {
+        let error = verify_request(&fixture, verifier, request).err();
         matches!(error, Some(VerifyError::Signature(SignatureError::RetiredKeyEpoch(..))))
     };
-    assert!(is_retired(&unused));
+    // This verification only begins the update.
+    verify_request(&fixture, &running, &local_request).unwrap();
+    assert!(is_retired(&unused, &request));
+    fixture.advance_time(SECOND);
+    assert!(is_retired(&running, &other_request));
     fixture.advance_time(MAX_CLUSTER_AGE / 2);
-    assert!(is_retired(&running));
+    assert!(is_retired(&idle, &request));
 }
 
 #[test]
-fn running_verifier_accepts_new_keys_and_works_without_operators() {
+fn running_verifier_accepts_new_keys_at_once_and_works_without_operators() {
     let fixture = Fixture::new(21);
-    let verifier = Verifier::new(fixture.create_client(), "default");
-    verify_session(&fixture, &verifier, &fixture.log_in(PASSWORD).0.unwrap()).unwrap();
+    let verifier = create_verifier(&fixture);
+    verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
     fixture.rotate_keys();
-    let session = fixture.log_in_with(&fixture.create_client(), PASSWORD, None).0.unwrap();
-    fixture.advance_time(Duration::from_secs(1));
-    verify_session(&fixture, &verifier, &session).unwrap();
+    verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
 
-    (1..=5).for_each(|operator| fixture.pause(get_name(operator)));
     fixture.advance_time(MAX_CLUSTER_AGE);
-    verify_session(&fixture, &verifier, &session).unwrap();
+    let requests = [(); 2].map(|()| log_in_for(&fixture, &verifier));
+    (1..=5).for_each(|operator| fixture.pause(get_name(operator)));
+    verify_request(&fixture, &verifier, &requests[0]).unwrap();
     let start_time = fixture.scheduler.get_elapsed_time();
-    verify_session(&fixture, &verifier, &session).unwrap();
+    verify_request(&fixture, &verifier, &requests[1]).unwrap();
     assert_eq!(fixture.scheduler.get_elapsed_time(), start_time, "the update was repeated");
 }

@@ -12,6 +12,8 @@ use super::{ALL, CONTEXT_LIFETIME, Fixture, OPEN_LIMIT, PASSWORD, SECOND, USERNA
 
 /// Resets the account to `credential`, and keeps `code` as its recovery code.
 fn install_credential(fixture: &Fixture, code: &RecoveryCode, credential: &Credential) {
+    // The guesser would not wait for the end of a lease.
+    fixture.sleep(splitpass_protocol::session::LEASE_DURATION);
     let (account, key) = (fixture.account, code.derive_key(&fixture.account));
     let value =
         WriteValue::Reset { credential: credential.clone(), recovery_key: key.get_public_key() };

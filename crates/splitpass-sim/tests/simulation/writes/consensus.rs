@@ -201,6 +201,8 @@ fn two_connected_operators_decide_nothing() {
 fn uncontended_write_takes_one_ballot_and_a_paused_operator_one_short_timeout() {
     for paused in ALL_OPERATORS {
         let fixture = Fixture::new(0);
+        // A node that has just started delays acknowledgements.
+        fixture.advance_time(splitpass_protocol::session::LEASE_DURATION);
         set_delay(&fixture, 25, 25);
         let count_ballots = || -> u64 {
             let nodes = fixture.list_nodes().into_iter().map(|name| fixture.get_node(name));

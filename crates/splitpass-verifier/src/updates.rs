@@ -1,0 +1,82 @@
+//! When a verifier asks the operators for their `cluster.json`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::Client;
+use crate::clock::ClockReading;
+
+/// At this age `cluster.json` is updated in the background.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
+/// At this age of `cluster.json`, as after a start or an idle period, a verification waits for its
+/// update.
+pub const MAX_CLUSTER_AGE: Duration = Duration::from_secs(120);
+/// Anyone can send a token that names an unknown key, so those updates are limited.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Updates the `cluster.json` of one client. Concurrent callers share an update.
+pub(crate) struct ClusterUpdater {
+    client: Client,
+    /// Held during an update.
+    update_lock: futures::lock::Mutex<()>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    started_count: u64,
+    finished_count: u64,
+    /// When the last finished update began.
+    last_time: Option<ClockReading>,
+    has_background_update: bool,
+}
+
+impl ClusterUpdater {
+    pub fn new(client: Client) -> Arc<Self> {
+        Arc::new(Self { client, update_lock: Default::default(), state: Mutex::default() })
+    }
+
+    /// Returns once the client's `cluster.json` is younger than [`MAX_CLUSTER_AGE`].
+    pub async fn limit_age(self: &Arc<Self>) {
+        let State { finished_count, last_time, .. } = *self.state.lock();
+        let now = ClockReading::read(&self.client);
+        let age = last_time.map_or(Duration::MAX, |time| time.get_max_age(now));
+        if age >= MAX_CLUSTER_AGE {
+            self.update_after(finished_count).await;
+        } else if age >= UPDATE_INTERVAL
+            && !std::mem::replace(&mut self.state.lock().has_background_update, true)
+        {
+            let updater = Arc::clone(self);
+            self.client.get_platform().spawn(Box::pin(async move {
+                updater.update_after(finished_count).await;
+                updater.state.lock().has_background_update = false;
+            }));
+        }
+    }
+
+    /// Returns after an update that begins after this call, and so knows every published key.
+    pub async fn update(&self) {
+        let started_count = self.state.lock().started_count;
+        self.update_after(started_count).await;
+    }
+
+    /// Returns once an update with a number above `number` has finished.
+    async fn update_after(&self, number: u64) {
+        let _guard = self.update_lock.lock().await;
+        let State { finished_count, last_time, .. } = *self.state.lock();
+        if finished_count > number {
+            return;
+        }
+        let age = last_time.map(|time| time.get_monotonic_age(ClockReading::read(&self.client)));
+        if let Some(delay) = age.and_then(|age| MIN_UPDATE_INTERVAL.checked_sub(age)) {
+            self.client.get_platform().sleep(delay).await;
+        }
+        self.state.lock().started_count += 1;
+        let start_time = ClockReading::read(&self.client);
+        self.client.update_cluster().await;
+        let mut state = self.state.lock();
+        (state.finished_count, state.last_time) = (state.started_count, Some(start_time));
+    }
+}

@@ -1,0 +1,252 @@
+//! The policy of a back end: when it accepts a login by itself, and when it asks the operators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use splitpass_crypto::Zeroizing;
+use splitpass_protocol::client::{PlatformRng, Username};
+use splitpass_protocol::cluster::Settings;
+use splitpass_protocol::encoding::hash_with_domain;
+
+use crate::challenge::{StoredChallenge, VerifierId};
+use crate::clock::ClockReading;
+use crate::store::{ExpiringMap, MemoryStore, Overflow};
+use crate::updates::ClusterUpdater;
+use crate::{
+    Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey, ExpiringStore,
+    Nonce, OfflineVerifier, SessionClaims, Token, VerifiedSession, VerifyError,
+};
+
+const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
+const MAX_CHALLENGE_COUNT: usize = 100_000;
+const MAX_USED_TOKEN_COUNT: usize = 1_000_000;
+const MAX_CURRENT_TOKEN_COUNT: usize = 1_000_000;
+
+/// Verifies the logins of one cluster for one application. Clones share their state.
+///
+/// It asks the operators for their `cluster.json` before its first verification and then once a
+/// minute, so it rejects a retired key within [`crate::MAX_CLUSTER_AGE`] if one honest operator
+/// answers. If none answers within a second, it continues with the keys that it has.
+#[derive(Clone)]
+pub struct Verifier(Arc<Shared>);
+
+/// The options of a [`Verifier`].
+#[derive(Clone)]
+pub struct VerifierConfig {
+    /// The application's name, which tokens must carry. Default: `"default"`.
+    pub audience: String,
+    /// The application's static key, to also accept logins without a challenge. Each of those needs
+    /// a revocation check, and whoever later steals the key can derive their session keys.
+    pub application_key: Option<ExchangeKey>,
+    /// Must be shared by all processes that verify, and with `application_key` outlast a restart.
+    /// Default: this verifier's memory.
+    pub store: Option<Arc<dyn ExpiringStore>>,
+    /// How far a token may be ahead of this clock or past its expiry. Default: 35 s.
+    pub clock_tolerance: Duration,
+    /// The most that the wall clocks of the verifiers that share `store` differ. Default: 1 s.
+    /// From [`crate::LEASE_DURATION`] on, another verifier's challenge always needs a check.
+    pub max_clock_skew: Duration,
+}
+
+/// What a client sends to the back end. Every field is untrusted.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct LoginRequest {
+    /// The signed claims.
+    pub token: Token,
+    /// Shows that the sender holds the session key.
+    pub proof: Digest,
+    /// If present, the token must be this user's. It holds only a hash of the username.
+    pub username: Option<String>,
+    /// If present, the token must answer this nonce.
+    pub nonce: Option<Nonce>,
+}
+
+/// The options of [`Verifier::is_current`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CheckOptions {
+    /// How long the verifier reuses an answer of `true`, and so how long a session may outlast its
+    /// password. Default: zero.
+    pub max_age: Duration,
+}
+
+struct Shared {
+    client: Client,
+    config: VerifierConfig,
+    id: VerifierId,
+    updater: Arc<ClusterUpdater>,
+    challenges: Arc<dyn ExpiringStore>,
+    used_tokens: Arc<dyn ExpiringStore>,
+    /// The tokens that were recently current, each with the time at which its check began.
+    current_tokens: Mutex<ExpiringMap>,
+}
+
+impl Default for VerifierConfig {
+    fn default() -> Self {
+        Self {
+            audience: Settings::DEFAULT_AUDIENCE.to_owned(),
+            application_key: None,
+            store: None,
+            clock_tolerance: DEFAULT_CLOCK_TOLERANCE,
+            max_clock_skew: Duration::from_secs(1),
+        }
+    }
+}
+
+impl LoginRequest {
+    /// Returns a request that expects no particular username or nonce.
+    pub fn new(token: Token, proof: Digest) -> Self {
+        Self { token, proof, username: None, nonce: None }
+    }
+}
+
+impl Verifier {
+    /// Creates a verifier for the cluster of `client`. It contacts no operator.
+    pub fn new(client: Client, config: VerifierConfig) -> Self {
+        let select_store = |overflow, capacity| {
+            (config.store.clone())
+                .unwrap_or_else(|| Arc::new(MemoryStore::new(&client, overflow, capacity)))
+        };
+        Self(Arc::new(Shared {
+            id: client.get_platform().generate_bytes(),
+            updater: ClusterUpdater::new(client.clone()),
+            challenges: select_store(Overflow::Evict, MAX_CHALLENGE_COUNT),
+            used_tokens: select_store(Overflow::Refuse, MAX_USED_TOKEN_COUNT),
+            current_tokens: Mutex::new(ExpiringMap::new(Overflow::Evict, MAX_CURRENT_TOKEN_COUNT)),
+            client,
+            config,
+        }))
+    }
+
+    /// Returns a fresh nonce and key for one login within five minutes.
+    ///
+    /// Have the client fetch it when the user submits the password. A login that arrives within
+    /// [`crate::LEASE_DURATION`] of this call needs no request to the operators.
+    pub async fn create_challenge(&self) -> Result<Challenge, VerifyError> {
+        let Shared { client, config, id, challenges, .. } = &*self.0;
+        let key = ExchangeKey::generate(&mut PlatformRng(client.get_platform()));
+        let (nonce, public_key) =
+            (Nonce(client.get_platform().generate_bytes()), key.get_public_key());
+        let stored = StoredChallenge { key, issuer: *id, creation: ClockReading::read(client) };
+        challenges.add(&build_challenge_key(&nonce), &stored.encode(), CHALLENGE_LIFETIME).await?;
+        Ok(Challenge { audience: config.audience.clone(), nonce, public_key })
+    }
+
+    /// Accepts a login once, and never after the acknowledgement of a change, reset or deletion.
+    ///
+    /// Unless the login answers a challenge that is younger than [`crate::LEASE_DURATION`], this
+    /// asks three operators whether its password is current.
+    pub async fn verify(&self, request: &LoginRequest) -> Result<VerifiedSession, VerifyError> {
+        let Shared { client, config, id, challenges, used_tokens, .. } = &*self.0;
+        let claims = request.token.decode()?.statement;
+        request.check_claims(&claims)?;
+        let challenge_key = build_challenge_key(&claims.nonce);
+        let stored_text = Zeroizing::new(challenges.get(&challenge_key).await?);
+        let challenge = stored_text.as_deref().and_then(StoredChallenge::decode);
+        let key = (challenge.as_ref().map(|challenge| &challenge.key))
+            .or(config.application_key.as_ref())
+            .ok_or(VerifyError::UnknownChallenge)?;
+        let session = self.verify_signatures(request, key).await?;
+
+        let now = ClockReading::read(client);
+        let is_leased =
+            challenge.as_ref().is_some_and(|it| it.is_leased(*id, now, config.max_clock_skew));
+        if !is_leased && !self.is_current(&request.token, &CheckOptions::default()).await? {
+            return Err(VerifyError::Revoked);
+        }
+
+        // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
+        let is_first_use = if challenge.is_some() {
+            challenges.delete(&challenge_key).await?
+        } else {
+            // The verifier with the slowest clock accepts the token longest.
+            let remaining = session.get_expiry().saturating_duration_since(now.wall_time);
+            let lifetime = remaining.saturating_add(config.max_clock_skew);
+            let is_new =
+                used_tokens.add(&format!("token/{}", claims.attempt), "used", lifetime).await?;
+            // While this call waited, the entry of an earlier use may have expired with the token.
+            is_new && client.get_platform().get_wall_time() < session.get_expiry()
+        };
+        is_first_use.then_some(session).ok_or(VerifyError::Replayed)
+    }
+
+    /// Asks three operators whether a verified token's password is still current, also after the
+    /// token's expiry and the retirement of its keys.
+    ///
+    /// From [`CheckOptions::max_age`] after an acknowledged change, reset or deletion, the answer is
+    /// never `true`.
+    pub async fn is_current(
+        &self,
+        token: &Token,
+        options: &CheckOptions,
+    ) -> Result<bool, VerifyError> {
+        let Shared { client, current_tokens, .. } = &*self.0;
+        let certified = token.decode()?;
+        let key = hash_with_domain("splitpass/1/current-token", &certified).to_string();
+        let now = ClockReading::read(client);
+        let check_time = current_tokens.lock().get(&key, now).map(|entry| entry.time);
+        if check_time.is_some_and(|time| time.get_max_age(now) < options.max_age) {
+            return Ok(true);
+        }
+        let is_current = match client.check_session(&certified).await {
+            Err(ClientError::InvalidCredentials) => false,
+            result => result.map_err(VerifyError::Unavailable)?,
+        };
+        let mut current_tokens = current_tokens.lock();
+        current_tokens.remove(&key);
+        if is_current && !options.max_age.is_zero() {
+            current_tokens.add(&key, "", options.max_age, now)?;
+        }
+        Ok(is_current)
+    }
+
+    /// Runs the [`OfflineVerifier`] with a `cluster.json` that is recent enough for the token.
+    async fn verify_signatures(
+        &self,
+        request: &LoginRequest,
+        key: &ExchangeKey,
+    ) -> Result<VerifiedSession, VerifyError> {
+        let Shared { client, config, updater, .. } = &*self.0;
+        let verify = || {
+            client.verify_with_provisional_keys(|cluster| {
+                OfflineVerifier::new(cluster, &config.audience)
+                    .with_clock_tolerance(config.clock_tolerance)
+                    .verify(
+                        &request.token,
+                        &request.proof,
+                        key,
+                        client.get_platform().get_wall_time(),
+                    )
+            })
+        };
+        updater.limit_age().await;
+        match verify() {
+            Err(error) if error.may_need_cluster_update() => {
+                updater.update().await;
+                verify()
+            }
+            result => result,
+        }
+    }
+}
+
+impl LoginRequest {
+    fn check_claims(&self, claims: &SessionClaims) -> Result<(), VerifyError> {
+        let is_account_of = |username| {
+            Username::parse(username)
+                .is_ok_and(|username| username.derive_account(&claims.cluster_id) == claims.account)
+        };
+        if !self.username.as_deref().is_none_or(is_account_of) {
+            Err(VerifyError::WrongUsername)
+        } else if self.nonce.is_some_and(|nonce| nonce != claims.nonce) {
+            Err(VerifyError::WrongNonce)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn build_challenge_key(nonce: &Nonce) -> String {
+    format!("challenge/{nonce}")
+}
