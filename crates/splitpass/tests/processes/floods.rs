@@ -41,9 +41,11 @@ fn a_flood_of_requests_gets_a_bounded_share_and_other_sources_log_in() {
     let cluster = TestCluster::create(Default::default());
     restart_with_limits(&cluster, &[1, 2, 3], &RateLimitConfig::default());
     cluster.register("alice", PASSWORD).assert_result("ok");
+    let open_connection = |operator| RawConnection::open_from(&cluster, FLOOD_ADDRESS, operator);
+    let connections: Vec<_> = [1, 2, 3].repeat(150).into_iter().map(open_connection).collect();
     let start_time = Instant::now();
-    for operator in [1, 2, 3].repeat(150) {
-        let connection = RawConnection::open_from(&cluster, FLOOD_ADDRESS, operator).unwrap();
+    for connection in connections {
+        let connection = connection.unwrap();
         // The thread ends with the node.
         std::thread::spawn(move || connection.pipeline_until_closed(&Request::GetStatus));
     }
