@@ -31,18 +31,35 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The audit log has a gap. The other operators' logs have the committed writes."
-      - alert: SplitpassStoreRolledBack
-        expr: increase(splitpass_rollbacks_total[1h]) > 0
+      - alert: SplitpassDatabaseCorrupt
+        expr: splitpass_database_corrupt == 1
         labels: { severity: critical }
         annotations:
-          summary: "A peer proved that the data directory is an old copy. Find out who restored it."
+          summary: "A page of the database is corrupt. Check the disk, and restart the node while three other operators are healthy: it then rebuilds."
+      - alert: SplitpassCorruptRowNotReplaced
+        expr: splitpass_damaged_ranges > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "A row is corrupt and the peers have not supplied its replacement. The node refuses the accounts around it. Check its log and its peers."
+      - alert: SplitpassCorruptRow
+        expr: splitpass_corrupt_rows_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A row failed its checksum since the node started. The node repairs it by itself. Check the disk and the memory."
+      # A rollback is proved before the first scrape, so increase() would miss it.
+      - alert: SplitpassStoreRolledBack
+        expr: splitpass_rollbacks_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A peer proved that the data directory is an old copy. Find out who restored it. A restart clears this alert."
       - alert: SplitpassRecordConflict
-        expr: increase(splitpass_record_conflicts_total[1h]) > 0
+        expr: increase(splitpass_record_conflicts_total[1h]) > 0 or (splitpass_record_conflicts_total > 0 unless splitpass_record_conflicts_total offset 1h)
         labels: { severity: critical }
         annotations:
           summary: "Two certified records have one version. An operator is faulty or compromised."
       - alert: SplitpassRetiredKeyWrite
-        expr: increase(splitpass_retired_key_writes_total[1h]) > 0
+        expr: increase(splitpass_retired_key_writes_total[1h]) > 0 or (splitpass_retired_key_writes_total > 0 unless splitpass_retired_key_writes_total offset 1h)
         labels: { severity: critical }
         annotations:
           summary: "A new write was signed with retired keys. Unless the node was down, paused or cut off during a rotation, it may be forged: see the audit log."

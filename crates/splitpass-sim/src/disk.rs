@@ -8,7 +8,9 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt as _;
-use splitpass_protocol::node::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
+use splitpass_protocol::node::{
+    DamagedRange, LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch,
+};
 
 use crate::Scheduler;
 
@@ -26,6 +28,7 @@ pub struct Disk {
 #[derive(Clone, Default)]
 pub struct DiskImage {
     rows: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
+    damaged_ranges: Vec<DamagedRange>,
     position: u64,
 }
 
@@ -67,6 +70,20 @@ impl Disk {
     /// Makes writes and syncs fail, as on a full disk, or succeed again.
     pub fn set_failing(&self, is_failing: bool) {
         self.state.lock().is_failing = is_failing;
+    }
+
+    /// Loses the durable row of `key` to corruption, as the real store does when it reads such a row.
+    pub fn corrupt_row(&self, table: Table, key: &[u8]) {
+        let image = &mut self.state.lock().image;
+        let lost_key = (table, key.to_vec());
+        image.rows.remove(&lost_key).expect("the row exists");
+        let get_key = |row: Option<(&(Table, Vec<u8>), _)>| {
+            row.filter(|((row_table, _), _)| *row_table == table).map(|((_, key), _)| key.clone())
+        };
+        let previous_key = get_key(image.rows.range(..&lost_key).next_back());
+        let first_key = previous_key.map(|key| [key, vec![0]].concat()).unwrap_or_default();
+        let end_key = get_key(image.rows.range(&lost_key..).next());
+        image.damaged_ranges.push(DamagedRange { table, first_key, end_key });
     }
 
     /// Returns a copy of everything written so far.
@@ -120,6 +137,18 @@ impl DiskImage {
         Mutation { table, key, value: previous_value }
     }
 
+    fn check_undamaged(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> Result<(), StoreError> {
+        match self.damaged_ranges.iter().any(|range| range.overlaps(table, first_key, last_key)) {
+            true => Err(StoreError::Damaged(table)),
+            false => Ok(()),
+        }
+    }
+
     fn scan(&self, table: Table, first_key: &[u8], last_key: &[u8], limit: usize) -> Vec<Row> {
         self.rows
             .range((table, first_key.to_vec())..)
@@ -153,7 +182,11 @@ impl State {
 
 impl Store for Disk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.state.lock().image.rows.get(&(table, key.to_vec())).cloned())
+        let image = &self.state.lock().image;
+        match image.rows.get(&(table, key.to_vec())) {
+            Some(value) => Ok(Some(value.clone())),
+            None => image.check_undamaged(table, key, key).map(|()| None),
+        }
     }
 
     fn scan(
@@ -163,7 +196,31 @@ impl Store for Disk {
         last_key: &[u8],
         limit: usize,
     ) -> Result<Vec<Row>, StoreError> {
-        Ok(self.state.lock().image.scan(table, first_key, last_key, limit))
+        let image = &self.state.lock().image;
+        let rows = image.scan(table, first_key, last_key, limit);
+        let last_row = rows.last().filter(|_| rows.len() == limit);
+        let last_key = last_row.map_or(last_key, |(key, _)| key);
+        image.check_undamaged(table, first_key, last_key).map(|()| rows)
+    }
+
+    fn scan_remaining(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> Result<Vec<Row>, StoreError> {
+        Ok(self.state.lock().image.scan(table, first_key, last_key, usize::MAX))
+    }
+
+    fn list_damaged_ranges(&self) -> Vec<DamagedRange> {
+        self.state.lock().image.damaged_ranges.clone()
+    }
+
+    fn clear_damaged_range(&self, range: &DamagedRange) -> Result<(), StoreError> {
+        let mut state = self.state.lock();
+        state.check_available()?;
+        state.image.damaged_ranges.retain(|other| other != range);
+        Ok(())
     }
 
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError> {

@@ -21,7 +21,7 @@ const RECORD_ROW_BYTES: usize = 900;
 const PARTITION_COUNT: u64 = 256;
 const IMPORT_THREAD_COUNT: usize = 8;
 const ACCOUNTS_PER_BATCH: usize = 16;
-const STEADY_DURATION: Duration = Duration::from_secs(45);
+const STEADY_DURATION: Duration = Duration::from_secs(90);
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -107,11 +107,14 @@ fn run_peak_load(store: &DiskStore, account_count: u64) {
     let draw_key = || build_key(rand::random_range(0..account_count), account_count);
     let start_time = Instant::now();
     let mut open_attempts = std::collections::VecDeque::new();
+    let mut read_latencies = Vec::new();
     for index in 0..30_000 * STEADY_DURATION.as_secs() {
         let due_time = start_time + Duration::from_secs(index) / 30_000;
         thread::sleep(due_time.saturating_duration_since(Instant::now()));
         let (key, mut batch) = (draw_key(), WriteBatch::default());
+        let read_time = Instant::now();
         store.get(Table::Logins, &key).expect("the store is readable");
+        read_latencies.push(read_time.elapsed());
         batch.put(Table::Attempts, &key, &[4_u8; 60]);
         open_attempts.extend((index % 50 != 0).then_some(key));
         if open_attempts.len() > 3000
@@ -124,6 +127,7 @@ fn run_peak_load(store: &DiskStore, account_count: u64) {
             write_accounts(store, [draw_key()].into_iter());
         }
     }
+    print_percentiles("peak: read", read_latencies);
 }
 
 /// Runs `run_load` and prints how long 200 small writes per second took from their scheduled time

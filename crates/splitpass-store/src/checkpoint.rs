@@ -3,14 +3,14 @@
 //! A checkpoint is not atomic. That is safe because replay starts at the previous checkpoint until
 //! this one is complete, and because every transaction waits for the batches that it depends on.
 
-use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use futures::executor::block_on;
-use splitpass_protocol::node::{StoreError, Table};
+use splitpass_protocol::node::{DamagedRange, StoreError, Table};
 
 use crate::database::{Database, DatabaseError, DatabaseState, Snapshot};
 use crate::directory::DataDirectory;
@@ -21,7 +21,6 @@ use crate::memtable::Change;
 
 /// A checkpoint starts after this much log, which bounds the replay at a restart.
 const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The estimated page writes of one transaction. A group commit may queue behind that many.
 const PACED_TRANSACTION_BYTES: usize = 512 << 10;
@@ -30,12 +29,14 @@ const URGENT_TRANSACTION_BYTES: usize = 4 << 20;
 /// The leaf and branch page that a row dirties if it is not near the previous one.
 const SCATTERED_ROW_BYTES: usize = 8 << 10;
 
+const CORRUPT_ROW_TEXT: &str = "the backup met a corrupt row, which is being repaired; repeat it";
+
 /// Whether the database alone must equal a prefix of the batches after a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CheckpointMode {
     /// Writes every frozen row.
     Exact,
-    /// Skips the rows that later batches have replaced.
+    /// Skips the rows that later batches have replaced, or deletes them if they are credentials.
     Background,
 }
 
@@ -44,8 +45,14 @@ pub(crate) fn run_checkpoints(engine: &Engine) {
     let mut start_time = Instant::now();
     let mut start_log_bytes = 0;
     while !engine.shutdown.wait_for(POLL_INTERVAL) {
+        if let Err(error) = engine.database.reopen_if_failed() {
+            let error = engine.report_database_error(error);
+            tracing::warn!(%error, "cannot reopen the database; retrying until it works");
+            engine.shutdown.wait_for(RETRY_INTERVAL);
+            continue;
+        }
         let mut state = engine.database_state.lock();
-        let is_due = start_time.elapsed() >= CHECKPOINT_INTERVAL
+        let is_due = start_time.elapsed() >= engine.options.checkpoint_interval
             || engine.overlay.read().frozen.is_some()
             || is_checkpoint_urgent(engine, start_log_bytes);
         if !is_due || engine.log.get_written_position() == state.checkpoint_position {
@@ -104,7 +111,12 @@ pub(crate) fn write_checkpoint(
                 break;
             }
             if mode == CheckpointMode::Background {
-                chunk.retain(|(key, _)| engine.overlay.read().active.get(table, key).is_none());
+                chunk.retain_mut(|(key, value)| {
+                    let is_current = engine.overlay.read().active.get(table, key).is_none();
+                    // An account that changes all the time would otherwise keep its oldest credential.
+                    *value = value.filter(|_| is_current);
+                    is_current || table.holds_credentials()
+                });
                 state.required_position = engine.log.get_written_position();
             }
             let commit_time = Instant::now();
@@ -127,6 +139,7 @@ pub(crate) fn write_checkpoint(
 /// Writes a data directory that holds exactly the batches up to the returned position.
 pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, DiskError> {
     let directory = DataDirectory::begin_backup(destination)?;
+    let _backup_guard = engine.backup_lock.read();
     let mut state = engine.database_state.lock();
     let has_unfinished_checkpoint = engine.overlay.read().frozen.is_some();
     if has_unfinished_checkpoint {
@@ -134,10 +147,15 @@ pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, D
     }
     write_checkpoint(engine, &mut state, CheckpointMode::Exact)?;
     let position = state.checkpoint_position;
+    // A range may be cleared or added while the snapshot is opened.
+    let mut ranges = engine.database.list_damaged_ranges();
     let snapshot = engine.database.open_snapshot();
+    ranges.extend(engine.database.list_damaged_ranges());
     drop(state);
-    snapshot
-        .and_then(|snapshot| copy_rows(engine, &snapshot, &directory, position))
+    let mut result =
+        Some(snapshot.and_then(|it| copy_rows(engine, &it, &ranges, &directory, position)));
+    let take_result = || result.take().unwrap_or(Err(io::Error::other(CORRUPT_ROW_TEXT).into()));
+    (engine.database.run_isolating(take_result))
         .map_err(|error| engine.report_database_error(error))?;
     directory.complete_backup()?;
     Ok(position)
@@ -146,6 +164,7 @@ pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, D
 fn copy_rows(
     engine: &Engine,
     snapshot: &Snapshot,
+    damaged_ranges: &[DamagedRange],
     directory: &DataDirectory,
     position: u64,
 ) -> Result<(), DatabaseError> {
@@ -153,13 +172,16 @@ fn copy_rows(
     // No replay reaches this position, so an interrupted backup is never mistaken for a whole one.
     state.required_position = position;
     for table in Table::ALL {
-        let mut rows = engine.database.iter_from(snapshot, table, &[])?;
+        let mut rows = snapshot.iter_from(table, &[])?;
         while let chunk = take_chunk(&mut rows, URGENT_TRANSACTION_BYTES)?
             && !chunk.is_empty()
         {
+            // A failed database cannot be reopened while this snapshot exists.
+            engine.database.check_open()?;
             copy.commit_changes(table, &chunk, &state)?;
         }
     }
+    copy.copy_damaged_ranges(damaged_ranges)?;
     state.checkpoint_position = position;
     copy.commit_changes(Table::Metadata, &[], &state).map(drop)
 }

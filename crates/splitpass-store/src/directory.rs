@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use crate::FORMAT_VERSION;
 use crate::error::{DiskError, WithPath};
 
+pub(crate) const DATABASE_DIRECTORY: &str = "database";
+const QUARANTINE_DIRECTORY: &str = "damaged";
 const FORMAT_FILE: &str = "format";
 /// Exists in a backup until its last row is on disk.
 const INCOMPLETE_FILE: &str = "incomplete";
@@ -34,13 +36,13 @@ impl DataDirectory {
         let text = String::from_utf8_lossy(&bytes);
         match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
             Some(FORMAT_VERSION) => {}
-            Some(version) => {
+            Some(version) if version != 1 => {
                 return Err(DiskError::UnknownFormatVersion {
                     directory: path.to_owned(),
                     version,
                 });
             }
-            None => file
+            _ => file
                 .set_len(0)
                 .and_then(|()| {
                     file.write_all_at(format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").as_bytes(), 0)
@@ -82,21 +84,26 @@ impl DataDirectory {
     }
 
     pub(crate) fn get_database_path(&self) -> PathBuf {
-        self.path.join("database")
+        self.path.join(DATABASE_DIRECTORY)
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
         self.path.join("log")
     }
 
-    /// Moves the database and the log to the subdirectory `damaged`, replacing its contents.
+    /// Deletes what [`Self::quarantine_files`] kept.
+    pub(crate) fn remove_quarantine(&self) -> io::Result<()> {
+        remove_directory(&self.path.join(QUARANTINE_DIRECTORY))
+    }
+
+    /// Moves the database and the log to a new directory below `damaged`.
     pub(crate) fn quarantine_files(&self) -> Result<(), DiskError> {
-        let quarantine = self.path.join("damaged");
+        let parent = self.path.join(QUARANTINE_DIRECTORY);
+        let quarantine = parent.join(format!("{:016x}", rand::random::<u64>()));
         create_directory(&quarantine).with_path(&quarantine)?;
         for source in [self.get_database_path(), self.get_log_path()] {
             let destination = quarantine.join(source.file_name().unwrap_or_default());
             if source.exists() {
-                remove_directory(&destination).with_path(&destination)?;
                 fs::rename(&source, &destination).with_path(&source)?;
             }
         }

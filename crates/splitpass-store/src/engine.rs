@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::iter::Peekable;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
@@ -36,15 +37,21 @@ pub(crate) struct Engine {
     pub(crate) database: Database,
     /// Held for the whole of a checkpoint.
     pub(crate) database_state: Mutex<DatabaseState>,
+    /// Shared by backups, whose snapshots a scrub waits for.
+    pub(crate) backup_lock: RwLock<()>,
     pub(crate) log: LogQueue,
     pub(crate) segments: SegmentPool,
     pub(crate) guard: Guard,
     /// Present while bulk writers wait.
     pub(crate) capacity_signal: Mutex<Option<Signal>>,
+    /// Set by each write that may replace a credential, and reset when a scrub begins.
+    pub(crate) is_scrub_due: AtomicBool,
+    /// Set once the node has everything that the quarantined files held.
+    pub(crate) is_quarantine_obsolete: AtomicBool,
     pub(crate) counters: Counters,
     pub(crate) shutdown: Shutdown,
     /// Last, so that the lock outlasts every file.
-    pub(crate) _directory: DataDirectory,
+    pub(crate) directory: DataDirectory,
 }
 
 #[derive(Default)]
@@ -62,6 +69,7 @@ pub(crate) struct Counters {
     pub(crate) sync_nanoseconds: AtomicU64,
     pub(crate) checkpoint_count: AtomicU64,
     pub(crate) checkpoint_row_count: AtomicU64,
+    pub(crate) scrub_count: AtomicU64,
     pub(crate) io_error_count: AtomicU64,
     pub(crate) has_checkpoint_failed: AtomicBool,
 }
@@ -100,19 +108,38 @@ impl Overlay {
 impl Engine {
     pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         validate_key(key)?;
-        let overlay = self.overlay.read();
-        if let Some(value) =
-            overlay.active.get(table, key).or_else(|| overlay.get_frozen(table, key))
-        {
-            return Ok(value.map(<[u8]>::to_vec));
-        }
-        // The database may fault a page in, so no lock is held while it is read.
-        drop(overlay);
-        (self.database.open_snapshot())
-            .and_then(|snapshot| Ok(self.database.get(&snapshot, table, key)?.map(<[u8]>::to_vec)))
-            .map_err(|error| self.report_database_error(error))
+        self.read_consistently(|| {
+            let overlay = self.overlay.read();
+            if let Some(value) =
+                overlay.active.get(table, key).or_else(|| overlay.get_frozen(table, key))
+            {
+                return Ok(value.map(<[u8]>::to_vec));
+            }
+            // The database may fault a page in, so no lock is held while it is read.
+            drop(overlay);
+            match self.database.open_snapshot()?.get(table, key)? {
+                Some(value) => Ok(Some(value.to_vec())),
+                None => self.database.check_undamaged(table, key, key).map(|()| None),
+            }
+        })
     }
 
+    /// Runs `read` until it has met no corrupt row, and no damaged range was cleared meanwhile: it
+    /// could then have missed both the replacement and the range.
+    pub(crate) fn read_consistently<T>(
+        &self,
+        read: impl Fn() -> Result<T, DatabaseError>,
+    ) -> Result<T, StoreError> {
+        loop {
+            let clear_count = self.database.clear_count.load(SeqCst);
+            let result = self.database.run_isolating(&read);
+            if self.database.clear_count.load(SeqCst) == clear_count {
+                return result.map_err(|error| self.report_database_error(error));
+            }
+        }
+    }
+
+    /// Returns the rows that exist, whether or not the range is damaged.
     pub(crate) fn scan(
         &self,
         table: Table,
@@ -140,7 +167,7 @@ impl Engine {
         let active_rows = active_changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let frozen_rows =
             frozen.iter().flat_map(|(frozen, _)| frozen.iter_range(table, first_key, last_key));
-        let stored_rows = (self.database.iter_from(&snapshot, table, first_key)?)
+        let stored_rows = (snapshot.iter_from(table, first_key)?)
             .take_while(|row| !matches!(row, Ok((key, _)) if *key > last_key));
         let lower_rows = merge_layers(frozen_rows.peekable(), stored_rows.peekable());
         merge_layers(active_rows.peekable(), lower_rows.peekable())
@@ -173,6 +200,9 @@ impl Engine {
         let was_frozen_meanwhile = freeze_count != Some(overlay.freeze_count);
         let mut is_stored = is_stored.into_iter();
         for mutation in batch.0 {
+            if mutation.table.holds_credentials() {
+                self.is_scrub_due.store(true, SeqCst);
+            }
             let needs_tombstone = mutation.value.is_none()
                 && (is_stored.next() != Some(false) || was_frozen_meanwhile);
             overlay.active.apply_mutation(mutation, needs_tombstone);
@@ -183,6 +213,7 @@ impl Engine {
     pub(crate) fn check_writable(&self) -> Result<(), StoreError> {
         let memory_bytes = self.overlay.read().get_memory_bytes();
         self.check_memory_budget(memory_bytes)?;
+        self.database.check_open().map_err(|error| self.report_database_error(error))?;
         self.log.get_failure().map_or(Ok(()), Err)
     }
 
@@ -211,15 +242,21 @@ impl Engine {
         }
     }
 
-    /// Converts `error`. Corruption is recorded, so that the next start rebuilds the node.
+    /// Converts `error`. A corrupt page is recorded, so that the next start rebuilds the node.
     pub(crate) fn report_database_error(&self, error: DatabaseError) -> StoreError {
         if matches!(error, DatabaseError::Corrupt(_)) && !self.guard.is_damaged() {
-            tracing::error!(%error, "restart this node to rebuild it from its peers");
+            tracing::error!(
+                %error,
+                "the next start rebuilds this node; restart it while three other operators are healthy"
+            );
             if let Err(error) = self.guard.set_status(GuardStatus::Damaged) {
                 tracing::error!(%error, "cannot record the corruption in the guard file");
             }
         }
-        StoreError::Unavailable(error.to_string())
+        match error {
+            DatabaseError::Damaged(table) => StoreError::Damaged(table),
+            _ => StoreError::Unavailable(error.to_string()),
+        }
     }
 
     fn has_bulk_capacity(&self) -> bool {
@@ -229,7 +266,7 @@ impl Engine {
 
     fn may_be_in_database(&self, table: Table, key: &[u8]) -> bool {
         (self.database.open_snapshot())
-            .and_then(|snapshot| Ok(self.database.get(&snapshot, table, key)?.is_some()))
+            .and_then(|snapshot| Ok(snapshot.get(table, key)?.is_some()))
             .unwrap_or(true)
     }
 }

@@ -17,7 +17,7 @@ pub enum DiskError {
     NotEmpty(PathBuf),
     /// The data directory was written by a release with another format.
     #[error(
-        "data directory {directory} has storage format version {version}; this release reads version {}",
+        "data directory {directory} has storage format version {version}; this release reads versions 1 to {}",
         crate::FORMAT_VERSION
     )]
     UnknownFormatVersion {

@@ -31,7 +31,7 @@ pub(crate) enum GuardStatus {
     Intact(FileIdentity),
     /// Possibly incomplete, and the node has not yet recorded that.
     Suspect,
-    /// A read found a corrupt row. The next open discards the data.
+    /// A page of the database is corrupt. The next open quarantines the files.
     Damaged,
 }
 

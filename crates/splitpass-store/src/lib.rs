@@ -15,6 +15,7 @@ mod log;
 mod memtable;
 mod options;
 mod recovery;
+mod scrub;
 mod statistics;
 mod store;
 #[cfg(test)]
@@ -27,5 +28,5 @@ pub use self::options::StoreOptions;
 pub use self::statistics::StoreStatistics;
 pub use self::store::DiskStore;
 
-/// The version of the files in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the files in a data directory. Version 1 lacks only the damaged ranges.
+pub const FORMAT_VERSION: u32 = 2;

@@ -20,6 +20,8 @@ pub struct StoreOptions {
     /// The time between the starts of two group commits under sustained load. A longer interval
     /// adds latency and saves system calls.
     pub commit_interval: Duration,
+    /// The longest time between two checkpoints, and the shortest between two scrubs.
+    pub checkpoint_interval: Duration,
     /// How long a checkpoint lets open handshakes finish and delete their rows before it writes.
     pub checkpoint_grace_period: Duration,
 }
@@ -38,6 +40,7 @@ impl StoreOptions {
             directory,
             memory_budget_bytes: Self::DEFAULT_MEMORY_BUDGET_BYTES,
             commit_interval: Duration::from_micros(Self::DEFAULT_COMMIT_INTERVAL_US.into()),
+            checkpoint_interval: Duration::from_secs(30),
             checkpoint_grace_period: Duration::from_secs(1),
         }
     }

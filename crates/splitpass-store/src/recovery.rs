@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use parking_lot::{Mutex, RwLock};
-use splitpass_protocol::node::{StoreOrigin, WriteBatch};
+use splitpass_protocol::node::{DamagedRange, StoreOrigin, Table, WriteBatch};
 
 use crate::StoreOptions;
 use crate::database::{Database, DatabaseError, DatabaseState};
@@ -52,6 +52,8 @@ pub(crate) fn recover_store(
     let store_id = contents.state.store_id;
     let record = GuardRecord { store_id, high_water_mark: position, status };
     let guard = Guard::create(guard_path, record).with_path(guard_path)?;
+    (contents.database.clear_damaged_ranges(is_in_metadata).map_err(io::Error::other))
+        .with_path(data_path)?;
     if contents.replay.has_gap() {
         erase_groups_after(&mut contents, position).with_path(data_path)?;
     }
@@ -67,13 +69,16 @@ pub(crate) fn recover_store(
         overlay: RwLock::new(Overlay { active: contents.memtable, ..Overlay::default() }),
         database: contents.database,
         database_state: Mutex::new(contents.state),
+        backup_lock: RwLock::new(()),
         log: LogQueue::new(position),
         segments: SegmentPool::new(log_path, contents.segments, contents.state.checkpoint_position),
         guard,
         capacity_signal: Mutex::new(None),
         counters: Default::default(),
         shutdown: Default::default(),
-        _directory: directory,
+        is_scrub_due: true.into(),
+        is_quarantine_obsolete: false.into(),
+        directory,
     };
     Ok((engine, writer, origin))
 }
@@ -88,7 +93,7 @@ fn load_or_quarantine(
         Some(GuardRecord { status: GuardStatus::Damaged, store_id, .. })
             if *store_id == contents.state.store_id =>
         {
-            Err(DatabaseError::Corrupt("an earlier read found a corrupt row".to_owned()))
+            Err(DatabaseError::Corrupt("an earlier read found a corrupt page".to_owned()))
         }
         _ => Ok(contents),
     });
@@ -105,6 +110,12 @@ fn load_or_quarantine(
 
 fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
     let (database, state) = Database::open(&directory.get_database_path())?;
+    // A node cannot start without these tables, so their damage must be known by now.
+    for table in [Table::Metadata, Table::Digests] {
+        database.run_isolating(|| {
+            database.open_snapshot()?.iter_from(table, &[])?.try_for_each(|row| row.map(drop))
+        })?;
+    }
     let log_path = directory.get_log_path();
     create_directory(&log_path)?;
     let mut ordered_segments = Vec::new();
@@ -130,10 +141,7 @@ fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
             let replayed = replay.replay_segment(&bytes, |batch: WriteBatch| {
                 for mutation in batch.0 {
                     let needs_tombstone = mutation.value.is_none()
-                        && !matches!(
-                            database.get(&snapshot, mutation.table, &mutation.key),
-                            Ok(None)
-                        );
+                        && !matches!(snapshot.get(mutation.table, &mutation.key), Ok(None));
                     memtable.apply_mutation(mutation, needs_tombstone);
                 }
             });
@@ -179,10 +187,17 @@ fn find_suspicion(
         _ if contents.replay.get_position() < record.high_water_mark => {
             Some("the log ends before the high-water mark")
         }
+        _ if contents.database.list_damaged_ranges().iter().any(is_in_metadata) => {
+            Some("a row of the node's own state is corrupt")
+        }
         GuardStatus::Suspect | GuardStatus::Damaged => Some("an earlier start found it suspect"),
         GuardStatus::Intact(expected) if expected != identity => Some("the files are a copy"),
         GuardStatus::Intact(_) | GuardStatus::Unbound => None,
     }
+}
+
+fn is_in_metadata(range: &DamagedRange) -> bool {
+    range.table == Table::Metadata
 }
 
 /// Erases the headers of the groups after a gap, whose positions are about to be used again.

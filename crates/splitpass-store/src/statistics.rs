@@ -5,6 +5,14 @@
 pub struct StoreStatistics {
     /// Whether the last log write and the last checkpoint succeeded.
     pub is_healthy: bool,
+    /// Whether a page of the database is corrupt, so that the next start rebuilds the node.
+    pub has_corrupt_page: bool,
+    /// The number of rows that failed their checksums.
+    pub corrupt_row_count: u64,
+    /// The number of key ranges that await the replacement of a corrupt row.
+    pub damaged_range_count: u64,
+    /// The number of completed scrubs.
+    pub scrub_count: u64,
     /// The position of the last batch written.
     pub written_position: u64,
     /// The position of the last durable batch.
@@ -23,6 +31,6 @@ pub struct StoreStatistics {
     pub checkpoint_count: u64,
     /// The number of rows that checkpoints wrote to or deleted from LMDB.
     pub checkpoint_row_count: u64,
-    /// The number of failed group commits and checkpoints.
+    /// The number of failed group commits, checkpoints and scrubs.
     pub io_error_count: u64,
 }

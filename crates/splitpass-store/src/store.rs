@@ -10,14 +10,15 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
 use splitpass_protocol::node::{
-    LogPosition, Row, Store, StoreError, StoreOrigin, Table, WriteBatch,
+    DamagedRange, LogPosition, Row, Store, StoreError, StoreOrigin, Table, WriteBatch,
 };
 
+use crate::database::Database;
 use crate::directory::DataDirectory;
 use crate::engine::Engine;
 use crate::error::{DiskError, WithPath};
 use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
-use crate::{StoreOptions, StoreStatistics, checkpoint, log, recovery};
+use crate::{StoreOptions, StoreStatistics, checkpoint, log, recovery, scrub};
 
 /// A [`Store`] in a directory. Dropping it flushes the log and stops its threads.
 pub struct DiskStore {
@@ -48,7 +49,15 @@ impl DiskStore {
         store.spawn_thread("store-log", |engine| writer.commit_groups(engine))?;
         store.spawn_thread("store-files", log::writer::maintain_files)?;
         store.spawn_thread("store-checkpoint", checkpoint::run_checkpoints)?;
+        store.spawn_thread("store-scrub", scrub::run_scrubs)?;
         Ok(store)
+    }
+
+    /// Fails if the database file in the data directory `path` is truncated or is no database. The
+    /// store may be open or missing.
+    pub fn check_files(path: &Path) -> Result<(), DiskError> {
+        let path = path.join(crate::directory::DATABASE_DIRECTORY);
+        Database::check_file(&path).map_err(std::io::Error::other).with_path(&path)
     }
 
     /// Returns what [`DiskStore::open`] found. Every later open also reports
@@ -91,7 +100,11 @@ impl DiskStore {
         StoreStatistics {
             is_healthy: !log.has_failed()
                 && !counters.has_checkpoint_failed.load(Relaxed)
-                && !guard.is_damaged(),
+                && database.check_open().is_ok(),
+            has_corrupt_page: guard.is_damaged(),
+            corrupt_row_count: database.corrupt_row_count.load(Relaxed),
+            damaged_range_count: database.list_damaged_ranges().len() as u64,
+            scrub_count: counters.scrub_count.load(Relaxed),
             durable_position: log.get_durable_position(),
             written_position: log.get_written_position(),
             memory_bytes,
@@ -134,8 +147,34 @@ impl Store for DiskStore {
         last_key: &[u8],
         limit: usize,
     ) -> Result<Vec<Row>, StoreError> {
-        (self.engine.scan(table, first_key, last_key, limit))
+        self.engine.read_consistently(|| {
+            let rows = self.engine.scan(table, first_key, last_key, limit)?;
+            let last_row = rows.last().filter(|_| rows.len() == limit);
+            let last_key = last_row.map_or(last_key, |(key, _)| key);
+            self.engine.database.check_undamaged(table, first_key, last_key).map(|()| rows)
+        })
+    }
+
+    fn scan_remaining(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> Result<Vec<Row>, StoreError> {
+        self.engine.read_consistently(|| self.engine.scan(table, first_key, last_key, usize::MAX))
+    }
+
+    fn list_damaged_ranges(&self) -> Vec<DamagedRange> {
+        self.engine.database.list_damaged_ranges()
+    }
+
+    fn clear_damaged_range(&self, range: &DamagedRange) -> Result<(), StoreError> {
+        (self.engine.database.clear_damaged_ranges(|other| other == range))
             .map_err(|error| self.engine.report_database_error(error))
+    }
+
+    fn confirm_complete(&self) {
+        self.engine.is_quarantine_obsolete.store(true, Relaxed);
     }
 
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError> {

@@ -24,7 +24,7 @@ pub struct ServeArguments {
 pub enum NodeCommand {
     /// Create the data directory of a node of a new cluster. Never run it to replace a lost disk
     Init(ConfigFile),
-    /// Check node.toml, cluster.json, the keys and the certificates
+    /// Check node.toml, cluster.json, the keys, the certificates and the database file
     Check(ConfigFile),
     /// Make a running node read its keys, certificates and cluster.json again
     Reload(ConfigFile),
@@ -80,7 +80,11 @@ pub fn run(command: NodeCommand) -> Result<()> {
             println!("Created {}.", config.files.data_directory.display());
         }
         NodeCommand::Check(config) => {
-            splitpass_server::check_config(&config.load()?)?;
+            let config = config.load()?;
+            splitpass_server::check_config(&config)?;
+            splitpass_store::DiskStore::check_files(&config.files.data_directory).context(
+                "the node cannot use its data; its next start rebuilds it from the peers",
+            )?;
             println!("The configuration is valid.");
         }
         NodeCommand::Reload(config) => {

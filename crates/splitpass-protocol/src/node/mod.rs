@@ -17,7 +17,9 @@ use parking_lot::RwLock;
 
 pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
-pub use self::store::{LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch};
+pub use self::store::{
+    DamagedRange, LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch,
+};
 use crate::cluster::{Cluster, OperatorKeys};
 use crate::message::{Refusal, Reply, Request, Response};
 use crate::{NodeId, OperatorIndex};

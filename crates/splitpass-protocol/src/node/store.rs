@@ -6,6 +6,8 @@ use futures::future::BoxFuture;
 use crate::encoding::{DecodeError, decode, encode};
 use crate::message::Refusal;
 
+const DELETION_PAGE_SIZE: usize = 1024;
+
 /// A key space. Keys are 1 to 255 bytes long.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -55,12 +57,26 @@ pub struct WriteBatch(pub Vec<Mutation>);
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
 
+/// Keys among which a corrupt row was lost. The row's own key is unknown, since it may be corrupt too.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct DamagedRange {
+    /// The table.
+    pub table: Table,
+    /// The lowest key in the range. It may be empty.
+    pub first_key: Vec<u8>,
+    /// The lowest key after the range, or `None` at the end of the table.
+    pub end_key: Option<Vec<u8>>,
+}
+
 /// A store could not read or write. The node refuses the request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
     /// The disk is full or failing, or too many writes await it.
     #[error("storage is unavailable: {0}")]
     Unavailable(String),
+    /// The answer depends on a [`DamagedRange`].
+    #[error("a corrupt row of {0:?} awaits its replacement")]
+    Damaged(Table),
     /// A stored value does not decode.
     #[error("stored value: {0}")]
     Decode(#[from] DecodeError),
@@ -72,10 +88,11 @@ pub enum StoreError {
 /// of the batches that includes every durable one. A reply that depends on a batch, including one
 /// that it only read, must therefore wait for [`Store::wait_until_durable`].
 pub trait Store: Send + Sync + 'static {
-    /// Returns the value of `key`.
+    /// Returns the value of `key`. Fails if it has none and is in a [`DamagedRange`].
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
 
-    /// Returns the first `limit` rows with `first_key <= key <= last_key`, in key order.
+    /// Returns the first `limit` rows with `first_key <= key <= last_key`, in key order. Fails if a
+    /// [`DamagedRange`] may hide one of them.
     fn scan(
         &self,
         table: Table,
@@ -83,6 +100,25 @@ pub trait Store: Send + Sync + 'static {
         last_key: &[u8],
         limit: usize,
     ) -> Result<Vec<Row>, StoreError>;
+
+    /// Returns all rows with `first_key <= key <= last_key` that were not lost to corruption.
+    fn scan_remaining(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> Result<Vec<Row>, StoreError>;
+
+    /// Returns the ranges that have lost a row. They survive a restart, but a store that opens with
+    /// one in [`Table::Metadata`] clears it and is suspect.
+    fn list_damaged_ranges(&self) -> Vec<DamagedRange>;
+
+    /// Durably declares `range` complete. Its replacements must be durable already.
+    fn clear_damaged_range(&self, range: &DamagedRange) -> Result<(), StoreError>;
+
+    /// Tells the store that the node lacks no partition, so that it may delete the corrupt files that
+    /// it has kept.
+    fn confirm_complete(&self) {}
 
     /// Applies `batch` without blocking and returns its position. An error changes nothing.
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError>;
@@ -123,6 +159,20 @@ impl Table {
         Self::Digests,
         Self::Metadata,
     ];
+
+    /// Returns whether the table's replaced and deleted rows must be erased from the files.
+    pub fn holds_credentials(self) -> bool {
+        matches!(self, Self::Logins | Self::Records | Self::Instances | Self::Approvals)
+    }
+}
+
+impl DamagedRange {
+    /// Returns whether the range has a key of `table` with `first_key <= key <= last_key`.
+    pub fn overlaps(&self, table: Table, first_key: &[u8], last_key: &[u8]) -> bool {
+        self.table == table
+            && *self.first_key <= *last_key
+            && self.end_key.as_deref().is_none_or(|end_key| first_key < end_key)
+    }
 }
 
 impl WriteBatch {
@@ -147,6 +197,27 @@ impl dyn Store {
         key: &[u8],
     ) -> Result<Option<T>, StoreError> {
         Ok(self.get(table, key)?.map(|bytes| decode(&bytes)).transpose()?)
+    }
+
+    /// Deletes the rows with `first_key <= key <= last_key`, in several batches.
+    pub fn delete_range(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+    ) -> Result<(), StoreError> {
+        let mut first_key = first_key.to_vec();
+        while let rows = self.scan(table, &first_key, last_key, DELETION_PAGE_SIZE)?
+            && let Some((last_deleted_key, _)) = rows.last()
+        {
+            let mut batch = WriteBatch::default();
+            for (key, _) in &rows {
+                batch.delete(table, key);
+            }
+            self.write(batch)?;
+            first_key.clone_from(last_deleted_key);
+        }
+        Ok(())
     }
 
     /// Completes when everything written so far is durable.

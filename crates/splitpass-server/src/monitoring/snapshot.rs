@@ -46,7 +46,9 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("fsyncs", "Group commits of the log", store.sync_count),
         ("log_written_bytes", "Bytes appended to the log", store.log_written_bytes),
         ("checkpoints", "Completed checkpoints", store.checkpoint_count),
-        ("storage_errors", "Failed group commits and checkpoints", store.io_error_count),
+        ("scrubs", "Completed scrubs, which erase replaced credentials", store.scrub_count),
+        ("corrupt_rows", "Rows that failed their checksums", store.corrupt_row_count),
+        ("storage_errors", "Failed group commits, checkpoints and scrubs", store.io_error_count),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
@@ -72,6 +74,8 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("outgoing_partitions", "Moved partitions that are not yet deleted", recovery.outgoing_partition_count as u64),
         ("storage_healthy", "Whether the last log write and checkpoint succeeded", store.is_healthy.into()),
         ("audit_log_healthy", "Whether the audit log can be written", server.audit_log.check_health().is_ok().into()),
+        ("damaged_ranges", "Key ranges that await the replacement of a corrupt row", store.damaged_range_count),
+        ("database_corrupt", "Whether a page of the LMDB file is corrupt", store.has_corrupt_page.into()),
         ("log_queue_depth", "Write batches that await a group commit", store.written_position.saturating_sub(store.durable_position)),
         ("storage_memory_bytes", "Memory of writes that await a checkpoint", store.memory_bytes),
         ("database_bytes", "The size of the LMDB file", store.database_bytes),

@@ -23,6 +23,8 @@ pub(crate) struct Segment {
     pub(crate) length: u64,
     /// The position of the last batch in the segment, or 0.
     pub(crate) last_position: u64,
+    /// The pool's generation when the segment was created.
+    generation: u64,
 }
 
 /// The segments other than the one being written.
@@ -35,6 +37,9 @@ struct State {
     segments: Vec<Segment>,
     /// A segment is free if it ends at or before this position.
     checkpoint_position: u64,
+    /// Segments of earlier generations are retired: once free, they are deleted and not reused.
+    generation: u64,
+    writer_generation: u64,
 }
 
 impl Segment {
@@ -70,7 +75,7 @@ impl Segment {
 
     fn open(path: PathBuf) -> io::Result<Self> {
         let file = open_file(&path)?;
-        Ok(Self { length: file.metadata()?.len(), path, file, last_position: 0 })
+        Ok(Self { length: file.metadata()?.len(), path, file, last_position: 0, generation: 0 })
     }
 
     fn fill_with_zeros(&mut self, length: u64) -> io::Result<()> {
@@ -88,17 +93,41 @@ impl SegmentPool {
         segments: Vec<Segment>,
         checkpoint_position: u64,
     ) -> Self {
-        Self { directory, state: Mutex::new(State { segments, checkpoint_position }) }
+        let state = State { segments, checkpoint_position, generation: 0, writer_generation: 0 };
+        Self { directory, state: Mutex::new(state) }
+    }
+
+    /// Retires all segments, so that everything written so far leaves the log after a checkpoint.
+    pub(crate) fn retire_segments(&self) {
+        self.state.lock().generation += 1;
+    }
+
+    /// Returns whether the next group should go to another segment, however much room is left.
+    pub(crate) fn is_writer_segment_retired(&self) -> bool {
+        let state = self.state.lock();
+        state.writer_generation < state.generation
+    }
+
+    /// Returns whether a retired segment still holds a batch that no checkpoint has covered.
+    pub(crate) fn needs_retired_segments(&self) -> bool {
+        let state = self.state.lock();
+        state.writer_generation < state.generation
+            || state.segments.iter().any(|segment| {
+                segment.generation < state.generation
+                    && segment.last_position > state.checkpoint_position
+            })
     }
 
     /// Exchanges `current` for a free segment. Returns `false` if there is none.
     pub(crate) fn exchange_segment(&self, current: &mut Segment) -> bool {
         let mut state = self.state.lock();
-        let checkpoint_position = state.checkpoint_position;
+        let State { checkpoint_position, generation, .. } = *state;
         let free_segment = (state.segments.iter_mut())
-            .filter(|segment| segment.last_position <= checkpoint_position)
+            .filter(|it| it.last_position <= checkpoint_position && it.generation == generation)
             .max_by_key(|segment| segment.length);
-        free_segment.map(|segment| std::mem::swap(segment, current)).is_some()
+        let is_exchanged = free_segment.map(|segment| std::mem::swap(segment, current)).is_some();
+        state.writer_generation = current.generation;
+        is_exchanged
     }
 
     /// Frees the segments that end at or before `checkpoint_position`.
@@ -112,10 +141,11 @@ impl SegmentPool {
         let target_length = (written_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let mut free_count = 0;
         let mut state = self.state.lock();
-        let checkpoint_position = state.checkpoint_position;
+        let State { checkpoint_position, generation, .. } = *state;
         let is_surplus = |segment: &mut Segment| {
             let is_free = segment.last_position <= checkpoint_position;
             let is_kept = is_free
+                && segment.generation == generation
                 && segment.length >= target_length / 4
                 && free_count < MAX_FREE_SEGMENT_COUNT;
             free_count += usize::from(is_kept);
@@ -125,7 +155,7 @@ impl SegmentPool {
         drop(state);
         surplus_segments.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
         if free_count == 0 {
-            let mut segment = Segment::create(&self.directory)?;
+            let mut segment = Segment { generation, ..Segment::create(&self.directory)? };
             if let Err(error) = segment.fill_with_zeros(target_length) {
                 fs::remove_file(&segment.path)?;
                 return Err(error);

@@ -61,7 +61,9 @@ impl LogWriter {
     ) -> io::Result<()> {
         // Without a free segment the current one grows, which costs a slower sync but no stall.
         let is_full = self.offset + group.len() as u64 > self.segment.length;
-        if is_full && engine.segments.exchange_segment(&mut self.segment) {
+        if (is_full || engine.segments.is_writer_segment_retired())
+            && engine.segments.exchange_segment(&mut self.segment)
+        {
             self.offset = 0;
         }
         self.segment.write_durably(self.offset, group)?;

@@ -48,3 +48,25 @@ fn access_faults<T>(path: &Path, access: impl FnOnce(&mut Faults) -> Option<T>) 
     let mut faults = FAULTS.lock();
     access(faults.iter_mut().find(|(directory, _)| path.starts_with(directory))?.1)
 }
+
+/// Points the `O_DSYNC` descriptor, through which this process's LMDB writes the meta pages of `path`,
+/// at `/dev/full`.
+#[cfg(target_os = "linux")]
+pub(crate) fn fail_meta_page_writes(path: &Path) {
+    use std::fs;
+    use std::mem::ManuallyDrop;
+    use std::os::fd::{FromRawFd, OwnedFd};
+
+    let entries = fs::read_dir("/proc/self/fd").unwrap().map(Result::unwrap);
+    let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+    for entry in entries.filter(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path)) {
+        let number = entry.file_name().to_str().unwrap().parse().unwrap();
+        #[allow(unsafe_code)]
+        // SAFETY: the caller's store keeps the descriptor open, and it is not closed here.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number) });
+        let flags = rustix::fs::fcntl_getfl(&*descriptor).unwrap();
+        if flags.intersects(rustix::fs::OFlags::DSYNC) {
+            rustix::io::dup2(&full_device, &mut descriptor).unwrap();
+        }
+    }
+}

@@ -1,6 +1,8 @@
 //! Tests that need access to checkpoints or injected faults.
 
+mod corruption;
 mod durability;
+mod erasure;
 pub(crate) mod faults;
 mod model;
 mod origin;
@@ -49,13 +51,18 @@ impl Fixture {
 
     /// Inverts the first byte of each occurrence of `pattern` in the files of `subdirectory`.
     fn corrupt_pattern(&self, subdirectory: &str, pattern: &[u8]) {
+        self.flip_bits(subdirectory, pattern, 0xff);
+    }
+
+    /// Flips the bits of `mask` in the first byte of each occurrence of `pattern`.
+    fn flip_bits(&self, subdirectory: &str, pattern: &[u8], mask: u8) {
         let mut match_count = 0;
         for entry in fs::read_dir(self.options.directory.join(subdirectory)).unwrap() {
             let path = entry.unwrap().path();
             let mut bytes = fs::read(&path).unwrap();
             while let Some(index) = bytes.windows(pattern.len()).position(|found| found == pattern)
             {
-                bytes[index] ^= 0xff;
+                bytes[index] ^= mask;
                 match_count += 1;
             }
             fs::write(path, bytes).unwrap();

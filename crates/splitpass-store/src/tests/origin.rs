@@ -91,20 +91,6 @@ fn corrupt_inner_group_is_suspect_even_if_the_guard_file_lags() {
 }
 
 #[test]
-fn corrupt_row_fails_reads_and_is_quarantined_at_the_next_open() {
-    let fixture = build_fixture_with_rows();
-    run_checkpoint(&fixture.open_expecting(Intact), CheckpointMode::Exact).unwrap();
-    fixture.corrupt_pattern("database", b"value of b");
-
-    let store = fixture.open_expecting(Intact);
-    assert!(store.get(Table::Records, b"b").unwrap_err().to_string().contains("checksum"));
-    assert!(!store.get_statistics().is_healthy);
-    drop(store);
-    assert!(list_keys(&fixture.open_expecting(Suspect)).is_empty());
-    assert!(fixture.options.directory.join("damaged/database/data.mdb").exists());
-}
-
-#[test]
 fn partial_checkpoint_without_its_log_is_quarantined() {
     let fixture = build_fixture_with_rows();
     let store = fixture.open_expecting(Intact);
@@ -136,6 +122,15 @@ fn backup_holds_all_rows_and_restores_as_suspect() {
 }
 
 #[test]
+fn directory_of_format_version_1_opens_whole() {
+    let fixture = build_fixture_with_rows();
+    let format_path = fixture.options.directory.join("format");
+    fs::write(&format_path, "splitpass-store 1\n").unwrap();
+    assert_eq!(list_keys(&fixture.open_expecting(Intact)), ["a", "b", "c"]);
+    assert_eq!(fs::read_to_string(format_path).unwrap(), "splitpass-store 2\n");
+}
+
+#[test]
 fn open_rejects_second_user_other_format_and_inner_guard_file() {
     let fixture = Fixture::new();
     let store = fixture.open_expecting(Intact);
@@ -150,7 +145,7 @@ fn open_rejects_second_user_other_format_and_inner_guard_file() {
     let options = StoreOptions { guard_path, ..fixture.options.clone() };
     assert!(matches!(DiskStore::open(&options), Err(DiskError::InvalidOption(_))));
 
-    fs::write(fixture.options.directory.join("format"), "splitpass-store 2\n").unwrap();
+    fs::write(fixture.options.directory.join("format"), "splitpass-store 3\n").unwrap();
     let result = DiskStore::open(&fixture.options);
-    assert!(matches!(result, Err(DiskError::UnknownFormatVersion { version: 2, .. })));
+    assert!(matches!(result, Err(DiskError::UnknownFormatVersion { version: 3, .. })));
 }

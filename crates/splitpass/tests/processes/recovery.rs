@@ -1,9 +1,11 @@
 //! Wiped, restored, rolled-back, corrupt and full disks.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use splitpass_protocol::node::{Row, Store, Table};
+use splitpass_store::{DiskStore, StoreOptions};
 use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 
 const OLD_PASSWORD: &str = "the first long password";
@@ -58,6 +60,93 @@ fn copy_files(source: impl AsRef<Path>, destination: impl AsRef<Path>) {
     let mut command = Command::new("cp");
     run_command(command.arg("-RT").args([source.as_ref(), destination.as_ref()]), "")
         .assert_success();
+}
+
+/// Returns the rows of `table` at `operator`. The backup also moves them to its database file.
+fn list_rows(cluster: &TestCluster, operator: u8, table: Table) -> Vec<Row> {
+    let path = cluster.build_path("rows");
+    cluster.run_node_command(operator, 1, &["backup", &path]).assert_success();
+    let store = DiskStore::open(&StoreOptions::new(&path)).unwrap();
+    let rows = store.scan(table, &[], &[0xff; 32], usize::MAX).unwrap();
+    drop(store);
+    fs::remove_dir_all(path).unwrap();
+    rows
+}
+
+fn get_database_path(cluster: &TestCluster, operator: u8) -> PathBuf {
+    cluster.read_config(operator, 1).files.data_directory.join("database/data.mdb")
+}
+
+fn contains_bytes(path: &Path, pattern: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| contains_bytes(&entry.unwrap().path(), pattern)),
+        Err(_) => {
+            fs::read(path).is_ok_and(|bytes| bytes.windows(pattern.len()).any(|it| it == pattern))
+        }
+    }
+}
+
+#[test]
+fn corrupt_rows_at_three_operators_are_repaired_while_they_serve() {
+    let cluster = TestCluster::start();
+    let usernames = ["alice", "bob", "carol"];
+    for username in usernames {
+        cluster.register(username, OLD_PASSWORD).assert_result("ok");
+        cluster.login_through("1,2,3", username, OLD_PASSWORD).assert_result("ok");
+    }
+    // One bit of a value, one bit of a key, and a byte of each.
+    for (offset, mask) in [(60, 1), (0, 0x80), (60, 0xff), (0, 0xff)] {
+        for operator in 1..=3 {
+            let (key, value) =
+                list_rows(&cluster, operator, Table::Logins).remove(usize::from(operator) - 1);
+            cluster.stop_node(operator, 1);
+            let (path, row) = (get_database_path(&cluster, operator), [key, value].concat());
+            let mut bytes = fs::read(&path).unwrap();
+            while let Some(index) = bytes.windows(row.len()).position(|found| found == row) {
+                bytes[index + offset] ^= mask;
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.start_operators(&[1, 2, 3]);
+        for username in usernames {
+            wait_until("the account logs in", || {
+                let output = cluster.login_through("1,2,3", username, OLD_PASSWORD);
+                let is_success = output.code == Some(0);
+                output.assert_result(if is_success { "ok" } else { "unavailable" });
+                is_success
+            });
+        }
+        assert_eq!(read_metric(&cluster, "corrupt_rows_total"), Some(1));
+        assert_eq!(read_metric(&cluster, "takeovers_total"), Some(0));
+        wait_until("the range is cleared", || read_metric(&cluster, "damaged_ranges") == Some(0));
+    }
+}
+
+#[test]
+fn truncated_database_fails_the_check_and_is_rebuilt() {
+    let cluster = start_with_account();
+    change_password_at_first_three(&cluster);
+    assert_eq!(list_rows(&cluster, 1, Table::Records).len(), 1);
+    cluster.run_node_command(1, 1, &["check"]).assert_success();
+    cluster.stop_node(1, 1);
+    let file = fs::File::options().write(true).open(get_database_path(&cluster, 1)).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    cluster.run_node_command(1, 1, &["check"]).assert_error("truncated");
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn deleted_account_leaves_all_files() {
+    let cluster = start_with_account();
+    let (_, record) = list_rows(&cluster, 1, Table::Records).remove(0);
+    let sealed_share = &record[record.len() - 40..];
+    let directories = [1, 2, 3, 4, 5].map(|it| cluster.read_config(it, 1).files.data_directory);
+    assert!(directories.iter().all(|directory| contains_bytes(directory, sealed_share)));
+    cluster.run_client(&["delete", "alice"], &[OLD_PASSWORD]).assert_result("ok");
+    wait_until("no file holds the sealed share", || {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        !directories.iter().any(|directory| contains_bytes(directory, sealed_share))
+    });
 }
 
 #[test]

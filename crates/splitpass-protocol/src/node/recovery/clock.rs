@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::Timestamp;
 use crate::cluster::Settings;
 use crate::message::Refusal;
-use crate::node::{Environment, Node, NodeParameters, StoreError, Table};
+use crate::node::{Environment, Node, NodeParameters, StoreError, StoreOrigin, Table};
 
 /// How often the clocks are stored. A restart without peers delays aging by up to this much.
 pub(super) const CLOCK_STORE_INTERVAL: Duration = Duration::from_secs(10);
@@ -85,7 +85,18 @@ impl ClockSample {
 
 impl Clock {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        let row = parameters.store.read(Table::Metadata, CLOCK_KEY)?.unwrap_or_default();
+        let row = parameters.store.read(Table::Metadata, CLOCK_KEY)?;
+        if row.is_none() && parameters.store_origin == StoreOrigin::Suspect {
+            // Their expiries are on the lost aging clock. The takeover brings the attempts again.
+            for table in [Table::Attempts, Table::Confirmations] {
+                match parameters.store.delete_range(table, &[], &[0xff; 255]) {
+                    // Only a running node can repair that.
+                    Err(StoreError::Damaged(_)) => {}
+                    result => result?,
+                }
+            }
+        }
+        let row = row.unwrap_or_default();
         let wall_offset = measure_wall_offset(&*parameters.environment);
         let monotonic = parameters.environment.get_monotonic_time();
         Ok(Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings()))

@@ -49,6 +49,14 @@ impl Node {
     }
 }
 
+/// Writes the current `cluster.json` again.
+pub(super) fn rewrite_cluster(node: &Node) -> Result<(), StoreError> {
+    let _update_guard = node.recovery.membership.update_lock.lock();
+    let mut batch = WriteBatch::default();
+    batch.put(Table::Metadata, CLUSTER_KEY, node.get_cluster().get_document());
+    node.store.write(batch).map(drop)
+}
+
 /// Returns the pinned `cluster.json` with the updates that the store holds.
 pub(in crate::node) fn load_cluster(
     parameters: &NodeParameters,

@@ -4,6 +4,7 @@
 
 mod claim;
 mod clock;
+mod damage;
 mod heartbeat;
 mod membership;
 mod messages;
@@ -43,10 +44,11 @@ pub(super) struct State {
     positions: position::Positions,
     links: heartbeat::Links,
     takeovers: takeover::Takeovers,
+    detection_times: damage::DetectionTimes,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
     is_storing: AtomicBool,
-    /// Shared by takeovers and deletions, which must not overlap on one partition.
+    /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
 }
 
@@ -60,6 +62,7 @@ impl State {
             membership: membership::Membership::default(),
             links: heartbeat::Links::default(),
             takeovers: takeover::Takeovers::default(),
+            detection_times: damage::DetectionTimes::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
@@ -105,10 +108,14 @@ async fn run_maintenance(node: Arc<Node>) {
         if position::is_checkpoint_due(&node) {
             spawn_exclusive(&node, |state| &state.is_storing, position::write_checkpoint);
         }
-        if !takeover::list_missing_partitions(&node).is_empty() {
+        if !node.store.list_damaged_ranges().is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);
+        } else if !takeover::list_missing_partitions(&node).is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, takeover::run_pass);
         } else if !release::list_moved_partitions(&node).is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, release::run_pass);
+        } else if node.is_ready() {
+            node.store.confirm_complete();
         }
         node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
     }

@@ -302,6 +302,10 @@ impl PartitionGuard<'_> {
         Ok(())
     }
 
+    pub(super) fn rewrite_row(&mut self) -> Result<(), StoreError> {
+        self.replace_row(self.state.row.clone())
+    }
+
     fn replace_row(&mut self, row: PartitionRow) -> Result<(), StoreError> {
         self.node.recovery.ownership.get_slot(self.partition).set_row(&mut self.state, row);
         self.state.is_dirty = true;

@@ -150,6 +150,12 @@ pub(super) fn begin_run(node: &Node) -> Result<(), StoreError> {
     Ok(())
 }
 
+/// Writes the runs and the clocks again.
+pub(super) fn rewrite_rows(node: &Node) -> Result<(), StoreError> {
+    begin_run(node)?;
+    write_bookkeeping(node, CLOCK_KEY, &node.recovery.clock.build_row(&*node.environment))
+}
+
 pub(super) fn is_checkpoint_due(node: &Node) -> bool {
     let signed_batch_count = node.recovery.positions.checkpoint.lock().data_batch_count;
     signed_batch_count != Some(count_data_batches(node)) || is_clock_due(node)

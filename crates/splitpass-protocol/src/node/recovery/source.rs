@@ -14,7 +14,7 @@ pub(super) const INSTANCE_PAGE_SIZE: usize = 128;
 /// The number of accounts in a full page of attempts.
 pub(super) const ATTEMPT_PAGE_SIZE: usize = 512;
 /// Ends the notice of a successor that crashed before its claim.
-const LEAVING_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const LEAVING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) async fn answer_probe(
     node: &Node,

@@ -42,6 +42,7 @@ impl Node {
         let cluster = self.get_cluster();
         self.recovery.ownership.is_checked()
             && !self.recovery.positions.is_store_failing()
+            && self.store.check_writable().is_ok()
             && self.get_trusted_time().is_ok()
             && iter_partitions(&cluster).all(|partition| {
                 self.is_serving(partition) || !self.is_assigned(&cluster, partition)

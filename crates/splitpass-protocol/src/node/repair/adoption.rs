@@ -32,10 +32,10 @@ pub(in crate::node) enum Source {
 }
 
 /// A verified record, ready to store.
-struct PreparedRecord<'a> {
-    record: &'a Record,
-    row: RecordRow,
-    login: LoginRecord,
+pub(super) struct PreparedRecord<'a> {
+    pub(super) record: &'a Record,
+    pub(super) row: RecordRow,
+    pub(super) login: LoginRecord,
 }
 
 /// Stores those of `records` that supersede this node's, and returns their number.
@@ -158,7 +158,7 @@ pub(super) async fn yield_to_scheduler() {
     .await;
 }
 
-fn prepare_records<'a>(
+pub(super) fn prepare_records<'a>(
     node: &Node,
     cluster: &Cluster,
     records: &[(&'a Record, Digest)],

@@ -17,6 +17,12 @@ impl BucketTree {
         self.0[0].get(&number.into()).cloned().unwrap_or_default()
     }
 
+    /// Returns the buckets in `range` that have records.
+    pub(super) fn list_numbers(&self, range: BucketRange) -> Vec<u16> {
+        let entries = self.0[0].range(u32::from(range.first)..=u32::from(range.last));
+        entries.map(|(number, _)| *number as u16).collect()
+    }
+
     pub(super) fn set_bucket(&mut self, number: u16, bucket: &Bucket) {
         let previous = self.get_bucket(number);
         for (level, entries) in self.0.iter_mut().enumerate() {

@@ -15,7 +15,7 @@ use crate::encoding::{DecodeError, decode};
 use crate::node::write::{
     AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
 };
-use crate::node::{Node, NodeParameters, StoreError, Table, WriteBatch};
+use crate::node::{Node, NodeParameters, Row, Store, StoreError, Table, WriteBatch};
 use crate::{AccountId, OPERATOR_COUNT};
 
 /// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
@@ -59,7 +59,21 @@ impl RecordRow {
     ) -> Result<Vec<(AccountId, Self)>, StoreError> {
         let rows =
             node.store.scan(Table::Records, &accounts.start().0, &accounts.end().0, limit)?;
-        rows.iter().map(|(key, value)| Ok((AccountId(parse_key(key)?), decode(value)?))).collect()
+        rows.iter().map(Self::decode_row).collect()
+    }
+
+    /// Returns the rows in `range` that were not lost to corruption.
+    pub(super) fn scan_remaining(
+        store: &dyn Store,
+        range: BucketRange,
+    ) -> Result<BTreeMap<AccountId, Self>, StoreError> {
+        let (first, last) = range.get_accounts().into_inner();
+        let rows = store.scan_remaining(Table::Records, &first.0, &last.0)?;
+        rows.iter().map(Self::decode_row).collect()
+    }
+
+    fn decode_row((key, value): &Row) -> Result<(AccountId, Self), StoreError> {
+        Ok((AccountId(parse_key(key)?), decode(value)?))
     }
 
     /// Divides `record`, whose state has `digest`, into its two rows.
@@ -173,12 +187,39 @@ pub(in crate::node) fn is_committed(
     Ok(row.is_some_and(|row| row.recent_writes.contains(&RecentWrite::from(intent))))
 }
 
+/// Writes the end of the feed again.
+pub(in crate::node) fn rewrite_feed_end(node: &Node) -> Result<(), StoreError> {
+    let feed_end = node.repair.index.feed_end.lock();
+    let mut batch = WriteBatch::default();
+    feed_end.append_entries(&[], &mut batch);
+    node.store.write(batch).map(drop)
+}
+
+fn compute_buckets<'a>(
+    rows: impl Iterator<Item = (&'a AccountId, &'a RecordRow)>,
+) -> BTreeMap<u16, Bucket> {
+    let mut buckets = BTreeMap::<_, Bucket>::new();
+    for (account, row) in rows {
+        buckets.entry(get_bucket(account)).or_default().add_bucket(&row.build_bucket(account));
+    }
+    buckets
+}
+
 impl Index {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        let rows = parameters.store.scan(Table::Digests, &[0; 2], &[0xff; 2], 1 << 16)?;
+        let rows = parameters.store.scan_remaining(Table::Digests, &[0; 2], &[0xff; 2])?;
         let mut buckets = BucketTree::default();
         for (key, value) in rows {
             buckets.set_bucket(u16::from_be_bytes(parse_key(&key)?), &decode(&value)?);
+        }
+        for range in parameters.store.list_damaged_ranges() {
+            if range.table == Table::Digests {
+                let range = BucketRange::from_damaged_range(&range);
+                let rows = RecordRow::scan_remaining(&*parameters.store, range)?;
+                for (number, bucket) in compute_buckets(rows.iter()) {
+                    buckets.set_bucket(number, &bucket);
+                }
+            }
         }
         let feed_end = FeedCursor::load_end(parameters)?;
         Ok(Self { buckets: Mutex::new(buckets), feed_end: Mutex::new(feed_end) })
@@ -232,9 +273,20 @@ impl<'a> RecordBatch<'a> {
         }
     }
 
+    /// Sets the digests of `range` to those of `rows`, which are all its records after this batch.
+    pub(super) fn recompute_buckets<'b>(
+        &mut self,
+        range: BucketRange,
+        rows: impl Iterator<Item = (&'b AccountId, &'b RecordRow)>,
+    ) {
+        let held_numbers = self.node.repair.index.buckets.lock().list_numbers(range);
+        self.buckets.extend(held_numbers.into_iter().map(|number| (number, Bucket::default())));
+        self.buckets.extend(compute_buckets(rows));
+    }
+
     /// Writes the changes as one batch.
     pub(super) fn commit(mut self) -> Result<(), StoreError> {
-        if self.batch.0.is_empty() {
+        if self.batch.0.is_empty() && self.buckets.is_empty() {
             return Ok(());
         }
         for (number, bucket) in &self.buckets {

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::hash_with_domain;
+use crate::node::DamagedRange;
 use crate::node::write::RecordVersion;
 use crate::{AccountId, Partition};
 
@@ -54,6 +55,21 @@ impl BucketRange {
     pub fn from_partition(partition: Partition, partition_count: u16) -> Self {
         let accounts = partition.get_account_range(partition_count);
         Self { first: get_bucket(accounts.start()), last: get_bucket(accounts.end()) }
+    }
+
+    /// Returns the buckets that cover `range`, whose keys are accounts or bucket numbers.
+    pub(in crate::node) fn from_damaged_range(range: &DamagedRange) -> Self {
+        let parse_bucket = |key: &[u8]| key.first_chunk().copied().map(u16::from_be_bytes);
+        Self {
+            first: parse_bucket(&range.first_key).unwrap_or(0),
+            last: range.end_key.as_deref().and_then(parse_bucket).unwrap_or(u16::MAX),
+        }
+    }
+
+    /// Returns the buckets that both ranges hold.
+    pub(in crate::node) fn intersect(self, other: Self) -> Option<Self> {
+        let (first, last) = (self.first.max(other.first), self.last.min(other.last));
+        (first <= last).then_some(Self { first, last })
     }
 
     /// Returns the lowest and the highest account in the range.

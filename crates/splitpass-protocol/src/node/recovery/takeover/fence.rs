@@ -15,13 +15,12 @@ use crate::node::recovery::{
     ExportRequest, PeerRequest, PeerResponse, SignedClaim, SourceRule, build_response_error,
     build_variant_error, call,
 };
-use crate::node::{Node, PeerError, StoreError, Table, WriteBatch, login, repair, write};
+use crate::node::{Node, PeerError, StoreError, Table, login, repair, write};
 use crate::{AccountId, Epochs, OperatorIndex, Partition};
 
 /// Ends a try that two failed peers prolong, so that the next pass can use a recovered one.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
-const APPROVAL_PAGE_SIZE: usize = 1024;
 
 /// One peer's node, which granted the claim while it served the partition under `epoch`.
 struct Source<'a> {
@@ -201,18 +200,7 @@ fn increment_account(mut account: AccountId) -> Option<AccountId> {
 /// cannot tell which were withdrawn or replaced.
 fn delete_approvals(node: &Node, partition: Partition) -> Result<(), StoreError> {
     let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
-    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
-    loop {
-        let rows = node.store.scan(Table::Approvals, first_key, last_key, APPROVAL_PAGE_SIZE)?;
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let mut batch = WriteBatch::default();
-        for (key, _) in rows {
-            batch.delete(Table::Approvals, &key);
-        }
-        node.store.write(batch)?;
-    }
+    node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use futures::future::{join, join_all, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 
+pub(super) use self::precopy::probe_peers;
 use super::ownership::{DataState, iter_partitions};
 use super::{
     Claim, PartitionClaims, PartitionRange, PeerRequest, PeerResponse, SignedClaim, SourceRule,
@@ -52,13 +53,15 @@ pub(super) struct Takeovers {
 
 /// Why one try to take over a partition ended. The next pass tries again.
 #[derive(Debug, thiserror::Error)]
-enum TakeoverError {
+pub(super) enum TakeoverError {
     #[error("too few peers completed the {step}{}", describe_failures(.failures))]
     NoQuorum { step: &'static str, failures: Vec<(OperatorIndex, PeerError)> },
     #[error("the {0} timed out")]
     Timeout(&'static str),
     #[error("a later claim or shard map supersedes this node's claim")]
     Superseded,
+    #[error(transparent)]
+    Peer(#[from] PeerError),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -191,7 +194,7 @@ async fn prepare_claim(
     node: &Node,
     partitions: PartitionRange,
 ) -> Result<(SignedClaim, Vec<SourceRule>), TakeoverError> {
-    let probe = |partition| precopy::probe_peers(node, partition);
+    let probe = |partition| probe_peers(node, partition);
     let sources = try_join_all(partitions.iter_partitions().map(probe)).await?;
     let get_epoch = |partition| node.lock_partition(partition).get_epochs().get(node.operator);
     let claim = Claim {

@@ -57,7 +57,7 @@ pub(super) async fn copy_partition(
 }
 
 /// Returns the peers that would grant a claim and their rule, and records the claims that they hold.
-pub(super) async fn probe_peers(
+pub(in crate::node::recovery) async fn probe_peers(
     node: &Node,
     partition: Partition,
 ) -> Result<(SourceRule, Vec<OperatorIndex>), TakeoverError> {

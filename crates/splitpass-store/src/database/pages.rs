@@ -1,0 +1,266 @@
+//! Reads LMDB's file page by page, for what its API lacks: checking the structure without mapping
+//! the file, and zeroing the bytes that no row uses. The layout is LMDB's data version 1 on a 64-bit
+//! machine.
+
+use std::fs::File;
+use std::io;
+use std::ops::{ControlFlow, Range};
+use std::os::unix::fs::FileExt;
+
+use super::{DatabaseError, PAGE_HEADER_BYTES};
+
+const MAGIC_AND_VERSION: [u32; 2] = [0xbeef_c0de, 1];
+const META_BYTES: usize = 152;
+const META_PAGE_COUNT: u64 = 2;
+const NO_PAGE: u64 = u64::MAX;
+const MAX_DEPTH: usize = 32;
+const NODE_HEADER_BYTES: usize = 8;
+const BRANCH_PAGE_FLAG: u16 = 1;
+const LEAF_PAGE_FLAG: u16 = 2;
+const OVERFLOW_PAGE_FLAG: u16 = 4;
+const OVERFLOW_NODE_FLAG: u16 = 1;
+const TABLE_NODE_FLAG: u16 = 2;
+/// The offset of the root's page number in the description of a tree.
+const ROOT_OFFSET: usize = 40;
+
+type Result<T> = std::result::Result<T, DatabaseError>;
+
+/// The last committed transaction. It is valid until the next write transaction begins.
+pub(super) struct PageFile<'a> {
+    file: &'a File,
+    pub(super) page_bytes: usize,
+    pub(super) transaction_id: u64,
+    /// Includes free pages.
+    pub(super) used_page_count: u64,
+    pub(super) file_page_count: u64,
+    /// Whether to zero the unused bytes of each page that is read. LMDB leaves old rows there.
+    pub(super) is_zeroing: bool,
+    free_root: u64,
+    main_root: u64,
+}
+
+/// A row of a leaf page, or a child of a branch page.
+pub(super) struct Node<'a> {
+    pub(super) key: &'a [u8],
+    /// The length of the value, or the low bits of the child's page number.
+    size: u32,
+    flags: u16,
+    /// From the end of the key to the end of the page.
+    data: &'a [u8],
+    offset: usize,
+}
+
+impl<'a> PageFile<'a> {
+    pub(super) fn read(file: &'a File) -> Result<Self> {
+        let first = read_bytes(file, 0, META_BYTES)?;
+        let page_bytes = u32::from_ne_bytes(get_field(&first, 40)?) as usize;
+        require(page_bytes.is_power_of_two() && (512..=1 << 16).contains(&page_bytes), 0)?;
+        let second = read_bytes(file, page_bytes as u64, META_BYTES)?;
+        let meta = if get_u64(&first, 144)? < get_u64(&second, 144)? { second } else { first };
+        let identity = [get_field(&meta, 16)?, get_field(&meta, 20)?].map(u32::from_ne_bytes);
+        require(identity == MAGIC_AND_VERSION, 0)?;
+        Ok(Self {
+            file,
+            page_bytes,
+            transaction_id: get_u64(&meta, 144)?,
+            used_page_count: get_u64(&meta, 136)?.saturating_add(1),
+            file_page_count: file.metadata()?.len() / page_bytes as u64,
+            is_zeroing: false,
+            free_root: get_u64(&meta, 40 + ROOT_OFFSET)?,
+            main_root: get_u64(&meta, 88 + ROOT_OFFSET)?,
+        })
+    }
+
+    /// Fails if the file lacks a page in use, which would be a `SIGBUS` in the mapped file. LMDB may
+    /// leave free pages at the end unwritten.
+    pub(super) fn check_length(&self) -> Result<()> {
+        let missing_count = self.used_page_count.saturating_sub(self.file_page_count);
+        let is_free = |free_pages: Vec<u64>| {
+            let missing_pages = free_pages.iter().filter(|page| **page >= self.file_page_count);
+            missing_pages.count() as u64 == missing_count
+        };
+        match (missing_count > 0).then(|| self.list_free_pages(u64::MAX).map(is_free)) {
+            None | Some(Ok(true)) => Ok(()),
+            Some(Err(DatabaseError::Io(error))) => Err(error.into()),
+            Some(_) => Err(DatabaseError::Corrupt(format!(
+                "the file is truncated to {} of {} pages",
+                self.file_page_count, self.used_page_count
+            ))),
+        }
+    }
+
+    /// Returns the free pages that no snapshot from `transaction_id` on uses, in no order.
+    pub(super) fn list_free_pages(&self, transaction_id: u64) -> Result<Vec<u64>> {
+        let mut pages = Vec::new();
+        let _ = self.visit_tree(self.free_root, &[], 0, &mut |leaf| {
+            for node in leaf {
+                if get_u64(node.key, 0)? <= transaction_id {
+                    let list = self.read_value(node)?;
+                    for index in 1..=get_u64(&list, 0)? as usize {
+                        let page = get_u64(&list, 8 * index)?;
+                        require((META_PAGE_COUNT..self.used_page_count).contains(&page), page)?;
+                        pages.push(page);
+                    }
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(pages)
+    }
+
+    /// Checks and visits the leaves of the table `name` in order, from the one that covers
+    /// `first_key`.
+    pub(super) fn visit_table(
+        &self,
+        name: &str,
+        first_key: &[u8],
+        mut visit: impl FnMut(&[Node]) -> Result<ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>> {
+        let mut root = NO_PAGE;
+        let _ = self.visit_tree(self.main_root, &[], 0, &mut |leaf| {
+            let is_table =
+                |node: &&Node| node.key.strip_suffix(&[0]).unwrap_or(node.key) == name.as_bytes();
+            if let Some(node) = leaf.iter().find(is_table) {
+                root = get_u64(node.data, ROOT_OFFSET)?;
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.visit_tree(root, first_key, 0, &mut visit)
+    }
+
+    /// Returns the value of a leaf's `node`.
+    pub(super) fn read_value(&self, node: &Node) -> Result<Vec<u8>> {
+        let length = node.size as usize;
+        if node.flags != OVERFLOW_NODE_FLAG {
+            return Ok(get_slice(node.data, 0..length)?.to_vec());
+        }
+        let number = get_u64(node.data, 0)?;
+        let header = self.read_pages(number, 1)?;
+        let is_valid =
+            get_u64(&header, 0)? == number && get_u16(&header, 10)? == OVERFLOW_PAGE_FLAG;
+        let page_count = u32::from_ne_bytes(get_field(&header, 12)?) as usize;
+        let end = PAGE_HEADER_BYTES + length;
+        require(is_valid && page_count >= end.div_ceil(self.page_bytes), number)?;
+        let pages = self.read_pages(number, end.div_ceil(self.page_bytes))?;
+        self.zero_unused_bytes(number, &pages, end..pages.len())?;
+        Ok(pages[PAGE_HEADER_BYTES..end].to_vec())
+    }
+
+    /// Zeroes a page that nothing uses.
+    pub(super) fn zero_free_page(&self, number: u64) -> Result<()> {
+        self.zero_unused_bytes(number, &self.read_pages(number, 1)?, 0..self.page_bytes)
+    }
+
+    fn read_pages(&self, number: u64, page_count: usize) -> Result<Vec<u8>> {
+        require(number.saturating_add(page_count as u64) <= self.file_page_count, number)?;
+        read_bytes(self.file, number * self.page_bytes as u64, page_count * self.page_bytes)
+    }
+
+    /// Zeroes `range` of `pages`, which were read from the page `number` on.
+    fn zero_unused_bytes(&self, number: u64, pages: &[u8], range: Range<usize>) -> Result<()> {
+        let offset = number * self.page_bytes as u64 + range.start as u64;
+        let bytes = get_slice(pages, range)?;
+        let zeros = vec![0; bytes.len()];
+        if self.is_zeroing && *bytes != *zeros {
+            self.file.write_all_at(&zeros, offset)?;
+        }
+        Ok(())
+    }
+
+    fn visit_tree(
+        &self,
+        number: u64,
+        first_key: &[u8],
+        depth: usize,
+        visit: &mut dyn FnMut(&[Node]) -> Result<ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>> {
+        if number == NO_PAGE {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let page = self.read_pages(number, 1)?;
+        require(depth < MAX_DEPTH && get_u64(&page, 0)? == number, number)?;
+        let [lower, upper] = [get_u16(&page, 12)?, get_u16(&page, 14)?].map(usize::from);
+        let nodes: Vec<_> = (get_slice(&page, PAGE_HEADER_BYTES..lower)?.chunks(2))
+            .map(|pointer| Node::parse(&page, get_u16(pointer, 0)?.into()))
+            .collect::<Result<_>>()?;
+        let page_flags = get_u16(&page, 10)?;
+        let is_valid = match page_flags {
+            BRANCH_PAGE_FLAG => nodes.iter().map(|node| node.offset).min() == Some(upper),
+            LEAF_PAGE_FLAG => {
+                let mut extents: Vec<_> = nodes.iter().map(Node::get_leaf_extent).collect();
+                extents.sort_unstable_by_key(|extent| extent.start);
+                let end =
+                    extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
+                end == Some(self.page_bytes) && nodes.iter().all(|it| it.flags <= TABLE_NODE_FLAG)
+            }
+            _ => false,
+        };
+        require(is_valid, number)?;
+        self.zero_unused_bytes(number, &page, lower..upper)?;
+        if page_flags == LEAF_PAGE_FLAG {
+            return visit(&nodes);
+        }
+        // The first child has no key.
+        let first_index = nodes[1..].partition_point(|node| node.key <= first_key);
+        for node in &nodes[first_index..] {
+            let child = u64::from(node.flags) << 32 | u64::from(node.size);
+            if self.visit_tree(child, first_key, depth + 1, visit)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+impl<'a> Node<'a> {
+    fn parse(page: &'a [u8], offset: usize) -> Result<Self> {
+        let key_start = offset + NODE_HEADER_BYTES;
+        let key_end = key_start + usize::from(get_u16(page, offset + 6)?);
+        Ok(Self {
+            key: get_slice(page, key_start..key_end)?,
+            size: u32::from_ne_bytes(get_field(page, offset)?),
+            flags: get_u16(page, offset + 4)?,
+            data: &page[key_end..],
+            offset,
+        })
+    }
+
+    fn get_leaf_extent(&self) -> Range<usize> {
+        let data_bytes = if self.flags == OVERFLOW_NODE_FLAG { 8 } else { self.size as usize };
+        let length = NODE_HEADER_BYTES + self.key.len() + data_bytes;
+        self.offset..self.offset + length.next_multiple_of(2)
+    }
+}
+
+fn require(is_valid: bool, page_number: u64) -> Result<()> {
+    let build_error =
+        || DatabaseError::Corrupt(format!("page {page_number} is missing or invalid"));
+    is_valid.then_some(()).ok_or_else(build_error)
+}
+
+fn read_bytes(file: &File, offset: u64, length: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    match file.read_exact_at(&mut bytes, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Err(DatabaseError::Corrupt(format!("the file is truncated before byte {offset}")))
+        }
+        result => Ok(result.map(|()| bytes)?),
+    }
+}
+
+fn get_slice(bytes: &[u8], range: Range<usize>) -> Result<&[u8]> {
+    bytes.get(range).ok_or_else(|| DatabaseError::Corrupt("a field exceeds its page".to_owned()))
+}
+
+fn get_field<const N: usize>(bytes: &[u8], offset: usize) -> Result<[u8; N]> {
+    let field = get_slice(bytes, offset..offset + N)?;
+    Ok(std::array::from_fn(|index| field[index]))
+}
+
+fn get_u16(bytes: &[u8], offset: usize) -> Result<u16> {
+    get_field(bytes, offset).map(u16::from_ne_bytes)
+}
+
+fn get_u64(bytes: &[u8], offset: usize) -> Result<u64> {
+    get_field(bytes, offset).map(u64::from_ne_bytes)
+}

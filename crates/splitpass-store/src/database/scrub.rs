@@ -1,0 +1,129 @@
+//! The steps of a scrub: verifying pages and rows, and zeroing the bytes that no row uses.
+//!
+//! Each step excludes write transactions, and changes no byte that a snapshot can read.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use splitpass_protocol::node::Table;
+
+use super::pages::PageFile;
+use super::rows::{build_next_key, verify_value};
+use super::{Database, DatabaseError, Environment, STATE_NAME, get_table_name};
+
+/// The bytes that one step reads.
+pub(crate) const STEP_BYTES: usize = 1 << 20;
+
+/// How long new reads wait for the open ones before the environment is reopened.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// A transaction, and the snapshots that began before it.
+pub(crate) struct SnapshotBarrier {
+    transaction_id: u64,
+    environment: Weak<Environment>,
+}
+
+impl SnapshotBarrier {
+    pub(crate) fn has_older_snapshots(&self) -> bool {
+        self.environment.strong_count() > 0
+    }
+}
+
+impl Database {
+    /// Reopens the environment, unless a snapshot stays open. LMDB reuses its page buffers without
+    /// clearing them until then, and so writes old rows to the unused bytes of new pages.
+    pub(crate) fn release_page_buffers(&self) -> Result<bool, DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        let mut environment = self.environment.write();
+        let start_time = Instant::now();
+        while environment.as_ref().is_some_and(|it| Arc::strong_count(it) > 1) {
+            if start_time.elapsed() > DRAIN_TIMEOUT {
+                return Ok(false);
+            }
+            std::thread::yield_now();
+        }
+        *environment = None;
+        *environment = Some(Arc::new(Environment::open(&self.path)?));
+        tracing::debug!(duration = ?start_time.elapsed(), "reopened the database for a scrub");
+        Ok(true)
+    }
+
+    /// Scrubs leaves of `table` from `first_key`. Returns the key at which to continue.
+    pub(crate) fn scrub_leaves(
+        &self,
+        table: Table,
+        first_key: &[u8],
+    ) -> Result<Option<Vec<u8>>, DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        let pages = self.read_pages_for_zeroing()?;
+        let (mut next_key, mut read_bytes) = (first_key.to_vec(), 0);
+        let mut previous_key = Vec::new();
+        let flow = pages.visit_table(&get_table_name(table), first_key, |leaf| {
+            for node in leaf {
+                if verify_value(node.key, &pages.read_value(node)?).is_none() {
+                    return Err(DatabaseError::CorruptRow(table, next_key.clone()));
+                }
+                if *node.key <= *previous_key {
+                    return Err(DatabaseError::Corrupt(format!("{table:?} is out of order")));
+                }
+                node.key.clone_into(&mut previous_key);
+                next_key = build_next_key(node.key);
+            }
+            read_bytes += pages.page_bytes;
+            Ok(if read_bytes < STEP_BYTES {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        })?;
+        if flow.is_break() && *next_key <= *first_key {
+            return Err(DatabaseError::Corrupt(format!("the index of {table:?} is invalid")));
+        }
+        self.file.sync_data()?;
+        Ok(flow.is_break().then_some(next_key))
+    }
+
+    /// Returns a barrier at the last transaction. The previous barrier must have no snapshots left.
+    pub(crate) fn create_barrier(&self) -> Result<SnapshotBarrier, DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        let transaction_id = PageFile::read(&self.file)?.transaction_id;
+        let environment = self.get_environment()?;
+        *self.environment.write() = Some(Arc::new(Environment::clone(&environment)));
+        Ok(SnapshotBarrier { transaction_id, environment: Arc::downgrade(&environment) })
+    }
+
+    /// Zeroes pages from `first_page` on that were free at `barrier`, which has no older snapshots,
+    /// and those that a failed transaction left at the end. Returns the page at which to continue.
+    pub(crate) fn scrub_free_pages(
+        &self,
+        barrier: &SnapshotBarrier,
+        first_page: u64,
+    ) -> Result<Option<u64>, DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        let pages = self.read_pages_for_zeroing()?;
+        let _ = pages.visit_table(STATE_NAME, &[], |leaf| {
+            leaf.iter()
+                .try_for_each(|node| pages.read_value(node).map(drop))
+                .map(ControlFlow::Continue)
+        })?;
+        let mut numbers = pages.list_free_pages(barrier.transaction_id)?;
+        numbers.extend(pages.used_page_count..pages.file_page_count);
+        numbers.retain(|number| (first_page..pages.file_page_count).contains(number));
+        let step_count = STEP_BYTES / pages.page_bytes;
+        let next_page =
+            (numbers.len() > step_count).then(|| *numbers.select_nth_unstable(step_count).1);
+        for number in numbers.into_iter().take(step_count) {
+            pages.zero_free_page(number)?;
+        }
+        self.file.sync_data()?;
+        Ok(next_page)
+    }
+
+    fn read_pages_for_zeroing(&self) -> Result<PageFile<'_>, DatabaseError> {
+        self.check_open()?;
+        let mut pages = PageFile::read(&self.file)?;
+        pages.is_zeroing = true;
+        Ok(pages)
+    }
+}

@@ -1,0 +1,95 @@
+//! The thread that erases replaced credentials from the files and finds corruption that no read met.
+//! See `journal/erasure.md`.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::{Duration, Instant};
+
+use splitpass_protocol::node::{StoreError, Table, WriteBatch};
+
+use crate::database::scrub::STEP_BYTES;
+use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+use crate::log::queue::build_closed_error;
+
+/// The rate at which a scrub reads the database file.
+const BYTES_PER_SECOND: usize = 16 << 20;
+const STEP_INTERVAL: Duration =
+    Duration::from_micros((STEP_BYTES * 1_000_000 / BYTES_PER_SECOND) as u64);
+
+/// The time between two scrubs while no credential changes.
+const IDLE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+
+/// Runs scrubs until the store closes.
+pub(crate) fn run_scrubs(engine: &Engine) {
+    let mut start_time = Instant::now();
+    while !engine.shutdown.wait_for(POLL_INTERVAL) {
+        if start_time.elapsed() < engine.options.checkpoint_interval {
+            continue;
+        }
+        if engine.is_quarantine_obsolete.swap(false, Relaxed)
+            && let Err(error) = engine.directory.remove_quarantine()
+        {
+            tracing::warn!(%error, "cannot delete the subdirectory `damaged`");
+        }
+        if !engine.is_scrub_due.swap(false, SeqCst) && start_time.elapsed() < IDLE_INTERVAL {
+            continue;
+        }
+        start_time = Instant::now();
+        if let Err(error) = scrub_files(engine)
+            && !engine.shutdown.wait_for(RETRY_INTERVAL)
+        {
+            engine.is_scrub_due.store(true, SeqCst);
+            engine.counters.io_error_count.fetch_add(1, Relaxed);
+            tracing::warn!(%error, "a scrub failed and will be repeated");
+        }
+    }
+}
+
+/// Erases every credential that was replaced or deleted before the call.
+fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
+    let pause = |duration| match engine.shutdown.wait_for(duration) {
+        true => Err(build_closed_error()),
+        false => Ok(()),
+    };
+    engine.segments.retire_segments();
+    while engine.segments.needs_retired_segments() {
+        pause(RETRY_INTERVAL)?;
+        if engine.segments.is_writer_segment_retired() {
+            // The writer changes its segment only for a group.
+            engine.write(WriteBatch::default())?;
+        }
+    }
+
+    // The database now has the replacements. LMDB copies a page without its unused bytes, so with new
+    // buffers a page that changes is clean, and its old copy is free by the time of the barrier.
+    let database = &engine.database;
+    let report_error = |error| engine.report_database_error(error);
+    let release_buffers = || match engine.backup_lock.try_write() {
+        Some(_guard) => database.release_page_buffers().map_err(report_error),
+        None => Ok(false),
+    };
+    while !release_buffers()? {
+        pause(RETRY_INTERVAL)?;
+    }
+    for table in Table::ALL {
+        let mut next_key = Some(Vec::new());
+        while let Some(key) = next_key {
+            let step_time = Instant::now();
+            next_key = database
+                .run_isolating(|| database.scrub_leaves(table, &key))
+                .map_err(report_error)?;
+            pause(STEP_INTERVAL.saturating_sub(step_time.elapsed()))?;
+        }
+    }
+    let barrier = database.create_barrier().map_err(report_error)?;
+    while barrier.has_older_snapshots() {
+        pause(POLL_INTERVAL)?;
+    }
+    let mut next_page = Some(0);
+    while let Some(page) = next_page {
+        let step_time = Instant::now();
+        next_page = database.scrub_free_pages(&barrier, page).map_err(report_error)?;
+        pause(STEP_INTERVAL.saturating_sub(step_time.elapsed()))?;
+    }
+    engine.counters.scrub_count.fetch_add(1, Relaxed);
+    Ok(())
+}
