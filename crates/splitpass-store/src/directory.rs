@@ -18,7 +18,7 @@ const FORMAT_PREFIX: &str = "splitpass-store ";
 /// A data directory that this process has locked.
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    _locked_file: File,
+    locked_file: File,
 }
 
 impl DataDirectory {
@@ -50,7 +50,7 @@ impl DataDirectory {
                 .and_then(|()| file.sync_all())
                 .with_path(&format_path)?,
         }
-        Ok(Self { path: path.to_owned(), _locked_file: file })
+        Ok(Self { path: path.to_owned(), locked_file: file })
     }
 
     /// Locks `path` for a new backup. It must be missing, empty or an interrupted backup.
@@ -108,6 +108,13 @@ impl DataDirectory {
             }
         }
         sync_directory(&self.path).with_path(&self.path)
+    }
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        // Closing the file is not enough while a child process that is being spawned shares it.
+        self.locked_file.unlock().ok();
     }
 }
 
