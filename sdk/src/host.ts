@@ -1,7 +1,7 @@
 // The services that the WebAssembly core imports: see `crates/splitpass-wasm/src/platform.rs`.
 
 import { SplitpassError } from "./error.js";
-import type { DeviceStorage, OperatorReply } from "./types.js";
+import type { DeviceStorage, OperatorReply, PasswordCheck } from "./types.js";
 import type { WorkerPool } from "./worker-pool.js";
 
 /** One operation's route to one node. */
@@ -81,6 +81,12 @@ export class Host {
         throw Object.assign(new Error(message), { isNotSent: error instanceof ConnectError });
       }
     });
+  }
+
+  passwordCheck: PasswordCheck | undefined;
+
+  async checkPassword(password: string, username: string): Promise<string | undefined> {
+    return this.passwordCheck?.(password, username);
   }
 
   /** Holds the backups of recovery codes. A verifier has none. */

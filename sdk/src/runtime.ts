@@ -48,6 +48,7 @@ export async function createRuntime(
     },
   ));
   const host = new Host(transport, workers, options.onReply);
+  host.passwordCheck = passwordPolicy?.check;
   const core = new Core(
     host,
     typeof cluster === "string" ? cluster : JSON.stringify(cluster),
@@ -55,6 +56,7 @@ export async function createRuntime(
     operators && Uint8Array.from(operators),
     checkInteger("passwordPolicy.minimumLength", passwordPolicy?.minimumLength, 1, 1024),
     passwordPolicy?.rejectCommon,
+    passwordPolicy?.migration === true,
   );
   return { core, host, workers };
 }

@@ -27,12 +27,22 @@ export interface ClientOptions extends CommonOptions {
   passwordPolicy?: {
     /** In Unicode code points. Default: 8. */
     minimumLength?: number;
-    /** Whether to reject commonly used passwords. Default: `true`. */
+    /** Whether to reject common passwords, repetitions, sequences and the username. Default: `true`. */
     rejectCommon?: boolean;
+    /** For passwords that exist in another system: no rule applies but `check`. Default: `false`. */
+    migration?: boolean;
+    /** The application's own rule, such as a list of breached passwords. */
+    check?: PasswordCheck;
   };
   /** Default: `localStorage` and IndexedDB, or in Node.js the command line's state directory. */
   storage?: DeviceStorage;
 }
+
+/** Returns the reason to refuse a new password, if any. Both arguments are normalized. */
+export type PasswordCheck = (
+  password: string,
+  username: string,
+) => string | undefined | Promise<string | undefined>;
 
 /**
  * Holds device keys, updates to `cluster.json` and encrypted backups of new recovery codes.

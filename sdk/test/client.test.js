@@ -101,6 +101,19 @@ test("the policy applies only to a new password, and nothing is truncated", asyn
   await client.login("carol2", "password1");
 });
 
+test("only `migration` waives the cluster's minimum, and an application can add a check", async () => {
+  const register = async (passwordPolicy, password) =>
+    (await createClient({ passwordPolicy })).register("Pat ", password);
+  const lax = { minimumLength: 1, rejectCommon: false };
+  await expectCode("invalid_input", register(lax, "abc"), /fewer than 8/);
+  const check = async (password, username) => password === PASSWORD && `breached by ${username}`;
+  await expectCode("invalid_input", register({ check }, PASSWORD), /^breached by pat$/);
+  const failing = { check: () => Promise.reject(new Error("offline")) };
+  await expectCode("invalid_input", register(failing, PASSWORD), /passwordPolicy.check.*offline/);
+  await register({ migration: true, check }, "abc\u200b");
+  await client.login("pat", "abc\u200b");
+});
+
 test("invalid arguments are refused before any request", async () => {
   const replies = [];
   const client = await createClient({ onReply: (reply) => replies.push(reply) });

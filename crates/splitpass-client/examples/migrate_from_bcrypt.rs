@@ -60,7 +60,7 @@ pub async fn log_in(
         let grant =
             Grant::issue(cluster.get_id(), &normalized, registrar_key, expiry, &mut rand::rng());
         // The password already exists, so the policy for new ones does not apply.
-        let password_policy = PasswordPolicy::UNRESTRICTED;
+        let password_policy = PasswordPolicy { is_migration: true, ..PasswordPolicy::default() };
         let client =
             client.with_config(ClientConfig { password_policy, ..ClientConfig::default() });
         let recovery_code = match client
@@ -79,6 +79,7 @@ pub async fn log_in(
         };
         if let Some(code) = recovery_code {
             show_recovery_code(code);
+            client.confirm_recovery_code(username).await?;
         }
     }
     let session =

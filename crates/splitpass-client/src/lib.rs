@@ -27,8 +27,21 @@ use std::sync::Arc;
 
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
-pub use splitpass_protocol::client::*;
-pub use splitpass_protocol::cluster::Cluster;
+pub use splitpass_crypto::{
+    Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
+    SymmetricKey, Zeroizing,
+};
+pub use splitpass_protocol::client::{
+    Channel, ChannelError, Client, ClientConfig, ClientError, DeviceState, Grant, InputError,
+    LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck, PasswordPolicy,
+    Platform, PlatformFuture, RecoveryCode, RegisterOptions, Session, SessionRequest, Storage,
+    StorageError, ThreadSafe, Username, WriteOptions, WriteReceipt,
+};
+pub use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
+pub use splitpass_protocol::encoding::DecodeError;
+pub use splitpass_protocol::session::{Challenge, Token};
+pub use splitpass_protocol::statement::{Certified, SessionClaims};
+pub use splitpass_protocol::{AccountId, ClusterId, Nonce, OperatorIndex, Timestamp};
 
 /// Returns a client with the default [`NativeOptions`]. Its operations need a Tokio runtime.
 pub fn create_client(cluster: Arc<Cluster>, config: ClientConfig) -> Client {

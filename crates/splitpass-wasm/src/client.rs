@@ -1,6 +1,5 @@
 //! The user's side: the client's operations.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
@@ -41,6 +40,7 @@ impl Core {
         operators: Option<Vec<u8>>,
         minimum_length: Option<usize>,
         reject_common: Option<bool>,
+        is_migration: bool,
     ) -> Result<Self, Error> {
         let cluster = Cluster::from_json(cluster_json)
             .map_err(|error| Error::from_argument("cluster", error))?;
@@ -54,9 +54,10 @@ impl Core {
         config.password_policy = PasswordPolicy {
             minimum_length: minimum_length.unwrap_or(config.password_policy.minimum_length),
             reject_common: reject_common.unwrap_or(config.password_policy.reject_common),
+            is_migration,
         };
         let platform = WebPlatform::new(host);
-        let client = Client::new(Arc::new(cluster), Arc::new(platform.clone()), config.clone());
+        let client = platform.create_client(cluster, config.clone());
         Ok(Self { client, platform, config })
     }
 
@@ -66,8 +67,7 @@ impl Core {
         if let Ok(document) = decode::<ClusterDocument>(bytes)
             && let Ok(Some(cluster)) = self.client.get_cluster().merge(&document)
         {
-            let platform = Arc::new(self.platform.clone());
-            self.client = Client::new(Arc::new(cluster), platform, self.config.clone());
+            self.client = self.platform.create_client(cluster, self.config.clone());
         }
     }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use js_sys::{Promise, Uint8Array};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use splitpass_protocol::client::{
-    Channel, ChannelError, Platform, PlatformFuture, Storage, StorageError,
+    Channel, ChannelError, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture, Storage,
+    StorageError, Username,
 };
 use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
 use splitpass_protocol::message::{MAX_REPLY_BYTES, REQUEST_PATH};
@@ -37,6 +38,8 @@ extern "C" {
     fn save(this: &Host, key: &str, value: Uint8Array) -> Promise;
     #[wasm_bindgen(method, js_name = removeItem)]
     fn remove(this: &Host, key: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = checkPassword)]
+    fn check(this: &Host, password: &str, username: &str) -> Promise;
 
     type Task;
     #[wasm_bindgen(method, getter)]
@@ -77,6 +80,11 @@ struct CancelOnDrop(Task);
 impl WebPlatform {
     pub fn new(host: Host) -> Self {
         Self { host, current_operation: Rc::default() }
+    }
+
+    pub fn create_client(&self, cluster: Cluster, config: ClientConfig) -> Client {
+        Client::new(Arc::new(cluster), Arc::new(self.clone()), config)
+            .with_password_check(Arc::new(self.host.clone()))
     }
 }
 
@@ -141,6 +149,22 @@ impl Platform for WebPlatform {
 
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {
         Some(Arc::new(self.host.clone()))
+    }
+}
+
+impl PasswordCheck for Host {
+    fn check_password(
+        &self,
+        password: &str,
+        username: &Username,
+    ) -> PlatformFuture<Result<(), String>> {
+        let result = JsFuture::from(self.check(password, username.as_str()));
+        Box::pin(async {
+            let reason = result.await.map_err(|error| {
+                format!("passwordPolicy.check failed: {}", describe_exception(&error))
+            })?;
+            if reason.is_falsy() { Ok(()) } else { Err(describe_exception(&reason)) }
+        })
     }
 }
 

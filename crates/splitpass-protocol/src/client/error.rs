@@ -54,9 +54,18 @@ pub enum InputError {
     /// The username is empty or too long.
     #[error("the username has {0} bytes; it must have 1 to {MAX_USERNAME_BYTES}")]
     UsernameLength(usize),
-    /// The username is outside RFC 8265's UsernameCaseMapped profile.
-    #[error("the username contains a space, symbol or control character that RFC 8265 disallows")]
-    UsernameCharacters,
+    /// The username has only spaces and invisible characters.
+    #[error("the username is blank")]
+    BlankUsername,
+    /// RFC 8264's IdentifierClass does not allow this character of the username.
+    #[error(
+        "the username contains {}; it may have only ASCII punctuation, and letters and digits of Unicode 6.3",
+        describe_character(*.0)
+    )]
+    UsernameCharacter(char),
+    /// The JavaScript engine cannot normalize the text.
+    #[error("the username and password must be ASCII, because this engine lacks Unicode 14.0")]
+    OutdatedUnicode,
     /// The password is empty.
     #[error("the password is empty")]
     EmptyPassword,
@@ -77,6 +86,18 @@ pub enum InputError {
     /// A new password is on the list of common passwords.
     #[error("the new password is a commonly used password")]
     CommonPassword,
+    /// A new password is a repetition, a sequence or blank.
+    #[error("the new password consists of spaces, repetitions or sequences such as abcd")]
+    PredictablePassword,
+    /// A new password is little more than the username.
+    #[error("the new password consists mostly of the username")]
+    PasswordIsUsername,
+    /// A new password has a character that the user cannot see.
+    #[error("the new password contains the invisible character U+{:04X}; type it instead of pasting it", u32::from(*.0))]
+    InvisibleCharacter(char),
+    /// The application's [`super::PasswordCheck`] refused a new password for this reason.
+    #[error("{0}")]
+    PasswordRefused(String),
     /// The text is not a recovery code.
     #[error("the recovery code must consist of 32 letters and digits, apart from hyphens")]
     MalformedRecoveryCode,
@@ -122,6 +143,15 @@ impl ClientError {
 
     pub(super) fn build_wrong_statement_error() -> Self {
         Self::Unavailable("three operators signed a statement of another kind".to_owned())
+    }
+}
+
+fn describe_character(character: char) -> String {
+    let code_point = format!("U+{:04X}", u32::from(character));
+    match character {
+        ' ' => format!("a space ({code_point})"),
+        _ if character.is_control() => format!("a control character ({code_point})"),
+        _ => format!("\"{character}\" ({code_point})"),
     }
 }
 

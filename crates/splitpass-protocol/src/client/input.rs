@@ -1,12 +1,14 @@
-//! Normalization of usernames and passwords (RFC 8265), and the policy for new passwords.
+//! Normalization of usernames and passwords (RFC 8265).
 
+use icu_properties::CodePointSetData;
+use icu_properties::props::BidiControl;
 use precis_profiles::UsernameCaseMapped;
-use precis_profiles::precis_core::StringClass;
 use precis_profiles::precis_core::profile::Rules;
+use precis_profiles::precis_core::{Error, StringClass, UnexpectedError};
 use zeroize::Zeroizing;
 
 use super::InputError;
-use super::unicode::{IdentifierTable, PASSWORD_CHARACTERS, normalize_nfc, satisfies_bidi_rule};
+use super::unicode::{IdentifierTable, PASSWORD_CHARACTERS, normalize_nfc};
 use crate::encoding::encode_with_domain;
 use crate::{AccountId, ClusterId};
 
@@ -15,16 +17,9 @@ pub const MAX_USERNAME_BYTES: usize = 1024;
 /// The longest password, in UTF-8 before normalization: at least 1024 characters of any script.
 pub const MAX_PASSWORD_BYTES: usize = 4096;
 
-/// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`.
-const COMMON_PASSWORDS: &str = include_str!("../../data/common-passwords.txt");
-/// [`COMMON_PASSWORDS`] with each line's first bytes replaced by the number that it shares with the
-/// line before, which is below `b' '`. It makes the npm package 2 KB smaller.
-const FRONT_CODED_PASSWORDS: &[u8] = {
-    const BUFFER: ([u8; COMMON_PASSWORDS.len()], usize) = encode_front(COMMON_PASSWORDS.as_bytes());
-    &{ *BUFFER.0.first_chunk::<{ BUFFER.1 }>().expect("the length is within the buffer") }
-};
-
-/// A username in UsernameCaseMapped form.
+/// A username under the mappings of UsernameCaseMapped.
+///
+/// The profile's Bidi Rule does not apply, because it refuses `NAME@example.com` in Arabic and Hebrew.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Username(String);
 
@@ -34,23 +29,16 @@ pub struct Username(String);
 #[derive(Clone)]
 pub struct Password(Zeroizing<String>);
 
-/// The rules for a new password. A login never applies them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PasswordPolicy {
-    /// The fewest Unicode scalar values, after normalization. Default: 8. A client applies the
-    /// cluster's `min_password_length` if that is higher, except under [`Self::UNRESTRICTED`].
-    pub minimum_length: usize,
-    /// Whether to reject 3,200 commonly used passwords, in any case. Default: `true`.
-    pub reject_common: bool,
-}
-
 impl Username {
     /// Validates and normalizes `text`.
     pub fn parse(text: &str) -> Result<Self, InputError> {
         if !(1..=MAX_USERNAME_BYTES).contains(&text.len()) {
             return Err(InputError::UsernameLength(text.len()));
         }
-        enforce_username_profile(text).map(Self).ok_or(InputError::UsernameCharacters)
+        match remove_input_artifacts(text) {
+            text if text.is_empty() => Err(InputError::BlankUsername),
+            text => enforce_username_profile(&text).map(Self),
+        }
     }
 
     /// Returns the normalized text.
@@ -80,7 +68,12 @@ impl Password {
             |c: char| c.is_whitespace() && !matches!(c, '\u{2028}' | '\u{2029}');
         let mut mapped = Zeroizing::new(String::with_capacity(text.len()));
         mapped.extend(text.chars().map(|c| if is_space_separator(c) { ' ' } else { c }));
-        normalize_nfc(&mapped).map(Self).ok_or(InputError::PasswordCharacters)
+        normalize_nfc(&mapped).map(Self).ok_or(InputError::OutdatedUnicode)
+    }
+
+    /// Returns the normalized text.
+    pub(super) fn expose_text(&self) -> &str {
+        &self.0
     }
 
     /// Returns the OPRF input, which binds the cluster and the username.
@@ -94,82 +87,50 @@ impl Password {
     }
 }
 
-impl PasswordPolicy {
-    /// Accepts every valid password: for passwords that already exist in another system.
-    pub const UNRESTRICTED: Self = Self { minimum_length: 1, reject_common: false };
-
-    /// Normalizes `text` and checks it against the policy.
-    pub fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
-        let password = Password::parse(text)?;
-        self.check_length(&password)?;
-        if self.reject_common && is_common_password(&password.0) {
-            return Err(InputError::CommonPassword);
-        }
-        Ok(password)
-    }
-
-    /// Checks `password` against `minimum_length`.
-    pub(super) fn check_length(&self, password: &Password) -> Result<(), InputError> {
-        if password.0.chars().count() < self.minimum_length {
-            return Err(InputError::PasswordTooShort { minimum_length: self.minimum_length });
-        }
-        Ok(())
-    }
-}
-
-impl Default for PasswordPolicy {
-    fn default() -> Self {
-        Self { minimum_length: 8, reject_common: true }
-    }
-}
-
 impl std::fmt::Debug for Password {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("Password(<redacted>)")
     }
 }
 
-fn is_common_password(text: &str) -> bool {
-    let mut password = Vec::new();
-    FRONT_CODED_PASSWORDS.chunk_by(|_, next| *next >= b' ').any(|entry| {
-        password.truncate(entry[0].into());
-        password.extend_from_slice(&entry[1..]);
-        password.eq_ignore_ascii_case(text.as_bytes())
-    })
-}
-
-/// Returns the front coding of distinct `lines`, and its length.
-const fn encode_front<const N: usize>(lines: &[u8]) -> ([u8; N], usize) {
-    let (mut output, mut length) = ([0; N], 0);
-    let (mut previous_start, mut index) = (0, 0);
-    while index < N {
-        let start = index;
-        while start > 0 && lines[index] == lines[previous_start + index - start] {
-            index += 1;
-        }
-        output[length] = (index - start) as u8;
-        length += 1;
-        while lines[index] != b'\n' {
-            output[length] = lines[index];
-            (length, index) = (length + 1, index + 1);
-        }
-        (previous_start, index) = (start, index + 1);
-    }
-    (output, length)
+/// Undoes what keyboards and pasting add. The profile disallows every character that this removes
+/// or replaces, so it changes no valid username.
+fn remove_input_artifacts(text: &str) -> String {
+    let is_visible = |&character: &char| {
+        !matches!(character, '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}')
+            && !CodePointSetData::new::<BidiControl>().contains(character)
+    };
+    let visible: String = text.chars().filter(is_visible).collect();
+    let is_space = |character: char| character.is_whitespace() && !character.is_control();
+    visible.trim_matches(is_space).replace(['\u{2018}', '\u{2019}'], "'")
 }
 
 /// Applies UsernameCaseMapped. The library's `enforce` would add 70 KB to the npm package.
-fn enforce_username_profile(text: &str) -> Option<String> {
-    let narrowed = UsernameCaseMapped::new().width_mapping_rule(text).ok()?;
-    IdentifierTable.allows(&narrowed).ok()?;
+fn enforce_username_profile(text: &str) -> Result<String, InputError> {
+    // Normalization of other characters differs between Unicode versions.
+    if let Some(character) = text.chars().find(|&it| !PASSWORD_CHARACTERS.contains(it)) {
+        return Err(InputError::UsernameCharacter(character));
+    }
+    let narrowed = UsernameCaseMapped::new().width_mapping_rule(text).unwrap_or(text.into());
     // Unlike the library's rule, this maps a final capital sigma with toLowerCase(), as RFC 8265 prefers.
-    let lowercase = narrowed.to_lowercase();
-    let normalized = normalize_nfc(&lowercase)?;
-    satisfies_bidi_rule(&normalized).then(|| normalized.to_string())
+    let normalized = normalize_nfc(&narrowed.to_lowercase()).ok_or(InputError::OutdatedUnicode)?;
+    // Either form may be the valid one: U+09DF is valid only after NFC, and U+13A0 only in upper case.
+    let character =
+        match IdentifierTable.allows(&narrowed).or_else(|_| IdentifierTable.allows(&*normalized)) {
+            Ok(()) => return Ok(normalized.to_string()),
+            Err(
+                Error::BadCodepoint(info)
+                | Error::Unexpected(UnexpectedError::MissingContextRule(info)),
+            ) => char::from_u32(info.cp),
+            // A context rule has looked beyond the first or last character.
+            Err(_) => normalized.chars().find(|it| IdentifierTable.allows(it.to_string()).is_err()),
+        };
+    Err(InputError::UsernameCharacter(character.unwrap_or(char::REPLACEMENT_CHARACTER)))
 }
 
 #[cfg(test)]
 mod tests {
+    use precis_profiles::precis_core::IdentifierClass;
     use precis_profiles::precis_core::profile::PrecisFastInvocation;
 
     use super::*;
@@ -211,7 +172,7 @@ mod tests {
     }
 
     #[test]
-    fn every_character_in_a_username_gives_the_result_of_the_precis_library() {
+    fn every_username_that_the_precis_library_accepts_has_its_normal_form() {
         for character in ('\0'..=char::MAX).filter(|&it| it != 'Σ') {
             let has_contexts = PASSWORD_CHARACTERS.contains(character);
             let contexts = [
@@ -225,21 +186,47 @@ mod tests {
             ];
             for (prefix, suffix) in &contexts[..if has_contexts { contexts.len() } else { 1 }] {
                 let text = format!("{prefix}{character}{suffix}");
-                let expected = UsernameCaseMapped::enforce(&text).ok().map(String::from);
-                assert_eq!(Username::parse(&text).ok().map(|name| name.0), expected, "{text:?}");
+                match (UsernameCaseMapped::enforce(&text), Username::parse(&text)) {
+                    (Ok(expected), name) => assert_eq!(name, Ok(Username(expected.into()))),
+                    (Err(_), Ok(name)) => {
+                        let narrowed = UsernameCaseMapped::new().width_mapping_rule(&text).unwrap();
+                        let is_valid = |text: &str| IdentifierClass::default().allows(text).is_ok();
+                        assert!(is_valid(&name.0) || is_valid(&narrowed), "{text:?}");
+                    }
+                    (Err(_), Err(_)) => {}
+                }
             }
         }
     }
 
-    /// The library departs from RFC 5893 here: it allows nonspacing marks only at the end.
     #[test]
-    fn right_to_left_usernames_may_have_inner_marks_and_neutral_characters() {
-        let is_valid = |text: &str| UsernameCaseMapped::enforce(text).is_ok();
-        for character in ('\0'..=char::MAX).filter(|&it| PASSWORD_CHARACTERS.contains(it)) {
-            let text = format!("\u{5d0}{character}\u{5d0}");
-            let expected = is_valid(&text) || is_valid(&format!("\u{5d0}{character}"));
-            assert_eq!(Username::parse(&text).is_ok(), expected, "{text:?}");
+    fn usernames_from_real_keyboards_are_accepted() {
+        for (text, expected) in [
+            ("alice ", "alice"),
+            ("\u{feff}\u{a0}Alice\u{200b}\u{3000}", "alice"),
+            ("O\u{2019}Brien", "o'brien"),
+            ("\u{9b0}\u{9be}\u{9df}", "\u{9b0}\u{9be}\u{9af}\u{9bc}"),
+            ("\u{95b}\u{212b}", "\u{91c}\u{93c}\u{e5}"),
+            ("\u{1112}\u{1161}\u{11ab}", "\u{d55c}"),
+            ("\u{5d3}\u{5b8}\u{5df}@example.com", "\u{5d3}\u{5b8}\u{5df}@example.com"),
+            (
+                "\u{200f}\u{639}\u{644}\u{64a}\u{200e}@example.com",
+                "\u{639}\u{644}\u{64a}@example.com",
+            ),
+        ] {
+            assert_eq!(Username::parse(text), Ok(Username(expected.to_owned())));
         }
+    }
+
+    #[test]
+    fn refusal_of_a_username_names_the_character() {
+        for (text, character) in
+            [("a b", ' '), ("a\u{1f600}", '\u{1f600}'), ("\u{200c}a", '\u{200c}')]
+        {
+            assert_eq!(Username::parse(text), Err(InputError::UsernameCharacter(character)));
+        }
+        assert!(Username::parse("a b").unwrap_err().to_string().contains("U+0020"));
+        assert_eq!(Username::parse(" \u{200b}"), Err(InputError::BlankUsername));
     }
 
     #[test]
@@ -273,28 +260,16 @@ mod tests {
         for text in ["a@example.com", "<b>x</b>", "\u{5f20}\u{4f1f}"] {
             assert_eq!(Username::parse(text).unwrap().as_str(), text);
         }
-        assert_eq!(Username::parse("a\tb"), Err(InputError::UsernameCharacters));
+        assert_eq!(Username::parse("a\tb"), Err(InputError::UsernameCharacter('\t')));
         assert_eq!(Username::parse(""), Err(InputError::UsernameLength(0)));
     }
 
     #[test]
-    fn every_listed_password_is_common() {
-        for text in COMMON_PASSWORDS.lines() {
-            assert!(is_common_password(text) && !is_common_password(&format!("{text}~")), "{text}");
-        }
-    }
-
-    #[test]
-    fn policy_counts_characters_and_rejects_common_passwords_in_any_case() {
-        let check = |text: &str| PasswordPolicy::default().parse_new_password(text).err();
-        let too_short = Some(InputError::PasswordTooShort { minimum_length: 8 });
-        assert_eq!(check(&"e\u{301}".repeat(7)), too_short);
-        assert_eq!(check(&"e\u{301}".repeat(8)), None);
-        assert_eq!(check(&"\u{1f600}".repeat(1024)), None);
-        assert_eq!(check(&"\u{1f600}".repeat(1025)), Some(InputError::PasswordTooLong));
-        for text in ["password", "Password1", "12345678", "QWERTYUIOP"] {
-            assert_eq!(check(text), Some(InputError::CommonPassword));
-            assert!(PasswordPolicy::UNRESTRICTED.parse_new_password(text).is_ok());
-        }
+    fn password_length_is_limited_in_bytes() {
+        assert!(Password::parse(&"\u{1f600}".repeat(1024)).is_ok());
+        assert_eq!(
+            Password::parse(&"\u{1f600}".repeat(1025)).err(),
+            Some(InputError::PasswordTooLong)
+        );
     }
 }

@@ -12,6 +12,7 @@ mod login;
 mod operation;
 mod options;
 mod platform;
+mod policy;
 mod quorum;
 mod recovery_code;
 mod shared;
@@ -28,9 +29,10 @@ pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};
 pub use grant::Grant;
-pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordPolicy, Username};
+pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
 pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
+pub use policy::{PasswordCheck, PasswordPolicy};
 pub use recovery_code::RecoveryCode;
 pub use storage::{Storage, StorageError};
 
@@ -53,6 +55,7 @@ pub struct Client {
     shared: Arc<Shared>,
     config: Arc<ClientConfig>,
     storage: Option<Arc<dyn Storage>>,
+    password_check: Option<Arc<dyn PasswordCheck>>,
 }
 
 /// The options of a [`Client`].
@@ -143,7 +146,12 @@ impl Client {
     /// Creates a client that trusts `cluster` and the updates to it that three operators confirm.
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>, config: ClientConfig) -> Self {
         let storage = platform.create_storage();
-        Self { shared: Arc::new(Shared::new(cluster, platform)), config: Arc::new(config), storage }
+        Self {
+            shared: Arc::new(Shared::new(cluster, platform)),
+            config: Arc::new(config),
+            storage,
+            password_check: None,
+        }
     }
 
     /// Returns a client with other options that shares this one's state.
@@ -160,6 +168,11 @@ impl Client {
     /// Returns the platform that the client was created with.
     pub fn get_platform(&self) -> &dyn Platform {
         &*self.shared.platform
+    }
+
+    /// Returns a client that also applies `check` to each new password that its policy accepts.
+    pub fn with_password_check(&self, check: Arc<dyn PasswordCheck>) -> Self {
+        Self { password_check: Some(check), ..self.clone() }
     }
 
     /// Returns the latest `cluster.json`. Save it when its digest has changed.
@@ -215,12 +228,14 @@ impl Client {
         password: &str,
         RegisterOptions { grant, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        let (username, password) = (Username::parse(username)?, self.parse_new_password(password)?);
+        let username = Username::parse(username)?;
+        let password = self.parse_new_password(password, &username).await?;
         self.set_password_and_code(&username, &password, Authority::Registration(grant), device)
             .await
     }
 
     /// As [`Self::register`], for a registration that [`build_registration`] has built.
+    #[doc(hidden)]
     pub async fn submit_registration(
         &self,
         registration: Registration,
@@ -274,7 +289,7 @@ impl Client {
         WriteOptions { device }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, old_password) = (Username::parse(username)?, Password::parse(old_password)?);
-        let password = self.parse_new_password(new_password)?;
+        let password = self.parse_new_password(new_password, &username).await?;
         let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::Password(&oprf_input);
@@ -293,7 +308,7 @@ impl Client {
         WriteOptions { device }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
-        let password = self.parse_new_password(new_password)?;
+        let password = self.parse_new_password(new_password, &username).await?;
         let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
         self.set_password_and_code(&username, &password, Authority::RecoveryKey(&key), device).await
     }
@@ -405,15 +420,24 @@ impl Client {
     /// refines the error here, and [`Self::set_password`] applies the current one.
     ///
     /// Fetching `cluster.json` for short passwords only would show operators that they are short.
-    fn parse_new_password(&self, text: &str) -> Result<Password, InputError> {
-        (self.config.password_policy.parse_new_password(text))
-            .or_else(|_| self.get_password_policy().parse_new_password(text))
+    async fn parse_new_password(
+        &self,
+        text: &str,
+        username: &Username,
+    ) -> Result<Password, InputError> {
+        let password = (self.config.password_policy.parse_new_password(text, username))
+            .or_else(|_| self.get_password_policy().parse_new_password(text, username))?;
+        if let Some(check) = &self.password_check {
+            let result = check.check_password(password.expose_text(), username).await;
+            result.map_err(InputError::PasswordRefused)?;
+        }
+        Ok(password)
     }
 
     /// Returns the configured policy with the `min_password_length` of the latest `cluster.json`.
     fn get_password_policy(&self) -> PasswordPolicy {
         let mut policy = self.config.password_policy;
-        if policy != PasswordPolicy::UNRESTRICTED {
+        if !policy.is_migration {
             let cluster_minimum = self.get_cluster().get_settings().min_password_length;
             policy.minimum_length = policy.minimum_length.max(cluster_minimum as usize);
         }

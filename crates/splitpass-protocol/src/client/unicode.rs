@@ -24,41 +24,12 @@ pub(super) const PASSWORD_CHARACTERS: CharacterSet =
 const USERNAME_CHARACTERS: CharacterSet =
     include_character_set!("../../data/username-characters.in");
 
-/// Of the characters that a username may hold, those with the bidirectional class NSM.
-const NONSPACING_MARKS: CharacterSet = include_character_set!("../../data/nonspacing-marks.in");
-
 /// The lengths of alternating runs of excluded and included code points, from U+0000. They
 /// compress to a third of the size of the ranges.
 pub(super) struct CharacterSet(&'static [u32]);
 
 /// RFC 8264's IdentifierClass. The library's own derives each character's value with NFKC.
 pub(super) struct IdentifierTable;
-
-/// The bidirectional classes that RFC 5893 distinguishes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum BidiClass {
-    LeftToRight,
-    /// R and AL.
-    RightToLeft,
-    ArabicNumber,
-    EuropeanNumber,
-    NonspacingMark,
-    /// ES, CS, ET, ON and BN.
-    Neutral,
-}
-
-/// Returns whether `username` has no right-to-left character, or satisfies RFC 5893's Bidi Rule.
-pub(super) fn satisfies_bidi_rule(username: &str) -> bool {
-    use BidiClass::*;
-    let classes: Vec<_> = username.chars().map(get_bidi_class).collect();
-    let has_class = |class| classes.contains(&class);
-    let last_class = classes.iter().rfind(|&&class| class != NonspacingMark);
-    !(has_class(RightToLeft) || has_class(ArabicNumber))
-        || classes.first() == Some(&RightToLeft)
-            && !has_class(LeftToRight)
-            && last_class != Some(&Neutral)
-            && !(has_class(ArabicNumber) && has_class(EuropeanNumber))
-}
 
 /// Returns the NFC of `text`.
 #[cfg(not(target_family = "wasm"))]
@@ -103,22 +74,6 @@ impl StringClass for IdentifierTable {
     fn get_value_from_codepoint(&self, code_point: u32) -> DerivedPropertyValue {
         let character = char::from_u32(code_point);
         character.map_or(DerivedPropertyValue::Disallowed, |it| self.get_value_from_char(it))
-    }
-}
-
-/// The result is right only for characters that a username may hold.
-fn get_bidi_class(character: char) -> BidiClass {
-    match u32::from(character) {
-        0x30..=0x39 | 0x6F0..=0x6F9 => BidiClass::EuropeanNumber,
-        0x660..=0x669 => BidiClass::ArabicNumber,
-        _ if character.is_ascii_alphabetic() => BidiClass::LeftToRight,
-        ..=0xB7 | 0x2B9 | 0x2BA | 0x2C6..=0x2CF | 0x2EC | 0x375 | 0x200C | 0x200D => {
-            BidiClass::Neutral
-        }
-        0x2E2F | 0x30FB | 0xA67F | 0xA717..=0xA71F | 0xA788 => BidiClass::Neutral,
-        _ if NONSPACING_MARKS.contains(character) => BidiClass::NonspacingMark,
-        0x590..=0x8FF | 0xFE73 | 0x10800..=0x10FFF => BidiClass::RightToLeft,
-        _ => BidiClass::LeftToRight,
     }
 }
 

@@ -148,7 +148,7 @@ fn invalid_input_is_refused_before_any_request() {
         ("bob", "", InputError::EmptyPassword),
         ("bob", &oversized, InputError::PasswordTooLong),
         (&oversized, PASSWORD, InputError::UsernameLength(1 << 20)),
-        ("bob\n", PASSWORD, InputError::UsernameCharacters),
+        ("bob\n", PASSWORD, InputError::UsernameCharacter('\n')),
     ] {
         let request = SessionRequest::default();
         let errors = [
