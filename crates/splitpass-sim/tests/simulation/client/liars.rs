@@ -7,7 +7,7 @@ use itertools::Itertools;
 use splitpass_crypto::{Argon2Profile, OprfOutput, SigningKey};
 use splitpass_protocol::Epochs;
 use splitpass_protocol::client::{LoginOptions, Platform};
-use splitpass_protocol::message::WriteOutcome;
+use splitpass_protocol::message::{Refusal, WriteOutcome};
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
 
@@ -284,13 +284,18 @@ fn two_liars_do_not_hide_a_stale_fifth_operator() {
 }
 
 #[test]
-fn two_liars_do_not_exploit_a_timestamp_that_only_one_honest_operator_accepts() {
+fn liar_does_not_exploit_a_timestamp_that_two_honest_operators_refuse() {
     let fixture = Fixture::new(11);
     let driver = fixture.create_client_driver();
     driver.clock.set_wall_offset(29_500);
     let client = Client::new(fixture.get_cluster(), driver, ClientConfig::default());
-    [4, 5].into_iter().for_each(|it| fixture.get_clock(get_name(it)).set_wall_offset(-800));
-    fixture.advance_time(TIMEOUT);
-    Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let retry_time = scheduler.get_elapsed_time() + 3 * ROUND_TRIP / 2;
+    fixture.edit_replies(move |operator, reply| {
+        corrupt_evaluations(1)(operator, reply);
+        if operator >= 4 && scheduler.get_elapsed_time() < retry_time {
+            reply.result = Err(Refusal::ClockSkew);
+        }
+    });
     fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
 }
