@@ -38,3 +38,12 @@ The checker accepted any rejection beside a malicious operator once the guess li
 honest operators worked. In return it accepts `throttled` from three working operators if another may throttle, and only where the history
 is linearizable with a rejection in its place. It also counts such a login as a possible entry, unless its password was certainly
 correct and all of its operators honest.
+
+A fifth of the logins now have a timeout of 3 s, and a full limit excuses `unavailable` only beside an outage.
+
+| Client | Seeds | Failed |
+|---|---|---|
+| The old rules | 250 | 2, as not linearizable |
+| The new rules, first version | 3,000 | 3. It had kept an old fault: it released reservations 100 ms after the third reply, even a refusal, so they never coincided with a distant operator's. |
+| Reservations stay while an operator that has answered before could complete their group | 1,300 | 0 |
+| With short timeouts, and no excuse at all for `unavailable` | 400 | 3. In one, a crashed operator's earlier answer counted as capacity at the timeout, which is fixed. In two, three operators had capacity but one lied or disagreed, so the check was too strict. |

@@ -35,9 +35,17 @@ impl<'a> Obligations<'a> {
 
     /// Returns whether three of the operation's operators worked and were certainly under the limit.
     pub(crate) fn must_serve(&self, operation: &Operation) -> bool {
-        // A write that was sent has passed the guess limit.
-        let needs_capacity = operation.action.is_attempt()
-            && !matches!(operation.outcome, Outcome::Unknown | Outcome::Conflict);
+        let needs_capacity = match operation.outcome {
+            // A write that was sent has passed the guess limit.
+            Outcome::Unknown | Outcome::Conflict => false,
+            // Without a fault, a full limit is reported as such.
+            Outcome::Unavailable
+                if self.outages.list_participants(operation) == operation.operators =>
+            {
+                false
+            }
+            _ => operation.action.is_attempt(),
+        };
         let can_serve = |operator: &OperatorIndex| {
             !needs_capacity || self.has_capacity(*operator, operation, operation.has_device_key)
         };

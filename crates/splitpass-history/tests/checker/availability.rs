@@ -226,3 +226,12 @@ fn logins_that_fewer_than_three_operators_answer_cause_no_lockout() {
         assert_eq!(is_excused(&history, ALL, 50, false), expected, "{stopped:?}, {stop_end_s}");
     }
 }
+
+#[test]
+fn full_guess_limit_permits_throttled_but_not_unavailable() {
+    for (outcome, expected) in [(Throttled, vec![]), (Unavailable, vec![Availability])] {
+        let mut rows = vec![(Guess, Rejected, 10, 10); 8];
+        rows.push((OLD_LOGIN, outcome, 10, 13));
+        assert_broken(&rows, &expected);
+    }
+}

@@ -13,6 +13,9 @@ use crate::Driver;
 use crate::guesser::SUBSETS;
 use crate::workload::Caller;
 
+/// The timeout of some logins. It can end before operators know that a full limit stays full.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
+
 impl Scenario {
     pub(super) async fn run_clients(&self) {
         let owners = join_all((0..self.sample_range(2..=6)).map(|_| self.run_owner()));
@@ -65,6 +68,9 @@ impl Scenario {
                 true => self.workload.draw_action(account, &*driver),
                 false => self.workload.draw_valid_action(account, &*driver),
             };
+            if !action.is_write() && self.sample_bool(0.2) {
+                caller.timeout = Some(SHORT_TIMEOUT);
+            }
             let operation = self.workload.run_action(caller, account, action);
             select(pin!(operation), pin!(self.simulation.sleep(lifetime))).await;
             if lifetime != Duration::MAX || self.sample_bool(0.3) {

@@ -57,6 +57,8 @@ pub struct Caller {
     pub has_device_state: bool,
     /// Whether a login may go on to replace an outdated credential.
     pub refresh_at_login: bool,
+    /// The client's timeout, or `None` for the default.
+    pub timeout: Option<Duration>,
 }
 
 /// What a client's call returned.
@@ -93,6 +95,7 @@ impl Caller {
             stretch_delay: Duration::ZERO,
             has_device_state: true,
             refresh_at_login: true,
+            timeout: None,
         }
     }
 }
@@ -202,6 +205,7 @@ impl Workload {
         let platform = Arc::new(HookedPlatform { inner: Arc::clone(&caller.platform), hooks });
         let mut config = Simulation::build_client_config(&caller.operators);
         config.refresh_at_login = caller.refresh_at_login;
+        config.timeout = caller.timeout.unwrap_or(config.timeout);
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
         let challenge = match action {
             Action::Login { .. } => Some(self.draw_challenge(&caller).await),

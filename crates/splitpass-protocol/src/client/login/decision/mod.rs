@@ -178,7 +178,11 @@ fn select_timeout_verdict(state: &State) -> Verdict {
     if let Some(rejection) = state.rejection {
         return select_rejection_verdict(state, rejection);
     }
-    compute_retry_delay(state, |operator| operator.reply, MIN_RETRY_AFTER_S)
+    // A refusal counts while its request is repeated. An operator that accepted may have stopped since.
+    let get_reply = |it: &OperatorState| {
+        it.reply.filter(|reply| *reply != Reply::Accepted).or(it.get_current_reply())
+    };
+    compute_retry_delay(state, get_reply, MIN_RETRY_AFTER_S)
         .map_or(Verdict::Unavailable, |retry_after_s| Verdict::Throttled { retry_after_s })
 }
 

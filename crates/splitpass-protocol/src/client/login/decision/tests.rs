@@ -322,6 +322,10 @@ fn timeout_is_throttled_if_three_operators_have_replied_and_fewer_have_capacity(
         ([busy, throttled, throttled, Silent, Silent], fail_as_throttled(9)),
         ([BUSY, THROTTLES, Silent, Silent, Silent], UNAVAILABLE),
         ([BUSY, THROTTLES, EVALUATES, EVALUATES, Evaluates(1)], UNAVAILABLE),
+        (
+            [THROTTLES, THROTTLES, EVALUATES, EVALUATES, IsAskedAgain(Reply::Accepted)],
+            fail_as_throttled(60),
+        ),
         ([SHEDS; 5], UNAVAILABLE),
     ] {
         assert_eq!(select_in(Phase::Expired, build_state(scripts, 0)), expected, "{scripts:?}");
