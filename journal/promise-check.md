@@ -154,7 +154,7 @@ keys each. Every three confirmed it, with ten Argon2id runs for ten guesses.
 
 ### Latency
 
-`load --workload workloads/peak.toml --scale 0.03 --accounts 100000 --duration 40` sends 900 logins and 15 changes a second and the
+`load --workload tools/bench/workloads/peak.toml --scale 0.03 --accounts 100000 --duration 40` sends 900 logins and 15 changes a second and the
 botnet, on new connections. One operator was paused for 20 s. All 36,000 logins and 600 changes of each run succeeded.
 
 | Seed | p50 | p99 | p99 of the worst 5 s |

@@ -11,7 +11,7 @@ import { launchBrowser } from "./support/browser.js";
 import { SDK_DIRECTORY } from "./support/processes.js";
 
 const readData = (name) =>
-  readFileSync(join(SDK_DIRECTORY, "../crates/splitpass-protocol/data", name), "utf8");
+  readFileSync(join(SDK_DIRECTORY, "../crates/splitpass-client-core/data", name), "utf8");
 const ranges = [...readData("password-characters.in").matchAll(/\((\w+), (\w+)\)/g)].map((match) =>
   match.slice(1).map(Number),
 );

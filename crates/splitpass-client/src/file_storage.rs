@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use splitpass_protocol::client::{PlatformFuture, Storage, StorageError};
+use splitpass_client_core::{PlatformFuture, Storage, StorageError};
 
 /// Stores items in the layout of the command line's `--state-dir`.
 ///

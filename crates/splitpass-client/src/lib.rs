@@ -13,7 +13,7 @@
 //! # }
 //! ```
 //!
-//! The flows belong to `splitpass_protocol::client` and run on any [`Platform`]. This crate adds
+//! The flows belong to `splitpass_client_core` and run on any [`Platform`]. This crate adds
 //! [`NativePlatform`].
 
 mod certificate;
@@ -27,15 +27,15 @@ use std::sync::Arc;
 
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
-pub use splitpass_crypto::{
-    Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
-    SymmetricKey, Zeroizing,
-};
-pub use splitpass_protocol::client::{
+pub use splitpass_client_core::{
     Channel, ChannelError, Client, ClientConfig, ClientError, DeviceState, Grant, InputError,
     LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck, PasswordPolicy,
     Platform, PlatformFuture, RecoveryCode, RegisterOptions, Session, SessionRequest, Storage,
     StorageError, ThreadSafe, Username, WriteOptions, WriteReceipt,
+};
+pub use splitpass_crypto::{
+    Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
+    SymmetricKey, Zeroizing,
 };
 pub use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
 pub use splitpass_protocol::encoding::DecodeError;

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
 use rand::Rng;
+use splitpass_client_core::{Channel, Platform, PlatformFuture, Storage};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
-use splitpass_protocol::client::{Channel, Platform, PlatformFuture, Storage};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 use tokio::sync::Semaphore;

@@ -1,9 +1,13 @@
 //! XChaCha20-Poly1305. Both implementations give the same bytes.
 
 #[cfg(feature = "aws-lc")]
-pub(crate) use self::aws_lc::{decrypt, encrypt};
+pub(crate) use self::aws_lc::decrypt;
+#[cfg(feature = "aws-lc")]
+pub(crate) use self::aws_lc::encrypt;
 #[cfg(not(feature = "aws-lc"))]
-pub(crate) use self::rust_crypto::{decrypt, encrypt};
+pub(crate) use self::rust_crypto::decrypt;
+#[cfg(not(feature = "aws-lc"))]
+pub(crate) use self::rust_crypto::encrypt;
 
 type Key = [u8; 32];
 type Nonce = [u8; 24];

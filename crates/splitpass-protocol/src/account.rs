@@ -109,7 +109,7 @@ pub struct LiveAccount {
 }
 
 /// Returns whether `cluster` would deal with another Argon2 profile or to a newer key.
-pub(crate) fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u32]) -> bool {
+pub fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u32]) -> bool {
     argon2_profile != cluster.get_settings().current_argon2_profile
         || std::iter::zip(key_epochs, cluster.get_key_epochs())
             .any(|(used, current)| *used < current)

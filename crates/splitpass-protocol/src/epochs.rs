@@ -60,7 +60,7 @@ impl Epochs {
 
 /// Selects the epochs for the retries of a client or a proposer, from what operators have recorded.
 #[derive(Clone, Default)]
-pub(crate) struct EpochSelector {
+pub struct EpochSelector {
     reports: [Option<Epochs>; OPERATOR_COUNT],
     /// The number of selections since an operator first reported.
     selection_count: usize,
@@ -68,14 +68,14 @@ pub(crate) struct EpochSelector {
 
 impl EpochSelector {
     /// Stores the epochs that `operator` says it has recorded.
-    pub(crate) fn add_report(&mut self, operator: OperatorIndex, recorded: Epochs) {
+    pub fn add_report(&mut self, operator: OperatorIndex, recorded: Epochs) {
         if self.reports[operator.to_offset()].replace(recorded).is_none() {
             self.selection_count = 0;
         }
     }
 
     /// Returns whether two operators have reported different epochs.
-    pub(crate) fn has_disagreement(&self) -> bool {
+    pub fn has_disagreement(&self) -> bool {
         self.reports.iter().flatten().min() != self.reports.iter().flatten().max()
     }
 
@@ -83,7 +83,7 @@ impl EpochSelector {
     ///
     /// A fenced operator looks like one that a liar calls fenced, so successive calls give the largest
     /// consistent set of operators and then each consistent triple. One of those is honest.
-    pub(crate) fn select_next(&mut self, required_member: Option<OperatorIndex>) -> Option<Epochs> {
+    pub fn select_next(&mut self, required_member: Option<OperatorIndex>) -> Option<Epochs> {
         let get_report = |it: OperatorIndex| Some((it, self.reports[it.to_offset()]?));
         let candidates: Vec<_> = iter_quorums(OperatorSet::from_fn(|it| get_report(it).is_some()))
             .filter(|members| required_member.is_none_or(|it| members.contains(it)))

@@ -1,11 +1,9 @@
-//! The Splitpass protocol: messages, encodings, and the logic of clients and nodes.
+//! What clients, nodes and verifiers share: messages, encodings, `cluster.json` and tokens.
 //!
-//! The crate has no sockets, disk, clock or global random number generator. [`node::Node`] and the
-//! [`client`] flows reach them through traits, which the server, the client library and the
-//! deterministic simulator implement. `docs/protocol.md` specifies the bytes.
+//! The crate has no sockets, disk, clock or global random number generator. `docs/protocol.md`
+//! specifies the bytes.
 
 pub mod account;
-pub mod client;
 pub mod cluster;
 pub mod context;
 pub mod encoding;
@@ -13,13 +11,13 @@ mod epochs;
 mod identifiers;
 pub mod json;
 pub mod message;
-pub mod node;
 pub mod session;
 pub mod statement;
-mod subsets;
+pub mod store;
+pub mod subsets;
 mod time;
 
-pub use epochs::Epochs;
+pub use epochs::{EpochSelector, Epochs};
 pub use identifiers::{
     AccountId, AttemptId, ClusterId, HandshakeId, NodeId, Nonce, Partition, Subject,
 };

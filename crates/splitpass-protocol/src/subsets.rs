@@ -4,40 +4,42 @@ use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// A set of operators, as a bit mask.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct OperatorSet(u8);
+pub struct OperatorSet(u8);
 
 /// Iterates over the subsets of `operators` with at least three members, the largest first.
-pub(super) fn iter_quorums(operators: OperatorSet) -> impl Iterator<Item = OperatorSet> {
+pub fn iter_quorums(operators: OperatorSet) -> impl Iterator<Item = OperatorSet> {
     (THRESHOLD..=operators.count()).rev().flat_map(move |size| iter_subsets(operators, size))
 }
 
 /// Iterates over the subsets of `operators` with `size` members.
-pub(super) fn iter_subsets(
-    operators: OperatorSet,
-    size: usize,
-) -> impl Iterator<Item = OperatorSet> {
+pub fn iter_subsets(operators: OperatorSet, size: usize) -> impl Iterator<Item = OperatorSet> {
     (0..1 << OPERATOR_COUNT)
         .map(OperatorSet)
         .filter(move |subset| subset.count() == size && (*subset - operators).is_empty())
 }
 
 impl OperatorSet {
+    /// Returns the operators for which `is_member` holds.
     pub fn from_fn(mut is_member: impl FnMut(OperatorIndex) -> bool) -> Self {
         OperatorIndex::ALL.into_iter().filter(|operator| is_member(*operator)).collect()
     }
 
+    /// Returns whether `operator` is a member.
     pub fn contains(self, operator: OperatorIndex) -> bool {
         self.0 & (1 << operator.to_offset()) != 0
     }
 
+    /// Returns the number of members.
     pub fn count(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    /// Returns whether the set has no member.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
+    /// Iterates over the members in ascending order.
     pub fn iter(self) -> impl Iterator<Item = OperatorIndex> + Clone {
         OperatorIndex::ALL.into_iter().filter(move |operator| self.contains(*operator))
     }

@@ -9,10 +9,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_node::NetworkError;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::ClusterDocument;
 use splitpass_protocol::encoding::{DecodeError, encode};
-use splitpass_protocol::node::{NetworkError, Store};
+use splitpass_protocol::store::Store;
 
 use crate::server::Server;
 

@@ -5,12 +5,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use splitpass_protocol::node::AuditError;
+use splitpass_node::AuditError;
 use tokio::sync::oneshot;
 
 use crate::ServerError;
@@ -81,7 +82,7 @@ impl AuditLog {
         self.state.dropped_count.load(SeqCst)
     }
 
-    /// Implements [`splitpass_protocol::node::Environment::write_audit_event`].
+    /// Implements [`splitpass_node::Environment::write_audit_event`].
     pub(crate) fn write_event(
         self: &Arc<Self>,
         emit_event: &dyn Fn(),

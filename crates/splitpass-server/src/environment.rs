@@ -9,8 +9,8 @@ use rand::Rng;
 use splitpass_crypto::{
     CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
 };
+use splitpass_node::{AuditError, Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::node::{AuditError, Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::PeerClient;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpass_crypto::Zeroizing;
+use splitpass_node::ownership::initialize_store;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
-use splitpass_protocol::node::recovery::initialize_store;
 use splitpass_store::{DiskStore, StoreOptions};
 
 use crate::tls::{TlsContext, TlsIdentity};

@@ -1,6 +1,6 @@
 //! Runs one Splitpass node.
 //!
-//! This crate drives [`splitpass_protocol::node::Node`] with real sockets, clocks and storage. It
+//! This crate drives [`splitpass_node::Node`] with real sockets, clocks and storage. It
 //! holds no protocol logic. [`run`] serves the node that a [`NodeConfig`] describes, and
 //! [`PeerClient`] talks to nodes as one of the operators.
 

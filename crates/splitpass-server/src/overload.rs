@@ -7,12 +7,13 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use splitpass_crypto::SymmetricKey;
-use splitpass_protocol::node::Node;
+use splitpass_node::Node;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(5);

@@ -4,7 +4,8 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_protocol::node::{Node, NodeParameters, Store};
+use splitpass_node::{Node, NodeParameters};
+use splitpass_protocol::store::Store;
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};

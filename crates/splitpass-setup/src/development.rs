@@ -12,14 +12,13 @@ use splitpass_protocol::cluster::{
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::{NodeConfig, initialize_data_directory};
 
-use crate::OperatorDirectory;
 use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
 use crate::directory::CLUSTER_FILE;
 use crate::files::{
     Access, create_empty_directory, create_file, read_cluster, write_cluster, write_file,
 };
 use crate::node_directory::{CONFIG_FILE, get_node_path, merge_tables};
-use crate::{BackupPassphrase, parse_node_address};
+use crate::{BackupPassphrase, OperatorDirectory, parse_node_address};
 
 /// The passphrase of every development backup. The keys lie next to it unencrypted.
 pub const BACKUP_PASSPHRASE: &str = "development cluster";

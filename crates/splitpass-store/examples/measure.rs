@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use splitpass_protocol::node::{Store, Table, WriteBatch};
+use splitpass_protocol::store::{Store, Table, WriteBatch};
 use splitpass_store::{DiskStore, StoreOptions};
 
 const LOGIN_ROW_BYTES: usize = 450;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use futures::executor::block_on;
-use splitpass_protocol::node::{DamagedRange, StoreError, Table};
+use splitpass_protocol::store::{DamagedRange, StoreError, Table};
 
 use crate::database::{Database, DatabaseError, DatabaseState, Snapshot};
 use crate::directory::DataDirectory;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, RwLock};
 use smallvec::SmallVec;
-use splitpass_protocol::node::{Row, StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{Row, StoreError, Table, WriteBatch};
 
 use crate::StoreOptions;
 use crate::database::{Database, DatabaseError, DatabaseState};

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use splitpass_protocol::node::StoreError;
+use splitpass_protocol::store::StoreError;
 
 /// A store could not be opened, initialized or backed up.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! Durable storage of a Splitpass node: a write-ahead log in front of LMDB.
 //!
-//! [`DiskStore`] implements [`splitpass_protocol::node::Store`]. A write goes to an in-memory
+//! [`DiskStore`] implements [`splitpass_protocol::store::Store`]. A write goes to an in-memory
 //! overlay and to the log, which one thread makes durable in groups. Checkpoints move the overlay
 //! to LMDB in the background. A guard file outside the data directory exposes restored copies.
 //! `docs/storage.md` describes the files and the handling of each fault.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::Included;
 
 use smallvec::SmallVec;
-use splitpass_protocol::node::{Mutation, Table};
+use splitpass_protocol::store::{Mutation, Table};
 
 /// An estimate of a row's share of the tree's nodes and of allocator overhead.
 const ROW_OVERHEAD_BYTES: usize = 128;

@@ -5,7 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use parking_lot::{Mutex, RwLock};
-use splitpass_protocol::node::{DamagedRange, StoreOrigin, Table, WriteBatch};
+use splitpass_node::StoreOrigin;
+use splitpass_protocol::store::{DamagedRange, Table, WriteBatch};
 
 use crate::StoreOptions;
 use crate::database::{Database, DatabaseError, DatabaseState};

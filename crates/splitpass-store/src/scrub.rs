@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use splitpass_protocol::node::{StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
 use crate::database::scrub::STEP_BYTES;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};

@@ -9,8 +9,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
-use splitpass_protocol::node::{
-    DamagedRange, LogPosition, Row, Store, StoreError, StoreOrigin, Table, WriteBatch,
+use splitpass_node::StoreOrigin;
+use splitpass_protocol::store::{
+    DamagedRange, LogPosition, Row, Store, StoreError, Table, WriteBatch,
 };
 
 use crate::database::Database;

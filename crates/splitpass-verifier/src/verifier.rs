@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use splitpass_client_core::{PlatformRng, Username};
 use splitpass_crypto::Zeroizing;
-use splitpass_protocol::client::{PlatformRng, Username};
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::hash_with_domain;
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use js_sys::{Array, Uint8Array};
+use splitpass_client_core::{Grant, Platform, PlatformRng, Username};
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::client::{Grant, Platform, PlatformRng, Username};
 use splitpass_protocol::cluster::{KeyPolicy, parse_registrar_key};
 use wasm_bindgen::prelude::*;
 

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::future::select;
 use js_sys::Array;
-use splitpass_crypto::Zeroizing;
-use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::client::{
+use splitpass_client_core::{
     Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng, RecoveryCode,
     RegisterOptions, SessionRequest, Username, WriteOptions, WriteReceipt,
 };
+use splitpass_crypto::Zeroizing;
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;

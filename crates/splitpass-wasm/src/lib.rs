@@ -1,6 +1,6 @@
 //! The WebAssembly core of the npm package in `sdk/`, which `sdk/scripts/build` compiles.
 //!
-//! It binds `splitpass_protocol::client` and `splitpass_verifier` to JavaScript and has no protocol
+//! It binds `splitpass_client_core` and `splitpass_verifier` to JavaScript and has no protocol
 //! logic. The package's TypeScript is its only caller. On other targets the crate is empty.
 
 #![cfg(target_arch = "wasm32")]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use js_sys::{Promise, Uint8Array};
-use splitpass_protocol::client::{DeviceState, Platform};
+use splitpass_client_core::{DeviceState, Platform};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::future_to_promise;
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use js_sys::{Promise, Uint8Array};
-use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
-use splitpass_protocol::client::{
+use splitpass_client_core::{
     Channel, ChannelError, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture, Storage,
     StorageError, Username,
 };
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
 use splitpass_protocol::message::{MAX_REPLY_BYTES, REQUEST_PATH};
 use splitpass_protocol::{OperatorIndex, Timestamp};

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use js_sys::{Object, Reflect, Uint8Array};
+use splitpass_client_core::{ClientError, InputError, RecoveryCode};
 use splitpass_crypto::{SymmetricKey, Zeroizing};
-use splitpass_protocol::client::{ClientError, InputError, RecoveryCode};
 use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen(raw_module = "../error.js")]

@@ -6,12 +6,15 @@ mod process;
 
 mod arguments;
 mod client_commands;
+#[cfg(feature = "development")]
 mod demo;
+#[cfg(feature = "development")]
 mod dev;
 mod enrollment;
 mod node;
 mod operator;
 mod probe;
+#[cfg(feature = "development")]
 mod relay;
 mod settings;
 mod setup;
@@ -32,8 +35,10 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Show registration, login, outages and a password change on a temporary cluster
+    #[cfg(feature = "development")]
     Demo(demo::DemoArguments),
     /// Run a development cluster on this machine
+    #[cfg(feature = "development")]
     Dev(dev::DevArguments),
     #[command(flatten)]
     Client(client_commands::ClientCommand),
@@ -68,12 +73,14 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> ExitCode {
     let result = match command {
         Command::Client(command) => return client_commands::run(command),
+        #[cfg(feature = "development")]
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::RequestReset(arguments) => enrollment::request_reset(arguments),
         Command::Grant(arguments) => enrollment::issue_grant(arguments),
         Command::Status(arguments) => block_on(status::print_status(arguments)),
         Command::UpdateCluster(file) => block_on(status::update_cluster(file)),
         Command::Operator(arguments) => block_on(operator::run(arguments)),
+        #[cfg(feature = "development")]
         Command::Dev(arguments) => dev::run(arguments),
         Command::Serve(arguments) => node::serve(arguments),
         Command::Setup(command) => setup::run(command),

@@ -19,6 +19,8 @@ mod shard_map;
 #[cfg(test)]
 mod tests;
 
+use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, verify_batch};
+
 pub use self::agreement::{AcceptedEpochs, Reports};
 pub use self::document::{
     ClusterDocument, Genesis, OperatorChange, OperatorUpdate, SettingsUpdate, SignedUpdate,
@@ -35,7 +37,6 @@ pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};
 use crate::statement::{Certified, OperatorSignature, Signable};
 use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
-use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, verify_batch};
 
 /// A verified `cluster.json`.
 #[derive(Clone, Debug)]
@@ -195,7 +196,7 @@ impl Cluster {
     }
 
     /// Returns whether `policy` accepts `signature` over `message` under a key of a forked chain.
-    pub(crate) fn is_forked_signature(
+    pub fn is_forked_signature(
         &self,
         message: &[u8],
         signature: &OperatorSignature,
@@ -207,7 +208,7 @@ impl Cluster {
     }
 
     /// Returns whether the key that `signature` names is retired.
-    pub(crate) fn has_retired_key(&self, signature: &OperatorSignature) -> bool {
+    pub fn has_retired_key(&self, signature: &OperatorSignature) -> bool {
         signature.key_epoch < self.get_operator(signature.operator).get_oldest_active_epoch()
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
+use splitpass_node::{NetworkError, PeerRequestClass};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::node::{NetworkError, PeerRequestClass};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::Lane;

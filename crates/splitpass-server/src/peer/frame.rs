@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use splitpass_protocol::node::MAX_PEER_MESSAGE_BYTES;
+use splitpass_node::MAX_PEER_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::sync::mpsc;
 use tokio::time::timeout;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use splitpass_node::NetworkError;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::build_operator_tls_name;
-use splitpass_protocol::node::NetworkError;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
+use splitpass_node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::encoding::decode;
-use splitpass_protocol::node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::SeqCst;
 
 use heed::RwTxn;
-use splitpass_protocol::node::{DamagedRange, Row, Table};
+use splitpass_protocol::store::{DamagedRange, Row, Table};
 
 use super::pages::PageFile;
 use super::rows::{

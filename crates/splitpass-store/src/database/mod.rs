@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, WithoutTls};
 use parking_lot::{Mutex, RwLock};
-use splitpass_protocol::node::{DamagedRange, Table};
+use splitpass_protocol::store::{DamagedRange, Table};
 
 use self::pages::PageFile;
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row, verify_value};
@@ -51,7 +51,7 @@ pub(crate) enum DatabaseError {
     /// A search for the key ends next to a corrupt row. See [`Database::run_isolating`].
     #[error("a row of {0:?} does not match its checksum")]
     CorruptRow(Table, Vec<u8>),
-    #[error("{}", splitpass_protocol::node::StoreError::Damaged(*.0))]
+    #[error("{}", splitpass_protocol::store::StoreError::Damaged(*.0))]
     Damaged(Table),
     #[error(transparent)]
     Io(#[from] io::Error),

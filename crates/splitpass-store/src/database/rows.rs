@@ -5,7 +5,7 @@ use std::ops::Bound::{self, Included, Unbounded};
 
 use heed::RoTxn;
 use heed::types::Bytes;
-use splitpass_protocol::node::Table;
+use splitpass_protocol::store::Table;
 
 use super::DatabaseError;
 use crate::memtable::Change;

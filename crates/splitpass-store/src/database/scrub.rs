@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use splitpass_protocol::node::Table;
+use splitpass_protocol::store::Table;
 
 use super::pages::PageFile;
 use super::rows::{build_next_key, verify_value};

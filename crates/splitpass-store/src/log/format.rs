@@ -4,7 +4,7 @@
 //! encodings of its batches, padded to [`BLOCK_BYTES`], so a write never touches a synced block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_protocol::node::WriteBatch;
+use splitpass_protocol::store::WriteBatch;
 
 use crate::engine::validate_batch;
 

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Shared};
 use parking_lot::{Condvar, Mutex};
-use splitpass_protocol::node::{StoreError, WriteBatch};
+use splitpass_protocol::store::{StoreError, WriteBatch};
 
 use super::format::GroupBuilder;
 

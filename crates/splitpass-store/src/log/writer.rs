@@ -1,11 +1,10 @@
 //! The thread that commits groups, and the thread that keeps files ready for it.
 
-use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use splitpass_protocol::node::StoreError;
+use splitpass_protocol::store::StoreError;
 
 use super::pacer::CommitPacer;
 use super::segments::Segment;

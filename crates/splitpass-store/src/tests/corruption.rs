@@ -2,8 +2,9 @@
 
 use std::os::unix::fs::FileExt;
 
-use super::*;
 use StoreOrigin::{Intact, Suspect};
+
+use super::*;
 
 const ROW_COUNT: usize = 2000;
 

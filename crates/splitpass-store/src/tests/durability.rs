@@ -2,10 +2,10 @@
 
 use std::thread;
 
+use StoreOrigin::Intact;
 use futures::FutureExt;
 
 use super::*;
-use StoreOrigin::Intact;
 
 #[test]
 fn torn_tail_is_dropped() {

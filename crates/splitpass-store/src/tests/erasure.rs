@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use StoreOrigin::Intact;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use StoreOrigin::Intact;
 
 const MARKER: &[u8; 8] = b"secret#:";
 

@@ -12,9 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use splitpass_protocol::node::{
-    LogPosition, Mutation, Store, StoreError, StoreOrigin, Table, WriteBatch,
-};
+use splitpass_node::StoreOrigin;
+use splitpass_protocol::store::{LogPosition, Mutation, Store, StoreError, Table, WriteBatch};
 use tempfile::TempDir;
 
 use self::faults::{Faults, set_faults};

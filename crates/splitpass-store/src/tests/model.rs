@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use splitpass_protocol::node::Row;
+use splitpass_protocol::store::Row;
 
 use super::*;
 use crate::log_format::{GroupBuilder, LogReplay};

@@ -1,8 +1,9 @@
 //! Detection of empty, restored and corrupt data directories.
 
+use StoreOrigin::{Intact, Suspect};
+
 use super::*;
 use crate::DiskError;
-use StoreOrigin::{Intact, Suspect};
 
 fn build_fixture_with_rows() -> Fixture {
     let fixture = Fixture::new();

@@ -1,7 +1,7 @@
 //! An operator's consent to rebuilding partitions that fewer than three operators hold.
 
 use anyhow::{Context, Result, ensure};
-use splitpass_protocol::node::recovery::LOSS_CONSENT_LIFETIME;
+use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
 use splitpass_server::AdminRequest;
 
 use super::session::AdminSession;

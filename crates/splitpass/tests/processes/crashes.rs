@@ -5,7 +5,7 @@ use std::path::Path;
 
 use splitpass_client::{ClientConfig, create_client};
 use splitpass_protocol::message::Request;
-use splitpass_protocol::node::{Store, Table, WriteBatch};
+use splitpass_protocol::store::{Store, Table, WriteBatch};
 use splitpass_store::{DiskStore, StoreOptions, is_complete_backup};
 use splitpass_testkit::{ClusterOptions, Signal, TIMEOUT, TestCluster, run_command, wait_until};
 

@@ -9,10 +9,10 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use splitpass_node::{MAX_PEER_MESSAGE_BYTES, PeerRequest, repair, takeover};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::build_operator_tls_name;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::node::{MAX_PEER_MESSAGE_BYTES, PeerRequest, recovery, repair};
 use splitpass_server::AdminRequest;
 use splitpass_testkit::{TIMEOUT, TestCluster};
 
@@ -59,7 +59,7 @@ fn build_frame(kind: u8, payload: &[u8]) -> Vec<u8> {
 }
 
 fn build_identify_frame() -> Vec<u8> {
-    build_frame(REQUEST_FRAME, &encode(&PeerRequest::Recovery(recovery::PeerRequest::Identify)))
+    build_frame(REQUEST_FRAME, &encode(&PeerRequest::Takeover(takeover::PeerRequest::Identify)))
 }
 
 /// Sends `frame`, and returns whether a response follows.

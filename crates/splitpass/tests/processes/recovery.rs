@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use splitpass_protocol::node::{Row, Store, Table};
+use splitpass_protocol::store::{Row, Store, Table};
 use splitpass_store::{DiskStore, StoreOptions};
 use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 

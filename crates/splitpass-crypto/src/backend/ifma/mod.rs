@@ -25,7 +25,6 @@ mod vector;
 mod x25519;
 
 pub(crate) use edwards::FixedBaseTable;
-
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 

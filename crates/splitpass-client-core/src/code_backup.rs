@@ -1,0 +1,305 @@
+//! Keeps a new recovery code on the device from before its write until the user has it.
+//!
+//! The code is encrypted under the new credential's export key, so only a login with the new
+//! password opens it. Every write has its own item, so concurrent clients need no lock.
+//!
+//! | Item | Contents |
+//! |---|---|
+//! | `BACKUP_ID.code` | The request's digest and the encrypted code. The export key derives the ID. |
+//! | `REQUEST_DIGEST.sent` | The device has sent this request, so a refusal may be due to that write. |
+//! | `ACCOUNT_ID.returned` | The [`Returned`] backup |
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join;
+use parking_lot::Mutex;
+use splitpass_crypto::{Digest, ExchangeKey, SymmetricKey, compute_digest};
+use splitpass_protocol::account::{Credential, WriteValue};
+use splitpass_protocol::cluster::Settings;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Purpose;
+use splitpass_protocol::statement::Statement;
+use splitpass_protocol::{AccountId, Nonce, Timestamp};
+
+use super::login::{Handshake, prove_password};
+use super::operation::Operation;
+use super::write::Authority;
+use super::{
+    Client, ClientError, DeviceState, InputError, Password, PlatformRng, RecoveryCode, Storage,
+    StorageError, Username, WriteReceipt,
+};
+
+/// A login this long after a code was first returned removes its backup, even if it is unconfirmed.
+const RETENTION: Duration = Duration::from_secs(600);
+
+/// The new recovery code of one registration or reset.
+pub(super) struct CodeBackup {
+    items: Items,
+    /// Equal for a request and its repetitions.
+    request_digest: Digest,
+    code: RecoveryCode,
+    /// The backup for the credential that was dealt last.
+    saved_id: Mutex<Option<Digest>>,
+}
+
+/// One account's items.
+struct Items {
+    client: Client,
+    storage: Arc<dyn Storage>,
+    account: AccountId,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EncryptedCode {
+    request_digest: Digest,
+    ciphertext: Vec<u8>,
+}
+
+/// The backup whose code an operation has returned to the application, and when it first did.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Returned {
+    backup_id: Digest,
+    request_digest: Digest,
+    time: Timestamp,
+}
+
+impl Client {
+    /// Removes the device's backup of the recovery code that an operation has returned for
+    /// `username`. Call it when the user has saved that code.
+    ///
+    /// Until then, a login on this device and a repetition of the request return the code again.
+    /// The first login after ten minutes does so for the last time.
+    pub async fn confirm_recovery_code(&self, username: &str) -> Result<(), ClientError> {
+        let account = Username::parse(username)?.derive_account(self.get_cluster().get_id());
+        if let Some(items) = Items::open(self, account)
+            && let Some(returned) = items.load_returned().await
+        {
+            items.remove_backup(&returned).await;
+        }
+        Ok(())
+    }
+
+    /// Registers or resets with a new recovery code, which is saved before the write is sent.
+    /// If an earlier or concurrent copy of the request has committed, returns that copy's code.
+    pub(super) async fn set_password_and_code(
+        &self,
+        username: &Username,
+        password: &Password,
+        authority: Authority<'_>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let account = username.derive_account(self.get_cluster().get_id());
+        let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
+        let recovery_key = code.derive_key(&account).get_public_key();
+        let old_key = match authority {
+            Authority::RecoveryKey(key) => Some(key.get_public_key()),
+            _ => None,
+        };
+        let build_value = |credential: Credential| match old_key {
+            Some(_) => WriteValue::Reset { credential, recovery_key },
+            None => WriteValue::Register { credential, recovery_key },
+        };
+        let backup = Items::open(self, account).map(|items| CodeBackup {
+            items,
+            request_digest: compute_digest("splitpass/1/request", &[&encode(&(account, old_key))]),
+            code: code.clone(),
+            saved_id: Mutex::default(),
+        });
+        let mut new_password = self.prepare_password(username, password);
+        new_password.backup = backup.as_ref();
+        let result = self
+            .set_password(new_password, &build_value, authority, Some(code), device.as_deref_mut())
+            .await;
+
+        let Some(backup) = backup else { return result };
+        match result {
+            Ok(receipt) => {
+                let saved_id = *backup.saved_id.lock();
+                if let Some(backup_id) = saved_id {
+                    backup.items.mark_returned(backup_id, backup.request_digest).await;
+                }
+                Ok(receipt)
+            }
+            Err(
+                error @ (ClientError::UsernameTaken
+                | ClientError::Conflict
+                | ClientError::InvalidCredentials
+                | ClientError::InvalidGrant),
+            ) => backup.find_earlier_write(username, password, device).await?.ok_or(error),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the unconfirmed recovery code that belongs to the credential with `export_key`.
+    pub(super) async fn find_unconfirmed_code(
+        &self,
+        account: AccountId,
+        export_key: &SymmetricKey,
+    ) -> Option<RecoveryCode> {
+        let items = Items::open(self, account)?;
+        let backup_id = derive_backup_id(export_key);
+        let (backup, returned) = join(items.load_code(export_key), items.load_returned()).await;
+        let now = self.shared.platform.get_wall_time();
+        if let Some((_, request_digest)) = &backup
+            && returned.as_ref().is_none_or(|returned| returned.backup_id != backup_id)
+        {
+            items.mark_returned(backup_id, *request_digest).await;
+        } else if let Some(returned) = returned
+            && (now >= returned.time + RETENTION || now + RETENTION <= returned.time)
+        {
+            items.remove_backup(&returned).await;
+        }
+        backup.map(|(code, _)| code)
+    }
+}
+
+impl CodeBackup {
+    /// Must succeed before a write with the credential of `export_key` is sent.
+    ///
+    /// A failed write's item stays, because an operator can still commit that write until its
+    /// authorization expires. If none does, the item's key exists nowhere.
+    pub async fn save(&self, export_key: &SymmetricKey) -> Result<(), InputError> {
+        let Self { items, request_digest, code, .. } = self;
+        let backup_id = derive_backup_id(export_key);
+        // On a slow disk, saving again could outlast every new authorization.
+        if *self.saved_id.lock() == Some(backup_id) {
+            return Ok(());
+        }
+        let rng = &mut PlatformRng(&*items.client.shared.platform);
+        let ciphertext = derive_encryption_key(export_key).encrypt(
+            &request_digest.0,
+            code.expose_text().as_bytes(),
+            rng,
+        );
+        let encrypted = EncryptedCode { request_digest: *request_digest, ciphertext };
+        let results = join(
+            items.save(&backup_id, "code", &encrypted),
+            items.save(request_digest, "sent", &()),
+        );
+        match results.await {
+            (Ok(()), Ok(())) => *self.saved_id.lock() = Some(backup_id),
+            (Err(error), _) | (_, Err(error)) => {
+                items.storage.show_unsaved_code(code, error).map_err(InputError::Storage)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Logs in to learn whether the account's credential is from this device's copy of the request.
+    async fn find_earlier_write(
+        &self,
+        username: &Username,
+        password: &Password,
+        device: Option<&mut DeviceState>,
+    ) -> Result<Option<WriteReceipt>, ClientError> {
+        let Self { items, request_digest, .. } = self;
+        // Each attempt to register a taken username would otherwise cost its owner a guess.
+        if items.load::<()>(request_digest, "sent").await.is_none() {
+            return Ok(None);
+        }
+        let platform = &*items.client.shared.platform;
+        let mut operation = Operation::new(&items.client, items.account);
+        let oprf_input = password.build_oprf_input(operation.cluster.get_id(), username);
+        let handshake = Handshake::start(&operation, &oprf_input)?;
+        // The session's private key is discarded, so its token has no proof.
+        let purpose = Purpose::Session {
+            audience: Settings::DEFAULT_AUDIENCE.to_owned(),
+            nonce: Nonce(platform.generate_bytes()),
+            client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
+        };
+        let proof = match prove_password(&mut operation, handshake, purpose, device).await {
+            Err(ClientError::InvalidCredentials) => return Ok(None),
+            result => result?,
+        };
+        let Statement::Session(claims) = &proof.certified.statement else {
+            return Err(ClientError::build_wrong_statement_error());
+        };
+        let export_key = proof.get_export_key();
+        match items.load_code(&export_key).await {
+            Some((code, digest)) if digest == *request_digest => {
+                items.mark_returned(derive_backup_id(&export_key), digest).await;
+                Ok(Some(WriteReceipt { version: claims.version, recovery_code: Some(code) }))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Items {
+    fn open(client: &Client, account: AccountId) -> Option<Self> {
+        Some(Self { storage: client.storage.clone()?, client: client.clone(), account })
+    }
+
+    /// Returns the code that is saved under `export_key`, and the digest of its request.
+    async fn load_code(&self, export_key: &SymmetricKey) -> Option<(RecoveryCode, Digest)> {
+        let EncryptedCode { request_digest, ciphertext } =
+            self.load(&derive_backup_id(export_key), "code").await?;
+        let text = derive_encryption_key(export_key).decrypt(&request_digest.0, &ciphertext);
+        let code = RecoveryCode::parse(std::str::from_utf8(&text.ok()?).ok()?).ok()?;
+        Some((code, request_digest))
+    }
+
+    async fn load_returned(&self) -> Option<Returned> {
+        self.load(&Digest(self.account.0), "returned").await
+    }
+
+    /// Starts the retention period of `backup_id`, and removes the backup that it supersedes.
+    async fn mark_returned(&self, backup_id: Digest, request_digest: Digest) {
+        match self.load_returned().await {
+            Some(earlier) if earlier.backup_id == backup_id => return,
+            Some(earlier) => {
+                self.remove(&earlier.backup_id, "code").await;
+                if earlier.request_digest != request_digest {
+                    self.remove(&earlier.request_digest, "sent").await;
+                }
+            }
+            None => {}
+        }
+        let time = self.client.shared.platform.get_wall_time();
+        let returned = Returned { backup_id, request_digest, time };
+        log_failure(self.save(&Digest(self.account.0), "returned", &returned).await);
+    }
+
+    async fn remove_backup(&self, returned: &Returned) {
+        self.remove(&returned.backup_id, "code").await;
+        self.remove(&returned.request_digest, "sent").await;
+        self.remove(&Digest(self.account.0), "returned").await;
+    }
+
+    async fn load<T: BorshDeserialize>(&self, name: &Digest, extension: &str) -> Option<T> {
+        let result = self.storage.load_item(&self.build_key(name, extension)).await;
+        decode(&log_failure(result)??).ok()
+    }
+
+    fn save<T: BorshSerialize>(
+        &self,
+        name: &Digest,
+        extension: &str,
+        value: &T,
+    ) -> impl Future<Output = Result<(), StorageError>> + use<T> {
+        self.storage.save_item(&self.build_key(name, extension), encode(value))
+    }
+
+    async fn remove(&self, name: &Digest, extension: &str) {
+        log_failure(self.storage.remove_item(&self.build_key(name, extension)).await);
+    }
+
+    fn build_key(&self, name: &Digest, extension: &str) -> String {
+        format!("{}/{name}.{extension}", self.client.get_cluster().get_id())
+    }
+}
+
+fn derive_backup_id(export_key: &SymmetricKey) -> Digest {
+    export_key.compute_mac("splitpass/1/code-backup-id", &[])
+}
+
+fn derive_encryption_key(export_key: &SymmetricKey) -> SymmetricKey {
+    export_key.derive("splitpass/1/code-backup", &[])
+}
+
+/// Only the save before a write is essential. No other storage failure fails an operation.
+fn log_failure<T>(result: Result<T, StorageError>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "the client's storage failed")).ok()
+}

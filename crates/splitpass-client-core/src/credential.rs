@@ -1,0 +1,109 @@
+//! Dealing a credential. No operator takes part, so none can substitute an OPRF key that it knows.
+
+use rand_core::CryptoRng;
+use splitpass_crypto::{
+    Argon2Profile, Dealer, SigningKey, StretchedOutput, SymmetricKey, seal_shares, stretch,
+    wrap_device_key,
+};
+use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::context::build_share_context;
+use splitpass_protocol::{AccountId, OperatorIndex};
+
+use super::{Client, ClientError, Password, PlatformRng, RecoveryCode, Username};
+
+/// A registration that has not been sent.
+#[derive(Clone, Debug)]
+pub struct Registration {
+    /// The account.
+    pub account: AccountId,
+    /// A [`WriteValue::Register`].
+    pub value: WriteValue,
+    /// The code that derives the value's recovery key.
+    pub recovery_code: RecoveryCode,
+    /// The private half of the credential's device key.
+    pub device_key: SigningKey,
+    /// The name that `account` derives from.
+    pub username: Username,
+    /// The password, which the client deals again if an operator has replaced its keys meanwhile.
+    pub password: Password,
+}
+
+/// Deals a credential, running Argon2id on this thread. It applies no password policy.
+pub fn build_credential(
+    cluster: &Cluster,
+    username: &Username,
+    password: &Password,
+    device_key: &SigningKey,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Credential, ClientError> {
+    let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
+    let stretched = stretch(dealer.get_oprf_output(), &get_current_profile(cluster))?;
+    Ok(seal_credential(cluster, username, &dealer, &stretched, device_key, rng)?.0)
+}
+
+/// Builds a registration with [`build_credential`], a new device key and a new recovery code.
+pub fn build_registration(
+    cluster: &Cluster,
+    username: &str,
+    password: &str,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<Registration, ClientError> {
+    let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+    let account = username.derive_account(cluster.get_id());
+    let (device_key, recovery_code) = (SigningKey::generate(rng), RecoveryCode::generate(rng));
+    let value = WriteValue::Register {
+        credential: build_credential(cluster, &username, &password, &device_key, rng)?,
+        recovery_key: recovery_code.derive_key(&account).get_public_key(),
+    };
+    Ok(Registration { account, value, recovery_code, device_key, username, password })
+}
+
+impl Client {
+    /// As [`build_credential`], with Argon2id on the platform. Also returns the export key.
+    pub(super) async fn deal_credential(
+        &self,
+        cluster: &Cluster,
+        username: &Username,
+        password: &Password,
+        device_key: &SigningKey,
+    ) -> Result<(Credential, SymmetricKey), ClientError> {
+        let platform = &*self.shared.platform;
+        let rng = &mut PlatformRng(platform);
+        let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
+        let oprf_output = dealer.get_oprf_output().clone();
+        let stretched = platform.stretch(oprf_output, get_current_profile(cluster)).await?;
+        seal_credential(cluster, username, &dealer, &stretched, device_key, rng)
+    }
+}
+
+fn get_current_profile(cluster: &Cluster) -> Argon2Profile {
+    let settings = cluster.get_settings();
+    settings.argon2_profiles[usize::from(settings.current_argon2_profile)]
+}
+
+fn seal_credential(
+    cluster: &Cluster,
+    username: &Username,
+    dealer: &Dealer,
+    stretched: &StretchedOutput,
+    device_key: &SigningKey,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Result<(Credential, SymmetricKey), ClientError> {
+    let cluster_id = cluster.get_id();
+    let dealt = dealer.finish(stretched, &cluster_id.0);
+    let header = CredentialHeader {
+        record: dealt.record,
+        argon2_profile: cluster.get_settings().current_argon2_profile,
+        key_epochs: cluster.get_key_epochs(),
+        device_key: device_key.get_public_key(),
+        wrapped_device_key: wrap_device_key(&dealt.export_key, device_key),
+    };
+    let (account, digest) = (username.derive_account(cluster_id), header.compute_digest());
+    let recipients = OperatorIndex::ALL
+        .map(|operator| cluster.get_operator(operator).get_current_keys().sealing_key);
+    let contexts = OperatorIndex::ALL
+        .map(|operator| build_share_context(cluster_id, &account, operator, &digest));
+    let sealed_shares = seal_shares(&dealt.shares, &recipients, &contexts, rng)?;
+    Ok((Credential { header, sealed_shares }, dealt.export_key))
+}

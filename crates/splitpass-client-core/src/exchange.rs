@@ -1,0 +1,465 @@
+//! Concurrent requests to the operators, and the timers that decide when to retry.
+//!
+//! No request is abandoned before the deadline: a slow operator's reply counts whenever it arrives.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use super::operation::{Failure, Operation};
+use super::{ChannelError, ClientError, PlatformFuture, ThreadSafe};
+
+/// How long after the third operator's reply the client waits for the others before it retries.
+pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
+/// The time after which an unanswered request is sent again. It doubles with each repetition.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the time until a client notices that a silent operator is reachable again.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(320);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// How long late replies are awaited in the background, once the result is known.
+const LINGER_DURATION: Duration = Duration::from_millis(500);
+
+/// One phase of an [`Operation`]. `T` tells the caller which request a reply belongs to.
+pub(super) struct Exchange<T> {
+    pub operation: Operation,
+    requests: FuturesUnordered<PlatformFuture<Completion<T>>>,
+    replies: VecDeque<OperatorReply<T>>,
+    statuses: [Status; OPERATOR_COUNT],
+    request_count: u32,
+    /// Since when three operators have replied to their latest requests.
+    settled_since: Option<Duration>,
+    retry_time: Option<Duration>,
+    backoff: Duration,
+    /// How often nodes other than the account's owners were asked for `cluster.json`.
+    discovery_count: usize,
+    timer: Option<(Duration, PlatformFuture<()>)>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
+pub(super) enum Event<T> {
+    Reply(OperatorReply<T>),
+    /// Waiting is unlikely to give a result. [`Self::Retry`] follows after a backoff.
+    Stall,
+    Retry,
+    Deadline,
+}
+
+pub(super) struct OperatorReply<T> {
+    pub operator: OperatorIndex,
+    pub tag: T,
+    pub result: Result<Response, Failure>,
+}
+
+/// What the transport knows about the latest request to one operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum RequestStatus {
+    /// No request is pending. An interrupted request is like one whose reply was lost.
+    #[default]
+    Idle,
+    /// The request may be repeated from `due_time` on.
+    Pending { due_time: Duration },
+    /// No route delivered the request.
+    Unreachable,
+}
+
+impl RequestStatus {
+    pub fn get_due_time(self) -> Option<Duration> {
+        match self {
+            Self::Pending { due_time } => Some(due_time),
+            Self::Idle | Self::Unreachable => None,
+        }
+    }
+}
+
+struct Completion<T> {
+    operator: OperatorIndex,
+    /// `None` for a request whose reply the caller does not see.
+    request: Option<(u32, T)>,
+    result: Result<Vec<u8>, ChannelError>,
+}
+
+/// The state of the latest request to one operator.
+#[derive(Default)]
+enum Status {
+    #[default]
+    NotContacted,
+    Outstanding {
+        sequence: u32,
+        timeout: Duration,
+        due_time: Duration,
+    },
+    Answered,
+    Failed(Failure),
+}
+
+impl<T: ThreadSafe + 'static> Exchange<T> {
+    pub fn new(operation: Operation) -> Self {
+        Self {
+            operation,
+            requests: FuturesUnordered::new(),
+            replies: VecDeque::new(),
+            statuses: Default::default(),
+            request_count: 0,
+            settled_since: None,
+            retry_time: None,
+            backoff: MIN_BACKOFF,
+            discovery_count: 0,
+            timer: None,
+        }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.operation.get_platform().get_monotonic_time()
+    }
+
+    /// Sends an encoded request, whose reply becomes an [`Event::Reply`] with `tag`.
+    pub fn send(&mut self, operator: OperatorIndex, request: Vec<u8>, tag: T) {
+        let now = self.get_time();
+        let status = &mut self.statuses[operator.to_offset()];
+        let timeout = match status {
+            Status::Outstanding { timeout, due_time, .. } if *due_time <= now => {
+                MAX_REQUEST_TIMEOUT.min(2 * *timeout)
+            }
+            _ => REQUEST_TIMEOUT,
+        };
+        self.request_count += 1;
+        let sequence = self.request_count;
+        *status = Status::Outstanding { sequence, timeout, due_time: now + timeout };
+        self.update_settled_since();
+        self.push_request(operator, request, Some((sequence, tag)));
+    }
+
+    /// Sends a request that is never repeated and whose reply does not matter.
+    pub fn notify(&mut self, operator: OperatorIndex, request: &Request) {
+        self.push_request(operator, encode(request), None);
+    }
+
+    /// Returns the next reply or timer event. Replies take precedence.
+    pub async fn wait_for_event(&mut self) -> Event<T> {
+        loop {
+            if let Some(event) = self.wait_for_event_until(Duration::MAX).await {
+                return event;
+            }
+        }
+    }
+
+    /// As [`Self::wait_for_event`], but returns `None` if no event occurs by `wake_time`.
+    pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event<T>> {
+        poll_fn(|context| {
+            self.poll_requests(context);
+            if let Some(reply) = self.replies.pop_front() {
+                return Poll::Ready(Some(Event::Reply(reply)));
+            }
+            let (time, event) = self.select_timer();
+            std::task::ready!(self.poll_timer(context, time.min(wake_time)));
+            if wake_time < time {
+                return Poll::Ready(None);
+            }
+            match event {
+                Event::Stall => self.schedule_retry(),
+                Event::Retry => {
+                    self.retry_time = None;
+                    self.settled_since = self.settled_since.map(|_| self.get_time());
+                    self.operation.adopt_cluster();
+                    self.discover_nodes();
+                }
+                Event::Reply(_) | Event::Deadline => {}
+            }
+            Poll::Ready(Some(event))
+        })
+        .await
+    }
+
+    /// Returns a reply that has already arrived, so that several can be processed in one batch.
+    pub fn pop_reply(&mut self) -> Option<OperatorReply<T>> {
+        self.replies.pop_front()
+    }
+
+    /// Awaits `future` while the requests make progress. Their replies are queued.
+    pub async fn run_concurrently<U>(&mut self, mut future: PlatformFuture<U>) -> U {
+        poll_fn(|context| {
+            let poll = future.poll_unpin(context);
+            if poll.is_pending() {
+                self.poll_requests(context);
+            }
+            poll
+        })
+        .await
+    }
+
+    /// Limits the wait for the remaining replies, because the result is known.
+    pub fn begin_linger(&mut self) {
+        self.operation.deadline = self.get_time() + LINGER_DURATION;
+    }
+
+    /// Returns the next reply, or `None` at the deadline or when no request is outstanding.
+    pub async fn wait_for_reply(&mut self) -> Option<OperatorReply<T>> {
+        poll_fn(|context| {
+            self.poll_requests(context);
+            if self.replies.is_empty() && !self.requests.is_empty() {
+                std::task::ready!(self.poll_timer(context, self.operation.deadline));
+            }
+            Poll::Ready(self.replies.pop_front())
+        })
+        .await
+    }
+
+    /// Lets the outstanding requests complete in the background, which keeps their connections.
+    pub fn linger(mut self) {
+        if !self.requests.is_empty() {
+            self.begin_linger();
+            let client = self.operation.client.clone();
+            client.spawn(async move { while self.wait_for_reply().await.is_some() {} });
+        }
+    }
+
+    /// Records that the reply of `operator` decodes but cannot be used.
+    pub fn reject_reply(&mut self, operator: OperatorIndex, reason: &'static str) {
+        if let status @ Status::Answered = &mut self.statuses[operator.to_offset()] {
+            *status = Status::Failed(Failure::Unusable(reason));
+        }
+    }
+
+    pub fn list_outstanding(&self) -> OperatorSet {
+        self.list_operators(|status| matches!(status, Status::Outstanding { .. }))
+    }
+
+    /// Returns the operators that have no outstanding request, or one that has timed out.
+    pub fn list_due(&self) -> OperatorSet {
+        let now = self.get_time();
+        self.list_operators(
+            |status| !matches!(status, Status::Outstanding { due_time, .. } if *due_time > now),
+        )
+    }
+
+    /// Returns the operators whose latest request ended with a failure that `predicate` accepts.
+    pub fn list_failed(&self, predicate: impl Fn(&Failure) -> bool) -> OperatorSet {
+        self.list_operators(
+            |status| matches!(status, Status::Failed(failure) if predicate(failure)),
+        )
+    }
+
+    /// Returns the operators whose latest reply is `refusal`.
+    pub fn list_refused(&self, refusal: Refusal) -> OperatorSet {
+        self.list_failed(|failure| matches!(failure, Failure::Refused(other) if *other == refusal))
+    }
+
+    /// Returns the operators that refused the requested ownership epochs.
+    pub fn list_stale_epochs(&self) -> OperatorSet {
+        self.list_failed(|failure| matches!(failure, Failure::Refused(Refusal::StaleEpochs(_))))
+    }
+
+    pub fn get_status(&self, operator: OperatorIndex) -> RequestStatus {
+        match &self.statuses[operator.to_offset()] {
+            &Status::Outstanding { due_time, .. } => RequestStatus::Pending { due_time },
+            Status::Failed(failure) if failure.is_not_sent() => RequestStatus::Unreachable,
+            _ => RequestStatus::Idle,
+        }
+    }
+
+    /// Returns the failure of the latest request to `operator`.
+    pub fn get_failure(&self, operator: OperatorIndex) -> Option<&Failure> {
+        match &self.statuses[operator.to_offset()] {
+            Status::Failed(failure) => Some(failure),
+            _ => None,
+        }
+    }
+
+    /// Fails if fewer than three operators could ever serve the request, or if three shed it.
+    pub fn check_permanent_failures(&self) -> Result<(), ClientError> {
+        let has_quorum = self.operation.has_quorum_without(self.list_failed(Failure::is_permanent));
+        let shedding = self.list_failed(|failure| *failure == Failure::Channel(ChannelError::Shed));
+        (has_quorum && shedding.count() < THRESHOLD)
+            .then_some(())
+            .ok_or_else(|| self.build_unavailable_error())
+    }
+
+    /// Returns the error for an operation that ends without a quorum and has changed nothing.
+    pub fn build_unavailable_error(&self) -> ClientError {
+        let incompatible = self.list_failed(|failure| failure.get_unknown_version().is_some());
+        (incompatible.iter().next())
+            .filter(|_| !self.operation.has_quorum_without(incompatible))
+            .and_then(|operator| self.get_failure(operator)?.get_unknown_version())
+            .map(ClientError::UnknownFormatVersion)
+            .unwrap_or_else(|| ClientError::Unavailable(self.describe_operators()))
+    }
+
+    /// Returns each operator's status, with the control characters in its text replaced.
+    pub fn describe_operators(&self) -> String {
+        const MAX_CHARACTER_COUNT: usize = 200;
+        let descriptions = self.operation.get_operators().iter().map(|operator| {
+            let text = match &self.statuses[operator.to_offset()] {
+                Status::NotContacted => "not contacted".to_owned(),
+                Status::Outstanding { .. } => "no reply".to_owned(),
+                Status::Answered => "answered".to_owned(),
+                Status::Failed(failure) => failure.to_string(),
+            };
+            let characters = text.chars().take(MAX_CHARACTER_COUNT);
+            let text: String =
+                characters.map(|c| if c.is_control() { '\u{fffd}' } else { c }).collect();
+            format!("operator {operator}: {text}")
+        });
+        descriptions.collect::<Vec<_>>().join("; ")
+    }
+
+    fn list_operators(&self, predicate: impl Fn(&Status) -> bool) -> OperatorSet {
+        let operators = self.operation.get_operators().iter();
+        operators.filter(|operator| predicate(&self.statuses[operator.to_offset()])).collect()
+    }
+
+    fn push_request(&mut self, operator: OperatorIndex, bytes: Vec<u8>, request: Option<(u32, T)>) {
+        let reply = self.operation.send(operator, bytes);
+        self.push_reply(operator, reply, request);
+    }
+
+    fn push_reply(
+        &mut self,
+        operator: OperatorIndex,
+        reply: PlatformFuture<Result<Vec<u8>, ChannelError>>,
+        request: Option<(u32, T)>,
+    ) {
+        self.requests.push(Box::pin(reply.map(move |result| Completion {
+            operator,
+            request,
+            result,
+        })));
+    }
+
+    fn poll_requests(&mut self, context: &mut Context<'_>) {
+        while let Poll::Ready(Some(completion)) = self.requests.poll_next_unpin(context) {
+            let Completion { operator, request, result } = completion;
+            let result = (result.map_err(Failure::from))
+                .and_then(|bytes| self.operation.read_reply(operator, &bytes));
+            let Some((sequence, tag)) = request else {
+                self.finish_discovery();
+                continue;
+            };
+            self.request_cluster_update(operator);
+
+            let status = &mut self.statuses[operator.to_offset()];
+            if matches!(status, Status::Outstanding { sequence: latest, .. } if *latest == sequence)
+            {
+                *status = result.as_ref().err().cloned().map_or(Status::Answered, Status::Failed);
+                self.update_settled_since();
+            }
+            self.replies.push_back(OperatorReply { operator, tag, result });
+        }
+    }
+
+    /// Fetches the `cluster.json` of `operator` if it differs and was not requested recently.
+    pub fn request_cluster_update(&mut self, operator: OperatorIndex) {
+        if self.operation.has_cluster_update(operator)
+            && self.operation.client.shared.begin_cluster_update(operator)
+        {
+            self.notify(operator, &Request::GetCluster);
+        }
+    }
+
+    /// Asks other nodes for `cluster.json` while fewer than three operators have replied: an old
+    /// document may name only removed nodes as the account's owners.
+    ///
+    /// An operator that sheds load, or is silent for the first time, gets no additional connection.
+    fn discover_nodes(&mut self) {
+        let silent = self.operation.list_silent_operators();
+        if self.operation.has_quorum_without(silent) {
+            return;
+        }
+        let now = self.get_time();
+        let possibly_present = self.list_operators(|status| match status {
+            Status::Outstanding { timeout, due_time, .. } => {
+                *timeout == REQUEST_TIMEOUT || *due_time > now
+            }
+            Status::Failed(failure) => *failure == Failure::Channel(ChannelError::Shed),
+            Status::NotContacted | Status::Answered => true,
+        });
+        let mut has_sent = false;
+        for operator in (silent - possibly_present).iter() {
+            if let Some(node) = self.operation.select_other_node(operator, self.discovery_count)
+                && self.operation.client.shared.begin_cluster_update(operator)
+            {
+                let channel = self.operation.open_channel(operator, node);
+                self.push_reply(operator, channel.send(encode(&Request::GetCluster)), None);
+                has_sent = true;
+            }
+        }
+        self.discovery_count += usize::from(has_sent);
+    }
+
+    /// Makes the requests to silent nodes due, if [`Self::discover_nodes`] has found an update.
+    fn finish_discovery(&mut self) {
+        if self.discovery_count > 0 && self.operation.has_newer_cluster() {
+            let now = self.get_time();
+            for status in &mut self.statuses {
+                if let Status::Outstanding { due_time, .. } = status {
+                    *due_time = now;
+                }
+            }
+        }
+    }
+
+    fn update_settled_since(&mut self) {
+        let settled = self.statuses.iter().filter(|status| match status {
+            Status::Failed(failure) => !matches!(failure, Failure::Channel(_)),
+            status => matches!(status, Status::Answered),
+        });
+        self.settled_since = (settled.count() >= THRESHOLD)
+            .then(|| self.settled_since.unwrap_or_else(|| self.get_time()));
+    }
+
+    fn select_timer(&self) -> (Duration, Event<T>) {
+        let due_times = self.statuses.iter().filter_map(|status| match status {
+            Status::Outstanding { due_time, .. } => Some(*due_time),
+            _ => None,
+        });
+        let earliest = match (self.retry_time, due_times.min(), self.settled_since) {
+            (Some(retry_time), ..) => (retry_time, Event::Retry),
+            (None, None, _) => (Duration::ZERO, Event::Stall),
+            (None, Some(due_time), None) => (due_time, Event::Stall),
+            (None, Some(due_time), Some(since)) => {
+                (due_time.min(since + STRAGGLER_DELAY), Event::Stall)
+            }
+        };
+        let deadline = self.operation.deadline;
+        if deadline <= earliest.0.max(self.get_time()) {
+            (deadline, Event::Deadline)
+        } else {
+            earliest
+        }
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>, time: Duration) -> Poll<()> {
+        let remaining = time.saturating_sub(self.get_time());
+        if !remaining.is_zero() {
+            let sleep = match &mut self.timer {
+                Some((timer_time, sleep)) if *timer_time == time => sleep,
+                timer => {
+                    &mut timer.insert((time, self.operation.get_platform().sleep(remaining))).1
+                }
+            };
+            std::task::ready!(sleep.poll_unpin(context));
+        }
+        self.timer = None;
+        Poll::Ready(())
+    }
+
+    fn schedule_retry(&mut self) {
+        let shedding = self.list_failed(|failure| failure.is_overload() || failure.is_not_sent());
+        if !self.operation.has_quorum_without(shedding) {
+            self.backoff = self.backoff.max(MIN_OVERLOAD_BACKOFF);
+        }
+        let [random] = self.operation.client.shared.platform.generate_bytes();
+        let delay = self.backoff * (256 + u32::from(random)) / 512;
+        self.retry_time = Some(self.get_time() + delay);
+        self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+    }
+}

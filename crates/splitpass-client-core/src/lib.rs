@@ -1,0 +1,479 @@
+//! The client's flows: registration, login, change, reset, deletion and revocation check.
+
+mod code_backup;
+mod credential;
+mod device;
+mod documents;
+mod error;
+mod exchange;
+mod grant;
+mod input;
+mod login;
+mod operation;
+mod options;
+mod platform;
+mod policy;
+mod quorum;
+mod recovery_code;
+mod shared;
+mod storage;
+mod unicode;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use credential::{Registration, build_credential, build_registration};
+pub use device::DeviceState;
+pub use error::{ClientError, InputError};
+pub use grant::Grant;
+pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
+pub use options::{LoginOptions, RegisterOptions, WriteOptions};
+pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
+pub use policy::{PasswordCheck, PasswordPolicy};
+pub use recovery_code::RecoveryCode;
+use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
+use splitpass_protocol::account::{WriteValue, is_outdated};
+use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
+use splitpass_protocol::session::{Challenge, Token, derive_session_key};
+use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
+use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
+pub use storage::{Storage, StorageError};
+
+use self::exchange::{Event, Exchange};
+use self::login::{Handshake, Proof, prove_password};
+use self::operation::Operation;
+use self::shared::Shared;
+use self::write::{Authority, NewPassword, Write};
+
+/// A client of one cluster. Clones share their state, and operations may run concurrently.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    config: Arc<ClientConfig>,
+    storage: Option<Arc<dyn Storage>>,
+    password_check: Option<Arc<dyn PasswordCheck>>,
+}
+
+/// The options of a [`Client`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientConfig {
+    /// The operators to contact. Default: all five.
+    pub operators: Vec<OperatorIndex>,
+    /// The longest that one operation waits for operators. Default: 10 s.
+    ///
+    /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
+    /// An operation is extended at most three times. The acknowledgement of a write that replaces
+    /// a password is awaited for at least 4 s.
+    pub timeout: Duration,
+    /// The rules for new passwords.
+    pub password_policy: PasswordPolicy,
+    /// Whether a login replaces an outdated credential in the background. Default: `true`.
+    pub refresh_at_login: bool,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            operators: OperatorIndex::ALL.to_vec(),
+            timeout: Duration::from_secs(10),
+            password_policy: PasswordPolicy::default(),
+            refresh_at_login: true,
+        }
+    }
+}
+
+/// The application that a login is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionRequest {
+    /// The application's name. Never take it from the back end: see [`Self::from_challenge`].
+    pub audience: String,
+    /// The application's challenge, or `None` for a random nonce.
+    pub nonce: Option<Nonce>,
+    /// The application's public key, or `None` for its static key in `cluster.json`.
+    pub application_key: Option<Element>,
+}
+
+impl Default for SessionRequest {
+    fn default() -> Self {
+        Self { audience: Settings::DEFAULT_AUDIENCE.to_owned(), nonce: None, application_key: None }
+    }
+}
+
+/// The result of a login: three verified signatures and the key shared with the application.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Session {
+    /// The claims and their signatures.
+    pub certified: Certified<SessionClaims>,
+    /// The key that the application also derives.
+    pub session_key: SymmetricKey,
+    /// The code of this device's registration or reset, if the user may not have it yet. Show it,
+    /// and then call [`Client::confirm_recovery_code`].
+    pub recovery_code: Option<RecoveryCode>,
+}
+
+impl Session {
+    /// Returns the token for the application.
+    pub fn encode_token(&self) -> Token {
+        Token::encode(&self.certified)
+    }
+
+    /// Returns the proof for the application.
+    pub fn compute_proof(&self) -> Digest {
+        splitpass_protocol::session::compute_proof(&self.session_key)
+    }
+
+    /// Returns the operators that signed, in ascending order.
+    pub fn get_operators(&self) -> [OperatorIndex; THRESHOLD] {
+        self.certified.signatures.map(|signature| signature.operator)
+    }
+}
+
+/// An acknowledged write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteReceipt {
+    /// The account version that the write created.
+    pub version: u64,
+    /// The new recovery code, after a registration or a reset.
+    pub recovery_code: Option<RecoveryCode>,
+}
+
+impl Client {
+    /// Creates a client that trusts `cluster` and the updates to it that three operators confirm.
+    pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>, config: ClientConfig) -> Self {
+        let storage = platform.create_storage();
+        Self {
+            shared: Arc::new(Shared::new(cluster, platform)),
+            config: Arc::new(config),
+            storage,
+            password_check: None,
+        }
+    }
+
+    /// Returns a client with other options that shares this one's state.
+    pub fn with_config(&self, config: ClientConfig) -> Self {
+        Self { config: Arc::new(config), ..self.clone() }
+    }
+
+    /// Returns a client that backs up new recovery codes in `storage`, and not in the platform's.
+    /// With `None`, a code is lost if the program ends during its write.
+    pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
+        Self { storage, ..self.clone() }
+    }
+
+    /// Returns the platform that the client was created with.
+    pub fn get_platform(&self) -> &dyn Platform {
+        &*self.shared.platform
+    }
+
+    /// Returns a client that also applies `check` to each new password that its policy accepts.
+    pub fn with_password_check(&self, check: Arc<dyn PasswordCheck>) -> Self {
+        Self { password_check: Some(check), ..self.clone() }
+    }
+
+    /// Returns the latest `cluster.json`. Save it when its digest has changed.
+    pub fn get_cluster(&self) -> Arc<Cluster> {
+        self.shared.get_cluster()
+    }
+
+    /// Calls `verify` with [`Self::get_cluster`], and after an error with each extension of it that
+    /// fewer than three operators have confirmed. Returns the first success, or the first error.
+    ///
+    /// A key that chains is its operator's, whoever showed it. Only a retirement needs three reports.
+    pub fn verify_with_provisional_keys<T, E>(
+        &self,
+        verify: impl Fn(Arc<Cluster>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        verify(self.get_cluster()).or_else(|error| {
+            let clusters = self.shared.list_provisional_clusters();
+            clusters.into_iter().find_map(|cluster| verify(cluster).ok()).ok_or(error)
+        })
+    }
+
+    /// Fetches the operators' `cluster.json` and adopts the updates that three of them hold.
+    ///
+    /// Other operations do this by themselves when a reply names another document.
+    pub async fn update_cluster(&self) -> Arc<Cluster> {
+        let account = AccountId(self.shared.platform.generate_bytes());
+        let mut exchange = Exchange::new(Operation::new(self, account));
+        loop {
+            for operator in exchange.operation.list_silent_operators().iter() {
+                exchange.send(operator, encode(&Request::GetCluster), ());
+            }
+            while let Event::Reply(_) = exchange.wait_for_event().await {}
+            // One reply may have shown where the others' nodes are now.
+            let operation = &mut exchange.operation;
+            if operation.has_quorum_without(operation.list_silent_operators())
+                || !operation.has_newer_cluster()
+                || self.shared.platform.get_monotonic_time() >= operation.deadline
+            {
+                break;
+            }
+            operation.adopt_cluster();
+        }
+        exchange.linger();
+        self.get_cluster()
+    }
+
+    /// Registers a free username. Unless sign-up is open, it needs a `grant`.
+    ///
+    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    pub async fn register(
+        &self,
+        username: &str,
+        password: &str,
+        RegisterOptions { grant, device }: RegisterOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let username = Username::parse(username)?;
+        let password = self.parse_new_password(password, &username).await?;
+        self.set_password_and_code(&username, &password, Authority::Registration(grant), device)
+            .await
+    }
+
+    /// As [`Self::register`], for a registration that [`build_registration`] has built.
+    #[doc(hidden)]
+    pub async fn submit_registration(
+        &self,
+        registration: Registration,
+        RegisterOptions { grant, device }: RegisterOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        self.commit_registration(registration, grant, device).await
+    }
+
+    /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.
+    pub async fn login(
+        &self,
+        username: &str,
+        password: &str,
+        request: &SessionRequest,
+        LoginOptions { device }: LoginOptions<'_>,
+    ) -> Result<Session, ClientError> {
+        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
+        let application_key = request.select_application_key(&cluster)?;
+        let client_key = ExchangeKey::generate(&mut PlatformRng(&**platform));
+        let shared_secret = client_key.diffie_hellman(&application_key)?;
+        let purpose = Purpose::Session {
+            audience: request.audience.clone(),
+            nonce: request.nonce.unwrap_or_else(|| Nonce(platform.generate_bytes())),
+            client_key: client_key.get_public_key(),
+        };
+
+        let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
+        let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
+        let handshake = Handshake::start(&operation, &oprf_input)?;
+        let proof = prove_password(&mut operation, handshake, purpose, device).await?;
+        let Statement::Session(claims) = proof.certified.statement.clone() else {
+            return Err(ClientError::build_wrong_statement_error());
+        };
+        let session_key = derive_session_key(&shared_secret, &application_key, &claims);
+        let certified = Certified { statement: claims, signatures: proof.certified.signatures };
+        let recovery_code =
+            self.find_unconfirmed_code(operation.account, &proof.get_export_key()).await;
+        if self.config.refresh_at_login {
+            self.spawn_refresh(&operation, username, password, &proof, &certified.statement);
+        }
+        Ok(Session { certified, session_key, recovery_code })
+    }
+
+    /// Replaces the password and the device key. The recovery code stays valid.
+    pub async fn change_password(
+        &self,
+        username: &str,
+        old_password: &str,
+        new_password: &str,
+        WriteOptions { device }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let (username, old_password) = (Username::parse(username)?, Password::parse(old_password)?);
+        let password = self.parse_new_password(new_password, &username).await?;
+        let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
+        let new_password = self.prepare_password(&username, &password);
+        let authority = Authority::Password(&oprf_input);
+        self.set_password(new_password, &WriteValue::Change, authority, None, device).await
+    }
+
+    /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
+    /// whose key three operators' administrators have approved.
+    ///
+    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    pub async fn reset(
+        &self,
+        username: &str,
+        recovery_code: &RecoveryCode,
+        new_password: &str,
+        WriteOptions { device }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let username = Username::parse(username)?;
+        let password = self.parse_new_password(new_password, &username).await?;
+        let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
+        self.set_password_and_code(&username, &password, Authority::RecoveryKey(&key), device).await
+    }
+
+    /// Deletes the account. The username can then be registered under a new subject.
+    pub async fn delete(
+        &self,
+        username: &str,
+        password: &str,
+        WriteOptions { device }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        let cluster_id = *self.get_cluster().get_id();
+        let oprf_input = password.build_oprf_input(&cluster_id, &username);
+        let write = Write {
+            value: WriteValue::Delete(self.shared.platform.generate_bytes()),
+            authority: Authority::Password(&oprf_input),
+            new_password: None,
+            device_key: None,
+            recovery_code: None,
+            backup: None,
+        };
+        let operation = &mut Operation::new(self, username.derive_account(&cluster_id));
+        Ok(write.run(operation, device).await?.expect("a deletion has no credential to outdate"))
+    }
+
+    /// Asks three operators whether the token's password is still current.
+    ///
+    /// After an acknowledged change, reset or deletion the answer is never `true`.
+    pub async fn check_session(
+        &self,
+        token: &Certified<SessionClaims>,
+    ) -> Result<bool, ClientError> {
+        let mut exchange = Exchange::new(Operation::new(self, token.statement.account));
+        let request = Request::CheckSession(token.clone());
+        let result = quorum::collect_votes(&mut exchange, &request, |response| match response {
+            Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
+            _ => None,
+        });
+        let result = result.await.map_err(|_| {
+            match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
+                true => ClientError::InvalidCredentials,
+                false => exchange.build_unavailable_error(),
+            }
+        });
+        exchange.linger();
+        result
+    }
+
+    /// Waits until the background work of earlier operations has ended. That work is bounded.
+    pub async fn wait_until_idle(&self) {
+        self.shared.wait_until_idle().await;
+    }
+
+    /// Returns whether the background work includes the refresh of a credential.
+    pub fn is_refreshing(&self) -> bool {
+        self.shared.is_refreshing()
+    }
+
+    fn spawn(&self, task: impl platform::Task) {
+        let guard = self.shared.begin_task();
+        self.shared.platform.spawn(Box::pin(async move {
+            task.await;
+            drop(guard);
+        }));
+    }
+
+    /// Deals the password again if its credential has an old Argon2 profile or key epoch.
+    fn spawn_refresh(
+        &self,
+        operation: &Operation,
+        username: Username,
+        password: Password,
+        proof: &Proof,
+        claims: &SessionClaims,
+    ) {
+        let version = claims.version;
+        let cluster = self.get_cluster();
+        // A client with an old cluster.json would otherwise restore the old profile.
+        if is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
+            && operation.list_updated_operators().count() < THRESHOLD
+            && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
+            && let Some(device_key) = proof.unwrap_device_key()
+            && let Some(guard) = self.shared.begin_refresh(operation.account)
+        {
+            let (client, handshake) = (self.clone(), proof.handshake.clone());
+            self.spawn(async move {
+                let mut device = DeviceState::default();
+                device.set_device_key(Some(device_key.clone()));
+                let new_password = NewPassword {
+                    username: &username,
+                    password: &password,
+                    device_key,
+                    backup: None,
+                };
+                let authority = Authority::Refresh(&handshake, version);
+                let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
+                let result =
+                    client.set_password(new_password, &build_value, authority, None, device);
+                if let Err(error) = result.await {
+                    tracing::debug!(%error, "the credential was not refreshed");
+                }
+                drop(guard);
+            });
+        }
+    }
+
+    /// Applies the configured policy. The pinned `min_password_length` may be outdated, so it only
+    /// refines the error here, and [`Self::set_password`] applies the current one.
+    ///
+    /// Fetching `cluster.json` for short passwords only would show operators that they are short.
+    async fn parse_new_password(
+        &self,
+        text: &str,
+        username: &Username,
+    ) -> Result<Password, InputError> {
+        let password = (self.config.password_policy.parse_new_password(text, username))
+            .or_else(|_| self.get_password_policy().parse_new_password(text, username))?;
+        if let Some(check) = &self.password_check {
+            let result = check.check_password(password.expose_text(), username).await;
+            result.map_err(InputError::PasswordRefused)?;
+        }
+        Ok(password)
+    }
+
+    /// Returns the configured policy with the `min_password_length` of the latest `cluster.json`.
+    fn get_password_policy(&self) -> PasswordPolicy {
+        let mut policy = self.config.password_policy;
+        if !policy.is_migration {
+            let cluster_minimum = self.get_cluster().get_settings().min_password_length;
+            policy.minimum_length = policy.minimum_length.max(cluster_minimum as usize);
+        }
+        policy
+    }
+
+    fn prepare_password<'a>(
+        &self,
+        username: &'a Username,
+        password: &'a Password,
+    ) -> NewPassword<'a> {
+        let device_key = SigningKey::generate(&mut PlatformRng(&*self.shared.platform));
+        NewPassword { username, password, device_key, backup: None }
+    }
+}
+
+impl SessionRequest {
+    /// Returns the request that answers `challenge`.
+    ///
+    /// `audience` must be the client's own setting. If it came from the back end, that could pass on
+    /// another application's challenge and have the user log in there for it.
+    pub fn from_challenge(audience: &str, challenge: &Challenge) -> Result<Self, InputError> {
+        let Challenge { nonce, public_key, .. } = *challenge;
+        if challenge.audience != audience {
+            let (expected, actual) = (audience.to_owned(), challenge.audience.clone());
+            return Err(InputError::WrongAudience { expected, actual });
+        }
+        let audience = audience.to_owned();
+        Ok(Self { audience, nonce: Some(nonce), application_key: Some(public_key) })
+    }
+
+    fn select_application_key(&self, cluster: &Cluster) -> Result<Element, InputError> {
+        if self.audience.len() > MAX_AUDIENCE_BYTES {
+            return Err(InputError::AudienceTooLong(self.audience.len()));
+        }
+        (self.application_key)
+            .or_else(|| cluster.get_settings().applications.get(&self.audience).copied())
+            .ok_or_else(|| InputError::UnknownAudience(self.audience.clone()))
+    }
+}

@@ -1,0 +1,290 @@
+//! The login's rules: a pure function from its state and the time to its next action.
+//!
+//! The rules read replies, silence and time. [`RequestStatus::Unreachable`] is their only input
+//! from the transport, and it only ends waits that a timer would end later.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use splitpass_protocol::THRESHOLD;
+use splitpass_protocol::subsets::OperatorSet;
+
+use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
+use crate::exchange::{RequestStatus, STRAGGLER_DELAY};
+
+/// How long after the third evaluation a rejection waits for an operator that has never replied.
+/// It covers a start that waits for capacity, for a slow disk, or for its repetition after a loss,
+/// and leaves 250 ms for the first round of a verdict within 2 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
+/// It also stands for [`Reply::Busy`], which names no delay.
+const MIN_RETRY_AFTER_S: u32 = 1;
+
+/// What the login does next. Every action but [`Self::Wait`] changes the state or ends the login.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    /// Asks for the evaluations that these operators have reserved.
+    Claim(OperatorSet),
+    /// Finishes late evaluations of the opened envelope, and searches among the others.
+    ProcessEvaluations,
+    /// Repeats the start to these silent operators, without a backoff.
+    Repeat(OperatorSet),
+    /// Releases these reservations for the duration of the backoff.
+    BackOff {
+        release: OperatorSet,
+        key_change: Option<KeyChange>,
+    },
+    Retry(Retry),
+    /// Waits for a reply, for a change of [`Phase`], or until this time.
+    Wait(Duration),
+    Fail(Verdict),
+}
+
+/// How the next context gets another owner key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum KeyChange {
+    /// The current key may be valid, and is tried again after the others.
+    Rotate,
+    Discard,
+}
+
+/// New starts. If the timestamp, the epochs or the owner key change, they go to all operators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Retry {
+    pub operators: OperatorSet,
+    pub needs_sync: bool,
+    pub needs_timestamp: bool,
+    pub is_epoch_refused: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    InvalidCredentials,
+    Throttled { retry_after_s: u32 },
+    Unavailable,
+}
+
+/// Returns the next action of a login that has no quorum of signatures.
+pub(super) fn select_action(state: &State, now: Duration) -> Action {
+    if state.phase == Phase::Expired {
+        return Action::Fail(select_timeout_verdict(state));
+    }
+    // An evaluation cannot be taken back, so it is claimed only if three answers will combine.
+    let claimable = state.list_offers(|offer| {
+        matches!(offer.stage, Stage::Reserved)
+            && state.list_offers(|other| other.group == offer.group).count() >= THRESHOLD
+    });
+    if !claimable.is_empty() {
+        return Action::Claim(claimable);
+    }
+    if state.has_new_evaluation && (state.is_opened || state.find_search_members().is_some()) {
+        return Action::ProcessEvaluations;
+    }
+    let is_current = |rejection: &Rejection| {
+        rejection.context == state.context
+            && rejection.context.owner_key.as_ref() == state.owner_keys.last()
+    };
+    let rejection = state.rejection.filter(is_current);
+    match (rejection.and_then(|it| select_rejection_action(state, it, now)), state.phase) {
+        (Some(action), Phase::Waiting) | (Some(action @ Action::Fail(_)), _) => action,
+        (_, Phase::Stalled) => select_stall_action(state, now),
+        (_, Phase::RetryDue) => Action::Retry(select_retry(state, now)),
+        _ => Action::Wait(Duration::MAX),
+    }
+}
+
+/// Ends the login once no absent operator is expected to answer. Returns `None` while one is.
+///
+/// Only five answers prove that the password is wrong: any fewer include at most two honest ones
+/// if two operators lie, and their lies can be consistent.
+fn select_rejection_action(state: &State, rejection: Rejection, now: Duration) -> Option<Action> {
+    let absent = state.contacted - rejection.members;
+    let is_silent = |it: &OperatorState| {
+        it.reply.is_none() && it.request != RequestStatus::Unreachable && rejection.is_consistent
+    };
+    let silent = state.list_operators(is_silent) - rejection.members;
+    if (absent - silent).iter().any(|it| may_answer(state, state.get_operator(it), rejection))
+        || state.requires_all_answers && !silent.is_empty()
+    {
+        return None;
+    }
+    if !silent.is_empty() {
+        let due_times = silent.iter().map(|it| (it, state.get_operator(it).request.get_due_time()));
+        let overdue: OperatorSet = (due_times.clone())
+            .filter_map(|(operator, due_time)| (due_time? <= now).then_some(operator))
+            .collect();
+        if !overdue.is_empty() {
+            return Some(Action::Repeat(overdue));
+        }
+        // A search may block the thread that receives replies.
+        let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
+            .max(rejection.end_time + STRAGGLER_DELAY);
+        if now < end_time {
+            return Some(Action::Wait(
+                due_times.filter_map(|it| it.1).fold(end_time, Duration::min),
+            ));
+        }
+    }
+    Some(match select_rejection_verdict(state, rejection) {
+        Verdict::Throttled { .. } if state.owner_keys.len() > 1 => Action::BackOff {
+            release: list_releasable(state, now),
+            key_change: Some(KeyChange::Discard),
+        },
+        verdict => Action::Fail(verdict),
+    })
+}
+
+/// Returns whether retries may add the evaluation of `operator` to those of `rejection`.
+fn may_answer(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
+    // The operator may be the stale third of three honest ones, and catch up by a sync.
+    if operator.has_other_tag(rejection.context, rejection.version_tag) {
+        return true;
+    }
+    match operator.reply {
+        // A refusal of another owner key says nothing about this one.
+        Some(Reply::Throttled { .. }) => {
+            rejection.context.owner_key.is_some()
+                && operator.version_tag != Some((rejection.context, rejection.version_tag))
+        }
+        // After a proven lie, every other operator is awaited until the timeout.
+        _ if !rejection.is_consistent => true,
+        _ if operator.request == RequestStatus::Unreachable => false,
+        Some(Reply::ClockSkew) => {
+            !state.is_timestamp_fresh || operator.request != RequestStatus::Idle
+        }
+        Some(Reply::Refused) => false,
+        _ => true,
+    }
+}
+
+/// An absent operator at its guess limit may be the third honest one, and the password correct.
+///
+/// Three operators had capacity, so the delay that a single other one names is not passed on.
+fn select_rejection_verdict(state: &State, rejection: Rejection) -> Verdict {
+    let get_delay = |operator| match state.get_operator(operator).reply? {
+        Reply::Throttled { retry_after_s } => Some(retry_after_s.max(MIN_RETRY_AFTER_S)),
+        Reply::Busy => Some(MIN_RETRY_AFTER_S),
+        _ => None,
+    };
+    let mut delays = (state.contacted - rejection.members).iter().filter_map(get_delay);
+    match (delays.next(), delays.next()) {
+        (None, _) => Verdict::InvalidCredentials,
+        (Some(_), None) => Verdict::Throttled { retry_after_s: MIN_RETRY_AFTER_S },
+        (Some(first), Some(second)) => Verdict::Throttled { retry_after_s: first.min(second) },
+    }
+}
+
+fn select_timeout_verdict(state: &State) -> Verdict {
+    if let Some(rejection) = state.rejection {
+        return select_rejection_verdict(state, rejection);
+    }
+    // A refusal counts while its request is repeated. An operator that accepted may have stopped since.
+    let get_reply = |it: &OperatorState| {
+        it.reply.filter(|reply| *reply != Reply::Accepted).or(it.get_current_reply())
+    };
+    compute_retry_delay(state, get_reply, MIN_RETRY_AFTER_S)
+        .map_or(Verdict::Unavailable, |retry_after_s| Verdict::Throttled { retry_after_s })
+}
+
+/// Fails if no three operators can serve the login under any owner key. Otherwise backs off.
+fn select_stall_action(state: &State, now: Duration) -> Action {
+    let is_unreachable = |it: &OperatorState| it.request == RequestStatus::Unreachable;
+    let unable = state.list_operators(|it| {
+        is_unreachable(it) || matches!(it.get_current_reply(), Some(Reply::Throttled { .. }))
+    });
+    // These admit the retry of an opened login, and only that removes their entry.
+    let holders =
+        state.list_operators(|it| state.is_opened && it.may_hold_capacity && is_unreachable(it));
+    let awaits_holder = has_quorum_without(state, unable - holders);
+    let key_change = match compute_retry_delay(state, OperatorState::get_current_reply, 0) {
+        _ if has_quorum_without(state, unable) => None,
+        // Either the key or an operator is out of date. The retry syncs, with the next key.
+        None => state.has_disagreement.then_some(KeyChange::Rotate),
+        Some(_) if awaits_holder => Some(KeyChange::Rotate),
+        Some(_) if state.owner_keys.len() > 1 => Some(KeyChange::Discard),
+        Some(retry_after_s) => return Action::Fail(Verdict::Throttled { retry_after_s }),
+    };
+    let key_change = key_change.filter(|_| state.owner_keys.len() > 1);
+    Action::BackOff { release: list_releasable(state, now), key_change }
+}
+
+fn select_retry(state: &State, now: Duration) -> Retry {
+    let has_reply = |reply| !state.list_operators(|it| it.reply == Some(reply)).is_empty();
+    let is_epoch_refused =
+        !state.list_operators(|it| it.get_current_reply() == Some(Reply::StaleEpochs)).is_empty();
+    let needs_sync = state.has_disagreement
+        || is_epoch_refused
+        || state.is_opened
+        || state.rejection.is_some() && has_reply(Reply::Unusable);
+    let due = state.list_operators(|it| it.request.get_due_time().is_none_or(|time| time <= now));
+    Retry {
+        operators: if needs_sync { due } else { due - state.list_evaluated() },
+        needs_sync,
+        // The timestamp is the login's rank among those that wait, so it is kept while it is fresh.
+        needs_timestamp: !state.is_timestamp_fresh || is_blocked_by_shedding(state, now),
+        is_epoch_refused,
+    }
+}
+
+/// Returns whether operators shed the current timestamp and the others are not awaited longer.
+fn is_blocked_by_shedding(state: &State, now: Duration) -> bool {
+    let shedding = state.list_operators(|it| it.get_current_reply() == Some(Reply::Overloaded));
+    let failed = state.list_operators(|it| {
+        it.request.get_due_time().is_none() && it.get_current_reply() != Some(Reply::Accepted)
+    });
+    // A new timestamp discards a slow operator's answer. While the others could still make a
+    // quorum, each context therefore lasts twice as long as all earlier ones together.
+    let is_awaited = has_quorum_without(state, failed)
+        && now - state.context_time < 2 * (state.context_time - state.start_time);
+    !shedding.is_empty() && !is_awaited && state.rejection.is_none() && !state.is_opened
+}
+
+/// Returns the seconds until three operators have capacity, if three have replied and fewer have it.
+///
+/// A stale operator refuses the current device key, so the refusal of an owner proof counts only
+/// if three operators have reported its version tag. One of them has every acknowledged write.
+fn compute_retry_delay(
+    state: &State,
+    get_reply: impl Fn(&OperatorState) -> Option<Reply>,
+    busy_delay_s: u32,
+) -> Option<u32> {
+    let is_current = |operator: &OperatorState| {
+        let has_equal_tag =
+            |it: &OperatorState| it.version_tag.is_some() && it.version_tag == operator.version_tag;
+        state.context.owner_key.is_none()
+            || state.list_operators(has_equal_tag).count() >= THRESHOLD
+    };
+    let mut delays: Vec<_> = (state.operators.iter())
+        .filter_map(|operator| match get_reply(operator)? {
+            Reply::Throttled { retry_after_s } if is_current(operator) => {
+                Some(retry_after_s.max(MIN_RETRY_AFTER_S))
+            }
+            Reply::Throttled { .. } | Reply::Accepted => Some(0),
+            Reply::Busy => Some(busy_delay_s),
+            _ => None,
+        })
+        .collect();
+    delays.sort_unstable();
+    delays.get(THRESHOLD - 1).copied().filter(|delay| *delay > 0)
+}
+
+/// Returns the reservations whose group no operator that has accepted before is about to complete.
+///
+/// The others stay: released at every stall, they would never coincide with a distant operator's.
+fn list_releasable(state: &State, now: Duration) -> OperatorSet {
+    let is_expected = |it: &OperatorState| {
+        it.reply == Some(Reply::Accepted)
+            && it.request.get_due_time().is_some_and(|time| time > now)
+    };
+    state.list_offers(|offer| {
+        let is_member =
+            |it: &OperatorState| it.offer.as_ref().is_some_and(|it| it.group == offer.group);
+        matches!(offer.stage, Stage::Reserved)
+            && state.list_operators(|it| is_member(it) || is_expected(it)).count() < THRESHOLD
+    })
+}
+
+fn has_quorum_without(state: &State, excluded: OperatorSet) -> bool {
+    (state.contacted - excluded).count() >= THRESHOLD
+}

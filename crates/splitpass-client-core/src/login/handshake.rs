@@ -1,0 +1,163 @@
+//! The cryptography of a login: the search for three answers that open the envelope.
+
+use std::time::Duration;
+
+use splitpass_crypto::{
+    Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, OpenedEnvelope, OprfOutput,
+    StretchedOutput, is_on_polynomial, validate_element,
+};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::message::Evaluation;
+use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use super::Step;
+use crate::exchange::Exchange;
+use crate::operation::Operation;
+use crate::{ClientError, PlatformRng};
+
+/// The most Argon2id results that one login keeps: one per subset of three operators.
+const MAX_STRETCHED_COUNT: usize = 10;
+/// The least time that an operation has left after a search with several Argon2id runs succeeds. It
+/// covers one retry, because the handshakes may have expired during the search, and a commit.
+const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
+
+/// One blinded element, which every retry of the login reuses, and so does its refresh.
+#[derive(Clone)]
+pub(crate) struct Handshake {
+    login: ClientLogin,
+    /// The epoch of each 3DH key in `login`.
+    key_epochs: [u32; OPERATOR_COUNT],
+    stretched: Vec<(OprfOutput, Argon2Profile, StretchedOutput)>,
+}
+
+/// An evaluation and the OPAQUE context string that it must verify under.
+pub(super) struct Candidate {
+    pub operator: OperatorIndex,
+    pub evaluation: Evaluation,
+    pub context: Vec<u8>,
+}
+
+/// The result of a search. Nothing but [`Self::Opened`] depends on the password.
+#[expect(clippy::large_enum_variant, reason = "it is returned once and never stored")]
+pub(super) enum SearchResult {
+    /// At least three candidates hold the envelope and have valid MACs.
+    Opened(OpenedEnvelope, Vec<Option<ClientSession>>),
+    Rejected {
+        /// Whether all evaluations are on one polynomial.
+        is_consistent: bool,
+    },
+}
+
+impl Handshake {
+    pub fn start(operation: &Operation, oprf_input: &[u8]) -> Result<Self, ClientError> {
+        let cluster = &operation.cluster;
+        let server_keys = OperatorIndex::ALL
+            .map(|operator| cluster.get_operator(operator).get_current_keys().exchange_key);
+        let rng = &mut PlatformRng(operation.get_platform());
+        let login = ClientLogin::start(oprf_input, &cluster.get_id().0, &server_keys, rng)?;
+        Ok(Self { login, key_epochs: cluster.get_key_epochs(), stretched: Vec::new() })
+    }
+
+    pub fn get_ke1(&self) -> &Ke1 {
+        self.login.get_ke1()
+    }
+
+    /// Checks the evaluated element, and that `cluster` pins the profile and the 3DH key.
+    pub fn prepare(
+        &mut self,
+        cluster: &Cluster,
+        operator: OperatorIndex,
+        evaluation: &Evaluation,
+    ) -> Result<(), &'static str> {
+        const UNKNOWN_KEY: &str = "names a key epoch that is not active in cluster.json";
+        let element = Element(std::array::from_fn(|offset| evaluation.ke2.0[offset]));
+        if element == self.get_ke1().get_blinded_element() {
+            return Err("echoes the blinded element");
+        }
+        validate_element(&element, "evaluation")
+            .map_err(|_| "holds the identity or a non-canonical element")?;
+        (cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
+            .ok_or("names an Argon2 profile that cluster.json does not pin")?;
+        let keys =
+            (cluster.get_operator(operator).get_keys(evaluation.key_epoch, KeyPolicy::Active))
+                .map_err(|_| UNKNOWN_KEY)?;
+        if self.key_epochs[operator.to_offset()] != evaluation.key_epoch {
+            self.login.replace_server_key(operator, &keys.exchange_key).map_err(|_| UNKNOWN_KEY)?;
+            self.key_epochs[operator.to_offset()] = evaluation.key_epoch;
+        }
+        Ok(())
+    }
+
+    /// Tries three of `candidates`, and the other subsets if they would give other outputs.
+    pub(super) async fn search(
+        &mut self,
+        exchange: &mut Exchange<Step>,
+        profile: Argon2Profile,
+        candidates: &[&Candidate],
+    ) -> Result<SearchResult, ClientError> {
+        let answers: Vec<_> = candidates.iter().map(|candidate| candidate.get_answer()).collect();
+        let operators: OperatorSet = answers.iter().map(|answer| answer.operator).collect();
+        let mut subsets: Vec<_> = iter_subsets(operators, THRESHOLD).collect();
+        subsets.sort_by_key(|subset| Some(*subset) != exchange.operation.opening_subset);
+        for (index, subset) in subsets.into_iter().enumerate() {
+            let (members, others): (Vec<Answer<'_>>, Vec<_>) =
+                answers.iter().partition(|answer| subset.contains(answer.operator));
+            let members = [members[0], members[1], members[2]];
+            let Ok(output) = self.login.combine(&members) else { continue };
+            let stretched = self.stretch(exchange, &output, profile).await?;
+            if let Ok(envelope) = self.login.open_envelope(&output, &stretched, &answers) {
+                let sessions = self.finish(&envelope, candidates);
+                if sessions.iter().flatten().count() >= THRESHOLD {
+                    exchange.operation.opening_subset = Some(subset);
+                    // The additional runs that liars cause must not use up the timeout.
+                    if self.stretched.len() > 1 {
+                        exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
+                    }
+                    return Ok(SearchResult::Opened(envelope, sessions));
+                }
+            }
+            if index == 0 && others.into_iter().all(|other| is_on_polynomial(&members, other)) {
+                return Ok(SearchResult::Rejected { is_consistent: true });
+            }
+        }
+        Ok(SearchResult::Rejected { is_consistent: false })
+    }
+
+    /// Completes the handshake of each candidate that holds `envelope` and has a valid MAC.
+    pub(super) fn finish(
+        &self,
+        envelope: &OpenedEnvelope,
+        candidates: &[&Candidate],
+    ) -> Vec<Option<ClientSession>> {
+        let answers = candidates.iter().map(|it| (it.get_answer(), &it.context[..]));
+        let sessions = self.login.finish(envelope, &answers.collect::<Vec<_>>());
+        sessions.into_iter().map(Result::ok).collect()
+    }
+
+    /// Runs Argon2id once per distinct output, however often the login retries.
+    async fn stretch(
+        &mut self,
+        exchange: &mut Exchange<Step>,
+        output: &OprfOutput,
+        profile: Argon2Profile,
+    ) -> Result<StretchedOutput, ClientError> {
+        let known = self.stretched.iter().find(|known| known.1 == profile && known.0 == *output);
+        if let Some((.., stretched)) = known {
+            return Ok(stretched.clone());
+        }
+        let task = exchange.operation.get_platform().stretch(output.clone(), profile);
+        let stretched = exchange.run_concurrently(task).await?;
+        if self.stretched.len() == MAX_STRETCHED_COUNT {
+            self.stretched.remove(0);
+        }
+        self.stretched.push((output.clone(), profile, stretched.clone()));
+        Ok(stretched)
+    }
+}
+
+impl Candidate {
+    fn get_answer(&self) -> Answer<'_> {
+        Answer { operator: self.operator, ke2: &self.evaluation.ke2 }
+    }
+}

@@ -1,0 +1,496 @@
+//! Proof of a password to three operators, for a session or for a write.
+//!
+//! Until three operators' answers open one envelope and their MACs verify, nothing that the client
+//! does depends on the password. No step waits for a particular operator.
+
+mod decision;
+mod handshake;
+mod state;
+
+use splitpass_crypto::{
+    ClientSession, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
+};
+use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{
+    FinishPayload, FinishRequest, OwnerProof, Purpose, Refusal, Request, Response, StartRequest,
+    StartResponse,
+};
+use splitpass_protocol::statement::{Certified, Statement};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, Timestamp};
+
+use self::decision::{Action, KeyChange, Retry, Verdict, select_action};
+pub(super) use self::handshake::Handshake;
+use self::handshake::{Candidate, SearchResult};
+use self::state::{Context, Phase, Rejection, Reply, Stage, State};
+use super::exchange::{Event, Exchange, OperatorReply};
+use super::operation::{Failure, Operation};
+use super::quorum::SignatureCollector;
+use super::{ClientError, DeviceState};
+
+/// What three operators returned for the password.
+pub(super) struct Proof {
+    pub certified: Certified<Statement>,
+    /// The key epochs that the credential is sealed to.
+    pub key_epochs: [u32; OPERATOR_COUNT],
+    pub argon2_profile: u8,
+    /// The lowest of the signers' values, so that two operators cannot prevent refreshes. Not zero.
+    pub refresh_interval: u32,
+    pub wrapped_device_key: WrappedDeviceKey,
+    pub handshake: Handshake,
+    envelope: OpenedEnvelope,
+}
+
+/// The request that a reply belongs to.
+pub(super) enum Step {
+    Start(Context),
+    /// Holds the OPAQUE session key.
+    Finish(SymmetricKey),
+}
+
+/// Performs the actions that [`select_action`] returns, and records their results in `state`.
+struct Login {
+    state: State,
+    exchange: Exchange<Step>,
+    handshake: Handshake,
+    attempt: AttemptId,
+    purpose: Purpose,
+    /// The private halves of [`State::owner_keys`].
+    owner_keys: Vec<OwnerKey>,
+    /// The envelope and its Argon2 profile, once three operators have proved to hold it.
+    opened: Option<(OpenedEnvelope, u8)>,
+    expiry: Option<Timestamp>,
+    payloads: SignatureCollector<Statement, CredentialDetails>,
+    refresh_interval: u32,
+}
+
+/// A key that may admit the login to the reserved part of the guess limit.
+type OwnerKey = (SigningKey, fn(Signature) -> OwnerProof);
+type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
+
+/// Proves the password in `handshake`. The attempt's cleanup continues in the background.
+pub(super) async fn prove_password(
+    operation: &mut Operation,
+    handshake: Handshake,
+    purpose: Purpose,
+    device: Option<&mut DeviceState>,
+) -> Result<Proof, ClientError> {
+    let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref());
+    let result = login.run().await;
+    operation.clone_from(&login.exchange.operation);
+    match (&result, device) {
+        (Ok(proof), Some(device)) => {
+            device.failed_on_partial_answers = false;
+            if let Some(device_key) = proof.unwrap_device_key() {
+                device.set_device_key(Some(device_key));
+            }
+        }
+        (Err(ClientError::InvalidCredentials), Some(device)) => {
+            device.failed_on_partial_answers = !login.state.has_all_answers();
+        }
+        _ => {}
+    }
+    if result.is_ok() {
+        operation.save_clock_correction();
+    }
+    let certified = result.as_ref().ok().map(|proof| proof.certified.clone());
+    operation.client.spawn(login.clean_up(certified));
+    result
+}
+
+impl Proof {
+    pub fn get_export_key(&self) -> SymmetricKey {
+        self.envelope.get_export_key()
+    }
+
+    /// Returns `None` if the credential's author wrapped no key under its export key.
+    pub fn unwrap_device_key(&self) -> Option<SigningKey> {
+        let export_key = self.envelope.get_export_key();
+        splitpass_crypto::unwrap_device_key(&export_key, &self.wrapped_device_key).ok()
+    }
+}
+
+impl Login {
+    fn new(
+        operation: Operation,
+        handshake: Handshake,
+        purpose: Purpose,
+        device: Option<&DeviceState>,
+    ) -> Self {
+        let blinded_element = handshake.get_ke1().get_blinded_element();
+        let mut owner_keys: Vec<OwnerKey> = Vec::new();
+        if let Some(device) = device {
+            if let Some(code) = &device.recovery_code {
+                owner_keys.push((code.derive_key(&operation.account), OwnerProof::Recovery));
+            }
+            for key in [&device.pending_device_key, &device.device_key].into_iter().flatten() {
+                owner_keys.push((key.clone(), OwnerProof::Device));
+            }
+        }
+        let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
+        let context = Context {
+            timestamp: operation.estimate_time(),
+            epochs: operation.epochs,
+            owner_key: public_keys.last().copied(),
+        };
+        let now = operation.get_platform().get_monotonic_time();
+        Self {
+            state: State {
+                owner_keys: public_keys,
+                requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
+                ..State::new(operation.get_operators(), context, now)
+            },
+            handshake,
+            attempt: AttemptId::derive(
+                operation.cluster.get_id(),
+                &operation.account,
+                &blinded_element,
+            ),
+            purpose,
+            owner_keys,
+            opened: None,
+            expiry: None,
+            payloads: SignatureCollector::default(),
+            refresh_interval: u32::MAX,
+            exchange: Exchange::new(operation),
+        }
+    }
+
+    async fn run(&mut self) -> Result<Proof, ClientError> {
+        // With fewer than three operators to contact, a start would only use up the guess limit.
+        self.exchange.check_permanent_failures()?;
+        self.send_start(self.state.contacted, false);
+        loop {
+            if let Some(reply) = self.exchange.pop_reply() {
+                self.handle_replies(reply);
+            }
+            if let Some(proof) = self.take_proof() {
+                return Ok(proof);
+            }
+            self.update_state();
+            match select_action(&self.state, self.exchange.get_time()) {
+                Action::Claim(operators) => {
+                    for operator in operators.iter() {
+                        self.state.get_operator_mut(operator).set_stage(Stage::Claimed);
+                    }
+                    self.send_start(operators, true);
+                }
+                Action::ProcessEvaluations => self.process_evaluations().await?,
+                Action::Repeat(operators) => self.send_start(operators, false),
+                Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
+                Action::Retry(retry) => self.retry(retry),
+                Action::Wait(time) => match self.exchange.wait_for_event_until(time).await {
+                    Some(Event::Reply(reply)) => self.handle_replies(reply),
+                    Some(Event::Stall) => self.state.phase = Phase::Stalled,
+                    Some(Event::Retry) => self.state.phase = Phase::RetryDue,
+                    Some(Event::Deadline) => self.state.phase = Phase::Expired,
+                    None => {}
+                },
+                Action::Fail(verdict) => return Err(self.build_error(verdict)),
+            }
+        }
+    }
+
+    /// Copies into `state` what the exchange and the clock determine.
+    fn update_state(&mut self) {
+        for operator in self.state.contacted.iter() {
+            self.state.get_operator_mut(operator).request = self.exchange.get_status(operator);
+        }
+        let operation = &self.exchange.operation;
+        let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
+        self.state.is_timestamp_fresh =
+            operation.estimate_time().abs_diff(self.state.context.timestamp) <= max_age;
+    }
+
+    fn back_off(
+        &mut self,
+        release: OperatorSet,
+        key_change: Option<KeyChange>,
+    ) -> Result<(), ClientError> {
+        self.exchange.check_permanent_failures()?;
+        self.state.phase = Phase::Waiting;
+        match key_change {
+            Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
+            Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
+            None => {}
+        }
+        let (account, attempt) = (self.exchange.operation.account, self.attempt);
+        for operator in release.iter() {
+            let state = self.state.get_operator_mut(operator);
+            (state.offer, state.may_hold_capacity) = (None, false);
+            self.exchange.notify(operator, &Request::Release { account, attempt });
+        }
+        Ok(())
+    }
+
+    fn retry(&mut self, retry: Retry) {
+        self.state.phase = Phase::Waiting;
+        let (now, operation) = (self.exchange.get_time(), &mut self.exchange.operation);
+        operation.sync |= retry.needs_sync;
+        operation.select_epochs(retry.is_epoch_refused);
+        let (epochs, owner_key) = (operation.epochs, self.state.owner_keys.last().copied());
+        let context = Context { epochs, owner_key, ..self.state.context };
+        let mut operators = retry.operators;
+        if retry.needs_timestamp || context != self.state.context {
+            let timestamp = operation.estimate_time();
+            self.state.replace_context(Context { timestamp, ..context }, now);
+            operators = self.state.contacted;
+        }
+        for operator in operators.iter() {
+            let offer = &mut self.state.get_operator_mut(operator).offer;
+            offer.take_if(|offer| matches!(offer.stage, Stage::Claimed | Stage::Finished));
+        }
+        self.send_start(operators, false);
+    }
+
+    fn build_error(&self, verdict: Verdict) -> ClientError {
+        match verdict {
+            Verdict::InvalidCredentials => ClientError::InvalidCredentials,
+            Verdict::Throttled { retry_after_s } => ClientError::Throttled { retry_after_s },
+            Verdict::Unavailable => self.exchange.build_unavailable_error(),
+        }
+    }
+
+    fn send_start(&mut self, operators: OperatorSet, claim_reservation: bool) {
+        if operators.is_empty() {
+            return;
+        }
+        let context @ Context { timestamp, epochs, owner_key } = self.state.context;
+        let mut owner_keys = self.owner_keys.iter();
+        let owner_key = owner_keys.find(|(key, _)| Some(key.get_public_key()) == owner_key);
+        let owner_proof = owner_key.map(|(key, build_proof)| {
+            build_proof(key.sign(&build_owner_proof_input(&self.attempt, timestamp)))
+        });
+        let request = encode(&Request::Start(StartRequest {
+            account: self.exchange.operation.account,
+            ke1: *self.handshake.get_ke1(),
+            timestamp,
+            purpose: self.purpose.clone(),
+            epochs,
+            sync: self.exchange.operation.sync && !claim_reservation,
+            claim_reservation,
+            owner_proof,
+        }));
+        for operator in operators.iter() {
+            self.exchange.send(operator, request.clone(), Step::Start(context));
+        }
+    }
+
+    /// Handles `first` and every other reply that has arrived.
+    fn handle_replies(&mut self, first: OperatorReply<Step>) {
+        let mut next = Some(first);
+        while let Some(OperatorReply { operator, tag, result }) = next {
+            let is_outdated = matches!(tag, Step::Start(context) if context != self.state.context);
+            let outcome = match (tag, result) {
+                (Step::Start(context), Ok(Response::Start(response))) => {
+                    let result = self.handle_start_response(operator, context, *response);
+                    result.map(|()| Some(Reply::Accepted))
+                }
+                (Step::Finish(session_key), Ok(Response::Finish(ciphertext))) => {
+                    let result = self.handle_finish_response(operator, &session_key, &ciphertext);
+                    result.map(|()| Some(Reply::Accepted))
+                }
+                (_, Ok(_)) => Err("does not answer the request"),
+                (_, Err(failure)) => Ok(self.handle_failure(operator, &failure, is_outdated)),
+            };
+            let reply = outcome.unwrap_or_else(|reason| {
+                self.exchange.reject_reply(operator, reason);
+                Some(Reply::Unusable)
+            });
+            // A reply under an earlier context replaces none, but shows that the operator is there.
+            let latest = &mut self.state.get_operator_mut(operator).reply;
+            *latest = if is_outdated { latest.or(reply) } else { reply.or(*latest) };
+            next = self.exchange.pop_reply();
+        }
+    }
+
+    /// Returns `None` if `failure` is not the operator's reply.
+    fn handle_failure(
+        &mut self,
+        operator: OperatorIndex,
+        failure: &Failure,
+        is_outdated: bool,
+    ) -> Option<Reply> {
+        let state = self.state.get_operator_mut(operator);
+        state.offer.take_if(|offer| matches!(offer.stage, Stage::Reserved | Stage::Claimed));
+        Some(match failure {
+            Failure::Channel(_) => {
+                state.may_hold_capacity |= !failure.is_not_sent();
+                return None;
+            }
+            &Failure::Refused(Refusal::Throttled { retry_after_s, version_tag }) => {
+                // Without an owner proof, the refusal does not depend on the version.
+                if !is_outdated && self.state.context.owner_key.is_some() {
+                    self.state.record_version_tag(operator, version_tag);
+                }
+                Reply::Throttled { retry_after_s }
+            }
+            Failure::Refused(Refusal::Busy) => Reply::Busy,
+            Failure::Refused(Refusal::ClockSkew) => Reply::ClockSkew,
+            Failure::Refused(Refusal::StaleEpochs(_)) => Reply::StaleEpochs,
+            // The operator serves the account, and a new start gets a new handshake.
+            Failure::Refused(Refusal::UnknownHandshake | Refusal::ResetPending)
+            | Failure::Unusable(_) => Reply::Unusable,
+            failure if failure.is_overload() => Reply::Overloaded,
+            _ => Reply::Refused,
+        })
+    }
+
+    fn handle_start_response(
+        &mut self,
+        operator: OperatorIndex,
+        context: Context,
+        StartResponse { version_tag, epochs, evaluation }: StartResponse,
+    ) -> Result<(), &'static str> {
+        self.state.get_operator_mut(operator).may_hold_capacity = true;
+        if context.epochs.is_none() {
+            self.exchange.operation.record_epochs(operator, epochs);
+        }
+        if context != self.state.context {
+            return Ok(());
+        }
+        self.state.record_version_tag(operator, version_tag);
+        let operation = &self.exchange.operation;
+        if let Some(evaluation) = &evaluation {
+            self.handshake.prepare(&operation.cluster, operator, evaluation)?;
+        }
+        let candidate = evaluation.map(|evaluation| {
+            let (account, timestamp) = (&operation.account, context.timestamp);
+            let context =
+                build_opaque_context(account, &self.purpose, timestamp, &epochs, operator);
+            Candidate { operator, evaluation, context }
+        });
+        self.state.record_answer(operator, (version_tag, epochs), candidate);
+        Ok(())
+    }
+
+    fn handle_finish_response(
+        &mut self,
+        operator: OperatorIndex,
+        session_key: &SymmetricKey,
+        ciphertext: &[u8],
+    ) -> Result<(), &'static str> {
+        let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
+        self.state.get_operator_mut(operator).may_hold_capacity = false;
+        self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
+        let details = (payload.wrapped_device_key, payload.key_epochs);
+        self.payloads.insert(operator, payload.statement, details, payload.signature)
+    }
+
+    fn take_proof(&mut self) -> Option<Proof> {
+        let (certified, (wrapped_device_key, key_epochs)) =
+            self.payloads.find_quorum(&mut self.exchange)?;
+        let (envelope, argon2_profile) = self.opened.clone()?;
+        let refresh_interval = self.refresh_interval;
+        Some(Proof {
+            certified,
+            key_epochs,
+            argon2_profile,
+            refresh_interval,
+            wrapped_device_key,
+            handshake: self.handshake.clone(),
+            envelope,
+        })
+    }
+
+    /// Finishes late evaluations of the opened envelope, and searches among the others.
+    async fn process_evaluations(&mut self) -> Result<(), ClientError> {
+        self.finish_late_evaluations();
+        let Some((members, (version_tag, _), profile_index)) = self.state.find_search_members()
+        else {
+            return Ok(());
+        };
+        let settings = self.exchange.operation.cluster.get_settings();
+        let profile = settings.argon2_profiles[usize::from(profile_index)];
+        let (candidates, start_time) =
+            (self.state.list_candidates(members), self.exchange.get_time());
+        match self.handshake.search(&mut self.exchange, profile, &candidates).await? {
+            SearchResult::Opened(envelope, sessions) => {
+                self.opened = Some((envelope, profile_index));
+                (self.state.is_opened, self.state.rejection) = (true, None);
+                self.send_finish(members, sessions);
+            }
+            SearchResult::Rejected { is_consistent } => {
+                self.state.rejection = Some(Rejection {
+                    context: self.state.context,
+                    version_tag,
+                    members,
+                    is_consistent,
+                    first_start_time: self
+                        .state
+                        .rejection
+                        .map_or(start_time, |it| it.first_start_time),
+                    end_time: self.exchange.get_time(),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_late_evaluations(&mut self) {
+        self.state.has_new_evaluation = false;
+        let operators = self.state.list_evaluated();
+        if let Some((envelope, _)) = &self.opened
+            && !operators.is_empty()
+        {
+            let sessions = self.handshake.finish(envelope, &self.state.list_candidates(operators));
+            self.send_finish(operators, sessions);
+        }
+    }
+
+    /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
+    fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
+        if matches!(self.purpose, Purpose::Write(_)) {
+            self.expiry = Some(self.exchange.operation.select_expiry(self.expiry));
+        }
+        for (operator, session) in operators.iter().zip(sessions) {
+            if let Some(ClientSession { ke3, session_key }) = session
+                && let Some(Stage::Evaluated(candidate)) =
+                    self.state.get_operator_mut(operator).set_stage(Stage::Finished)
+            {
+                let request = Request::Finish(FinishRequest {
+                    account: self.exchange.operation.account,
+                    handshake: candidate.evaluation.handshake,
+                    ke3,
+                    expiry: self.expiry,
+                });
+                self.exchange.send(operator, encode(&request), Step::Finish(session_key));
+            }
+        }
+    }
+
+    /// Frees what the login holds at each operator: by `KE3`, by `certified`, or by a release.
+    ///
+    /// An operator that stays silent drops an abandoned start or asks its peers for signatures.
+    async fn clean_up(mut self, certified: Option<Certified<Statement>>) {
+        self.exchange.begin_linger();
+        let (account, attempt) = (self.exchange.operation.account, self.attempt);
+        let request = certified.map_or(Request::Release { account, attempt }, Request::Confirm);
+        loop {
+            let state = &self.state;
+            if state.has_new_evaluation && !state.is_opened && state.rejection.is_none() {
+                // The login timed out. Without a `KE3`, a correct password would count as a guess.
+                self.process_evaluations().await.ok();
+                self.exchange.begin_linger();
+            } else if state.has_new_evaluation {
+                self.finish_late_evaluations();
+            }
+            let mut holders = self.state.list_operators(|it| it.may_hold_capacity);
+            if matches!(request, Request::Release { .. }) {
+                holders = holders - self.state.list_evaluated();
+            }
+            for operator in (holders - self.exchange.list_outstanding()).iter() {
+                self.state.get_operator_mut(operator).may_hold_capacity = false;
+                self.exchange.notify(operator, &request);
+            }
+            if matches!(request, Request::Confirm(_)) {
+                // A silent operator must not keep the connections to the others open.
+                let outstanding = self.exchange.list_outstanding();
+                self.exchange.operation.retain_channels(outstanding);
+            }
+            let Some(reply) = self.exchange.wait_for_reply().await else { return };
+            self.handle_replies(reply);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! What a login knows about each operator, and how replies change it.
+//!
+//! Only [`State::is_opened`] depends on the password.
+
+use std::time::Duration;
+
+use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+
+use super::handshake::Candidate;
+use crate::exchange::RequestStatus;
+
+/// The input of [`super::decision::select_action`]. All times are monotonic.
+pub(super) struct State {
+    /// The operators that the client may contact.
+    pub contacted: OperatorSet,
+    pub operators: [OperatorState; OPERATOR_COUNT],
+    pub phase: Phase,
+    pub context: Context,
+    /// When the login began, and when `context` did.
+    pub start_time: Duration,
+    pub context_time: Duration,
+    /// Whether the timestamp of `context` is close to the operators' time.
+    pub is_timestamp_fresh: bool,
+    /// The next context uses the last. The others are tried if the login is throttled.
+    pub owner_keys: Vec<PublicSigningKey>,
+    /// Whether a rejection waits for silent operators until the timeout.
+    pub requires_all_answers: bool,
+    /// Whether an evaluation has arrived since the last search.
+    pub has_new_evaluation: bool,
+    /// Whether operators have reported different version tags under one context.
+    pub has_disagreement: bool,
+    pub rejection: Option<Rejection>,
+    /// Whether three operators have proved to hold an envelope that the password opens.
+    pub is_opened: bool,
+}
+
+/// The timer event that the login has not acted on yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Waiting,
+    Stalled,
+    RetryDue,
+    Expired,
+}
+
+/// The part of a start request that answers must share to be combined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Context {
+    pub timestamp: Timestamp,
+    pub epochs: Option<Epochs>,
+    /// The key that signs the owner proof.
+    pub owner_key: Option<PublicSigningKey>,
+}
+
+#[derive(Default)]
+pub(super) struct OperatorState {
+    pub request: RequestStatus,
+    /// The latest reply. It stays while the request is repeated.
+    pub reply: Option<Reply>,
+    /// The latest version tag and its context. It outlasts the release of a reservation.
+    pub version_tag: Option<(Context, Digest)>,
+    /// The latest answer under the current context.
+    pub offer: Option<Offer>,
+    /// Whether the operator may hold an attempt or a reservation that no `KE3` has removed.
+    pub may_hold_capacity: bool,
+}
+
+/// What a reply means for the login's next action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reply {
+    /// A reservation, an evaluation or a signature.
+    Accepted,
+    /// The guess limit is full.
+    Throttled {
+        retry_after_s: u32,
+    },
+    /// The guess limit is full, but logins in progress may free a part.
+    Busy,
+    /// The operator sheds this timestamp or limits this source.
+    Overloaded,
+    ClockSkew,
+    StaleEpochs,
+    /// It may become usable with a newer `cluster.json`, or after a sync.
+    Unusable,
+    /// Any other refusal: the operator does not serve the login now.
+    Refused,
+}
+
+pub(super) struct Offer {
+    pub group: Group,
+    pub stage: Stage,
+}
+
+/// The version tag and the epochs, which are equal for answers that combine.
+pub(super) type Group = (Digest, Epochs);
+
+pub(super) enum Stage {
+    Reserved,
+    Claimed,
+    Evaluated(Box<Candidate>),
+    Finished,
+}
+
+/// The latest search, in which the password opened nothing.
+#[derive(Clone, Copy)]
+pub(super) struct Rejection {
+    pub context: Context,
+    pub version_tag: Digest,
+    pub members: OperatorSet,
+    /// Whether the members' evaluations are on one polynomial.
+    pub is_consistent: bool,
+    /// When the login's first such search began, and when this one ended.
+    pub first_start_time: Duration,
+    pub end_time: Duration,
+}
+
+impl State {
+    pub fn new(contacted: OperatorSet, context: Context, now: Duration) -> Self {
+        Self {
+            contacted,
+            operators: Default::default(),
+            phase: Phase::Waiting,
+            context,
+            start_time: now,
+            context_time: now,
+            is_timestamp_fresh: true,
+            owner_keys: Vec::new(),
+            requires_all_answers: false,
+            has_new_evaluation: false,
+            has_disagreement: false,
+            rejection: None,
+            is_opened: false,
+        }
+    }
+
+    pub fn get_operator(&self, operator: OperatorIndex) -> &OperatorState {
+        &self.operators[operator.to_offset()]
+    }
+
+    pub fn get_operator_mut(&mut self, operator: OperatorIndex) -> &mut OperatorState {
+        &mut self.operators[operator.to_offset()]
+    }
+
+    pub fn list_operators(&self, predicate: impl Fn(&OperatorState) -> bool) -> OperatorSet {
+        self.contacted.iter().filter(|operator| predicate(self.get_operator(*operator))).collect()
+    }
+
+    pub fn list_offers(&self, predicate: impl Fn(&Offer) -> bool) -> OperatorSet {
+        self.list_operators(|operator| operator.offer.as_ref().is_some_and(&predicate))
+    }
+
+    /// Returns the operators whose evaluations no `KE3` has answered.
+    pub fn list_evaluated(&self) -> OperatorSet {
+        self.list_operators(|operator| operator.get_evaluation().is_some())
+    }
+
+    pub fn list_candidates(&self, operators: OperatorSet) -> Vec<&Candidate> {
+        operators.iter().filter_map(|it| Some(self.get_operator(it).get_evaluation()?.1)).collect()
+    }
+
+    /// Returns three or more operators whose evaluations combine, their group and their profile.
+    pub fn find_search_members(&self) -> Option<(OperatorSet, Group, u8)> {
+        let get_key = |operator: &OperatorState| {
+            let (group, candidate) = operator.get_evaluation()?;
+            Some((group, candidate.evaluation.argon2_profile))
+        };
+        self.operators.iter().filter_map(get_key).find_map(|key @ (group, profile_index)| {
+            let members = self.list_operators(|other| get_key(other) == Some(key));
+            (members.count() >= THRESHOLD).then_some((members, group, profile_index))
+        })
+    }
+
+    /// Returns whether no further operator could have joined the rejected search.
+    pub fn has_all_answers(&self) -> bool {
+        self.rejection.is_some_and(|rejection| rejection.members == self.contacted)
+    }
+
+    /// Records an answer under the current context: a reservation if `candidate` is `None`.
+    pub fn record_answer(
+        &mut self,
+        operator: OperatorIndex,
+        group: Group,
+        candidate: Option<Candidate>,
+    ) {
+        self.has_new_evaluation |= candidate.is_some();
+        let offer = &mut self.get_operator_mut(operator).offer;
+        let stage = match candidate {
+            Some(candidate) => Stage::Evaluated(Box::new(candidate)),
+            // A duplicate is not claimed again: the operator could otherwise cause an endless loop.
+            None if offer.as_ref().is_some_and(|offer| offer.group == group) => return,
+            None => Stage::Reserved,
+        };
+        *offer = Some(Offer { group, stage });
+    }
+
+    /// Records a version tag under the current context.
+    pub fn record_version_tag(&mut self, operator: OperatorIndex, version_tag: Digest) {
+        let context = self.context;
+        self.has_disagreement |=
+            self.operators.iter().any(|it| it.has_other_tag(context, version_tag));
+        self.get_operator_mut(operator).version_tag = Some((context, version_tag));
+    }
+
+    /// Discards the answers, which do not combine with those under `context`.
+    pub fn replace_context(&mut self, context: Context, now: Duration) {
+        (self.context, self.context_time) = (context, now);
+        self.operators.iter_mut().for_each(|operator| operator.offer = None);
+    }
+}
+
+impl OperatorState {
+    /// Returns the reply, unless the latest request is pending or could not be delivered.
+    pub fn get_current_reply(&self) -> Option<Reply> {
+        self.reply.filter(|_| self.request == RequestStatus::Idle)
+    }
+
+    /// Returns whether the operator has reported a tag other than `version_tag` under `context`.
+    pub fn has_other_tag(&self, context: Context, version_tag: Digest) -> bool {
+        self.version_tag
+            .is_some_and(|(own_context, tag)| own_context == context && tag != version_tag)
+    }
+
+    /// Returns the previous stage.
+    pub fn set_stage(&mut self, stage: Stage) -> Option<Stage> {
+        Some(std::mem::replace(&mut self.offer.as_mut()?.stage, stage))
+    }
+
+    fn get_evaluation(&self) -> Option<(Group, &Candidate)> {
+        match &self.offer {
+            Some(Offer { group, stage: Stage::Evaluated(candidate) }) => Some((*group, candidate)),
+            _ => None,
+        }
+    }
+}

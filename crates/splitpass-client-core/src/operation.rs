@@ -1,0 +1,295 @@
+//! The state of one operation that outlasts its phases: channels, deadline and operators' reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_crypto::Digest;
+use splitpass_protocol::EpochSelector;
+use splitpass_protocol::cluster::{AcceptedEpochs, Cluster, NodeAddress};
+use splitpass_protocol::encoding::{DecodeError, decode};
+use splitpass_protocol::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+
+use super::documents::ClusterView;
+use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
+
+/// How far ahead a client proposes an authorization's expiry. The remainder of
+/// [`MAX_AUTHORIZATION_LIFETIME`] tolerates operators whose clocks are behind.
+const AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(3);
+/// An expiry that is closer than this is replaced before a retry.
+const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
+/// One each for the first search, its repetition after a concurrent refresh, and the second login of
+/// a write. Without a limit, repeated aborts or key rotations could prolong a write forever.
+const MAX_EXTENSION_COUNT: usize = 3;
+
+/// Why a request has no usable [`Response`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Channel(#[from] ChannelError),
+    #[error("the reply is undecodable: {0}")]
+    Undecodable(#[from] DecodeError),
+    #[error("the reply {0}")]
+    Unusable(&'static str),
+}
+
+/// One registration, login, change, reset, deletion or revocation check.
+#[derive(Clone)]
+pub(super) struct Operation {
+    pub client: Client,
+    pub cluster: Arc<Cluster>,
+    pub account: AccountId,
+    /// On the monotonic clock.
+    pub deadline: Duration,
+    /// The ownership epochs to request, or `None` while the operators have recorded equal ones.
+    pub epochs: Option<Epochs>,
+    /// Whether requests ask operators to pull the account from their peers first.
+    pub sync: bool,
+    /// The three operators whose answers last opened the envelope. A write that logs in again tries
+    /// them first, because each other subset costs an Argon2id run.
+    pub opening_subset: Option<OperatorSet>,
+    /// How often [`Self::extend_deadline`] has moved `deadline`.
+    extension_count: usize,
+    id: u32,
+    epoch_selector: EpochSelector,
+    /// The source of `cluster`, and of the routes to the operators.
+    view: Arc<ClusterView>,
+    is_clock_refused: bool,
+    channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
+    reports: [Report; OPERATOR_COUNT],
+}
+
+/// What one operator last said about itself.
+#[derive(Clone, Copy, Default)]
+struct Report {
+    /// Its time minus the client's monotonic time, in milliseconds.
+    clock_offset: Option<i64>,
+    cluster_digest: Option<Digest>,
+    accepted_epochs: Option<AcceptedEpochs>,
+}
+
+impl Operation {
+    pub fn new(client: &Client, account: AccountId) -> Self {
+        let (platform, view) = (&client.shared.platform, client.shared.get_view());
+        Self {
+            client: client.clone(),
+            cluster: Arc::clone(&view.cluster),
+            view,
+            account,
+            deadline: platform.get_monotonic_time().saturating_add(client.config.timeout),
+            epochs: None,
+            sync: false,
+            opening_subset: None,
+            extension_count: 0,
+            id: u32::from_le_bytes(platform.generate_bytes()),
+            epoch_selector: EpochSelector::default(),
+            is_clock_refused: false,
+            channels: Default::default(),
+            reports: Default::default(),
+        }
+    }
+
+    pub fn get_platform(&self) -> &dyn Platform {
+        &*self.client.shared.platform
+    }
+
+    /// Postpones the deadline so that `remaining` is left, at most [`MAX_EXTENSION_COUNT`] times.
+    pub fn extend_deadline(&mut self, remaining: Duration) {
+        let deadline = self.get_platform().get_monotonic_time() + remaining;
+        if deadline > self.deadline && self.extension_count < MAX_EXTENSION_COUNT {
+            self.deadline = deadline;
+            self.extension_count += 1;
+        }
+    }
+
+    /// Returns the operators that the client may contact.
+    pub fn get_operators(&self) -> OperatorSet {
+        self.client.config.operators.iter().copied().collect()
+    }
+
+    /// Returns whether three operators remain without `excluded`.
+    pub fn has_quorum_without(&self, excluded: OperatorSet) -> bool {
+        (self.get_operators() - excluded).count() >= THRESHOLD
+    }
+
+    /// Sends `request` to the node that owns the account at `operator`.
+    pub fn send(
+        &mut self,
+        operator: OperatorIndex,
+        request: Vec<u8>,
+    ) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
+        let channel = (self.channels[operator.to_offset()].take())
+            .unwrap_or_else(|| self.open_channel(operator, self.get_owner(operator)).into());
+        self.channels[operator.to_offset()].insert(channel).send(request)
+    }
+
+    pub fn open_channel(&self, operator: OperatorIndex, node: &NodeAddress) -> Box<dyn Channel> {
+        self.get_platform().open_channel(self.get_route(operator), operator, node, self.id)
+    }
+
+    /// Returns a node of `operator` that does not own the account. Successive values of `index`
+    /// give all such nodes, starting at a random one.
+    pub fn select_other_node(&self, operator: OperatorIndex, index: usize) -> Option<&NodeAddress> {
+        let owner = self.get_owner(operator).id;
+        let nodes = self.get_route(operator).get_operator(operator).iter_nodes();
+        let index = (self.id as usize).wrapping_add(index).checked_rem(nodes.len() - 1)?;
+        nodes.filter(|node| node.id != owner).nth(index)
+    }
+
+    /// Returns the operators that have not replied in this operation.
+    pub fn list_silent_operators(&self) -> OperatorSet {
+        let is_silent = |it: &OperatorIndex| self.reports[it.to_offset()].cluster_digest.is_none();
+        self.get_operators().iter().filter(is_silent).collect()
+    }
+
+    /// Drops the channels to all but `operators`. Requests that were sent on them continue.
+    pub fn retain_channels(&mut self, operators: OperatorSet) {
+        for operator in OperatorIndex::ALL.into_iter().filter(|it| !operators.contains(*it)) {
+            self.channels[operator.to_offset()] = None;
+        }
+    }
+
+    /// Decodes a reply and records the time, the epochs and the `cluster.json` in it.
+    pub fn read_reply(
+        &mut self,
+        operator: OperatorIndex,
+        bytes: &[u8],
+    ) -> Result<Response, Failure> {
+        let reply: Reply = decode(bytes)?;
+        let clock_offset = to_milliseconds(reply.time).saturating_sub(self.get_monotonic_ms());
+        let report = &mut self.reports[operator.to_offset()];
+        report.clock_offset = Some(clock_offset);
+        report.cluster_digest = Some(reply.cluster_digest);
+        report.accepted_epochs = Some(reply.accepted_epochs);
+        let shared = &self.client.shared;
+        shared.record_digest(operator, reply.cluster_digest);
+        match &reply.result {
+            Err(Refusal::StaleEpochs(recorded)) => self.record_epochs(operator, *recorded),
+            Err(Refusal::ClockSkew) => self.is_clock_refused = true,
+            Ok(Response::Cluster(document)) => {
+                shared.record_document(operator, reply.cluster_digest, document);
+            }
+            _ => {}
+        }
+        Ok(reply.result?)
+    }
+
+    /// Returns the signing keys that `operator` accepted at its last reply.
+    pub fn get_accepted_epochs(&self, operator: OperatorIndex) -> Option<AcceptedEpochs> {
+        self.reports[operator.to_offset()].accepted_epochs
+    }
+
+    /// Records the epochs in the answer to a request that named none.
+    pub fn record_epochs(&mut self, operator: OperatorIndex, recorded: Epochs) {
+        self.epoch_selector.add_report(operator, recorded);
+    }
+
+    /// Selects the epochs for a retry, if the reports differ or a requested value was refused.
+    pub fn select_epochs(&mut self, is_refused: bool) {
+        if self.epochs.is_none() || is_refused {
+            let selector = &mut self.epoch_selector;
+            self.epochs = selector.has_disagreement().then(|| selector.select_next(None)).flatten();
+        }
+    }
+
+    /// Returns the third-latest of the operators' times: the median of five, and never later than an
+    /// honest operator's. Before three have replied, returns the corrected wall clock.
+    pub fn estimate_time(&self) -> Timestamp {
+        let mut offsets = self.reports.map(|report| report.clock_offset);
+        offsets.sort_unstable();
+        let time = match offsets[OPERATOR_COUNT - THRESHOLD] {
+            Some(offset) => self.get_monotonic_ms().saturating_add(offset),
+            None => to_milliseconds(self.get_platform().get_wall_time())
+                .saturating_add(self.client.shared.get_clock_correction()),
+        };
+        Timestamp(time.try_into().unwrap_or(0))
+    }
+
+    /// Returns `previous` if operators would still accept it, and otherwise a new expiry.
+    pub fn select_expiry(&self, previous: Option<Timestamp>) -> Timestamp {
+        let now = self.estimate_time();
+        let usable = now + MIN_REMAINING_LIFETIME..now + MAX_AUTHORIZATION_LIFETIME;
+        previous.filter(|expiry| usable.contains(expiry)).unwrap_or(now + AUTHORIZATION_LIFETIME)
+    }
+
+    /// Spares later operations the retry that a wrong wall clock cost this one, which succeeded.
+    pub fn save_clock_correction(&self) {
+        if self.is_clock_refused {
+            let wall_time = to_milliseconds(self.get_platform().get_wall_time());
+            let correction = to_milliseconds(self.estimate_time()).saturating_sub(wall_time);
+            self.client.shared.set_clock_correction(correction);
+        }
+    }
+
+    /// Returns the operators for which [`Self::has_cluster_update`] holds.
+    pub fn list_updated_operators(&self) -> OperatorSet {
+        OperatorSet::from_fn(|operator| self.has_cluster_update(operator))
+    }
+
+    /// Returns whether `operator` has reported a `cluster.json` that the client has not fetched.
+    pub fn has_cluster_update(&self, operator: OperatorIndex) -> bool {
+        self.reports[operator.to_offset()]
+            .cluster_digest
+            .is_some_and(|digest| !self.client.shared.has_document(operator, &digest))
+    }
+
+    /// Returns whether the client has a `cluster.json` or a route that this operation does not use yet.
+    pub fn has_newer_cluster(&self) -> bool {
+        !Arc::ptr_eq(&self.client.shared.get_view(), &self.view)
+    }
+
+    /// Switches to the client's latest `cluster.json`, and routes further requests by it.
+    pub fn adopt_cluster(&mut self) {
+        if self.has_newer_cluster() {
+            self.view = self.client.shared.get_view();
+            self.cluster = Arc::clone(&self.view.cluster);
+            self.channels = Default::default();
+        }
+    }
+
+    fn get_route(&self, operator: OperatorIndex) -> &Arc<Cluster> {
+        &self.view.routes[operator.to_offset()]
+    }
+
+    fn get_owner(&self, operator: OperatorIndex) -> &NodeAddress {
+        self.get_route(operator).get_owner(operator, self.cluster.get_partition(&self.account))
+    }
+
+    fn get_monotonic_ms(&self) -> i64 {
+        self.get_platform().get_monotonic_time().as_millis().try_into().unwrap_or(i64::MAX)
+    }
+}
+
+impl Failure {
+    /// Returns the format version that one side does not read.
+    pub fn get_unknown_version(&self) -> Option<u8> {
+        match self {
+            Self::Refused(Refusal::UnknownFormatVersion(version))
+            | Self::Undecodable(DecodeError::UnknownVersion(version)) => Some(*version),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the same request would fail again.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::InvalidRequest(_)))
+            || self.get_unknown_version().is_some()
+    }
+
+    /// Returns whether the operator is shedding load.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::Overloaded | Refusal::RateLimited(_)))
+    }
+
+    /// Returns whether the operator certainly did not receive the request.
+    pub fn is_not_sent(&self) -> bool {
+        matches!(self, Self::Channel(ChannelError::NotSent(_) | ChannelError::Shed))
+    }
+}
+
+fn to_milliseconds(time: Timestamp) -> i64 {
+    time.0.try_into().unwrap_or(i64::MAX)
+}

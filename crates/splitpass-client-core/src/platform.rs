@@ -1,0 +1,138 @@
+//! The time, randomness, tasks and network that a client's driver provides.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_core::{TryCryptoRng, TryRng};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+pub(super) use target::Task;
+pub use target::{PlatformFuture, ThreadSafe};
+
+use super::Storage;
+
+#[cfg(not(target_arch = "wasm32"))]
+mod target {
+    /// A boxed future, which is `Send` except on wasm32.
+    pub type PlatformFuture<T> = futures::future::BoxFuture<'static, T>;
+    /// `Send + Sync`, except on wasm32.
+    pub trait ThreadSafe: Send + Sync {}
+    impl<T: Send + Sync> ThreadSafe for T {}
+    /// A future that can be boxed as a [`PlatformFuture`].
+    pub trait Task: Future<Output = ()> + Send + 'static {}
+    impl<T: Future<Output = ()> + Send + 'static> Task for T {}
+}
+
+#[cfg(target_arch = "wasm32")]
+mod target {
+    /// A boxed future, which is `Send` except on wasm32.
+    pub type PlatformFuture<T> = futures::future::LocalBoxFuture<'static, T>;
+    /// `Send + Sync`, except on wasm32.
+    pub trait ThreadSafe {}
+    impl<T> ThreadSafe for T {}
+    /// A future that can be boxed as a [`PlatformFuture`].
+    pub trait Task: Future<Output = ()> + 'static {}
+    impl<T: Future<Output = ()> + 'static> Task for T {}
+}
+
+/// Everything nondeterministic or slow that a [`super::Client`] uses.
+pub trait Platform: ThreadSafe + 'static {
+    /// Returns the time since an arbitrary start. It never steps.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Returns the wall clock, which may be wrong.
+    fn get_wall_time(&self) -> Timestamp;
+
+    /// Fills `bytes` from a cryptographically secure generator.
+    fn fill_random(&self, bytes: &mut [u8]);
+
+    /// Completes after `duration` on the monotonic clock.
+    fn sleep(&self, duration: Duration) -> PlatformFuture<()>;
+
+    /// Runs `task` in the background. Every task ends by itself within a bounded time.
+    fn spawn(&self, task: PlatformFuture<()>);
+
+    /// Runs [`splitpass_crypto::stretch`] without blocking other tasks for long.
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>>;
+
+    /// Returns the channel that one operation uses for its requests to `node` of `operator`.
+    ///
+    /// The channel must authenticate the node under that operator's TLS roots in `cluster`.
+    /// `operation_id` is random and equal for all channels of one operation: overloaded nodes hash
+    /// it to shed the same connections.
+    fn open_channel(
+        &self,
+        cluster: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        operation_id: u32,
+    ) -> Box<dyn Channel>;
+
+    /// Returns the storage for backups of new recovery codes, if the platform has one.
+    fn create_storage(&self) -> Option<Arc<dyn Storage>> {
+        None
+    }
+}
+
+/// One operation's connection to one node.
+pub trait Channel: ThreadSafe + 'static {
+    /// Posts `request` to [`splitpass_protocol::message::REQUEST_PATH`] and returns the body of the response,
+    /// whatever its status, up to [`splitpass_protocol::message::MAX_REPLY_BYTES`].
+    ///
+    /// The future may never complete. Dropping it abandons the request. It may outlive the channel.
+    /// A request may begin while an earlier one is outstanding, and must not wait for it.
+    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>>;
+}
+
+/// A request was not answered.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChannelError {
+    /// No byte of the request left the client. When in doubt, use [`Self::Interrupted`].
+    #[error("{0}")]
+    NotSent(String),
+    /// As [`Self::NotSent`], because the node reset the TLS handshake: it is persistently overloaded
+    /// or limits this address. Once three operators do so, a retry would only add to their load.
+    /// The client cannot distinguish this from a crash during the handshake.
+    #[error("the node reset the TLS handshake: it is overloaded, limits this address or crashed")]
+    Shed,
+    /// The node may have processed the request.
+    #[error("{0}")]
+    Interrupted(String),
+}
+
+/// Adapts [`Platform::fill_random`] to the interface of the cryptography crate.
+pub struct PlatformRng<'a>(pub &'a dyn Platform);
+
+impl dyn Platform {
+    /// Returns `N` random bytes.
+    pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.fill_random(&mut bytes);
+        bytes
+    }
+}
+
+impl TryRng for PlatformRng<'_> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        Ok(u32::from_le_bytes(self.0.generate_bytes()))
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        Ok(u64::from_le_bytes(self.0.generate_bytes()))
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.0.fill_random(bytes);
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for PlatformRng<'_> {}

@@ -1,0 +1,148 @@
+//! Agreement of three operators: on a signed statement, or on an unsigned answer.
+
+use splitpass_protocol::cluster::{AcceptedEpochs, KeyPolicy};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::statement::{Certified, OperatorSignature, Signable};
+use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
+use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use super::ThreadSafe;
+use super::exchange::{Event, Exchange, OperatorReply};
+use super::operation::{Failure, Operation};
+
+/// Each operator's latest statement, with unsigned details `D` that must also agree.
+///
+/// Three equal entries include an honest operator's, so their contents need no further check.
+pub(super) struct SignatureCollector<S, D> {
+    entries: [Option<(S, D, OperatorSignature)>; OPERATOR_COUNT],
+}
+
+impl<S, D> Default for SignatureCollector<S, D> {
+    fn default() -> Self {
+        Self { entries: Default::default() }
+    }
+}
+
+impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S, D> {
+    pub fn insert(
+        &mut self,
+        operator: OperatorIndex,
+        statement: S,
+        details: D,
+        signature: OperatorSignature,
+    ) -> Result<(), &'static str> {
+        if signature.operator != operator {
+            return Err("holds another operator's signature");
+        }
+        self.entries[operator.to_offset()] = Some((statement, details, signature));
+        Ok(())
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.iter().flatten().count()
+    }
+
+    /// Returns a statement with three valid signatures that nodes and verifiers will accept too.
+    /// Invalid ones are discarded.
+    pub fn find_quorum<T: ThreadSafe + 'static>(
+        &mut self,
+        exchange: &mut Exchange<T>,
+    ) -> Option<(Certified<S>, D)> {
+        loop {
+            let (certified, details) = self.find_equal_entries(&exchange.operation)?;
+            let cluster = exchange.operation.client.get_cluster();
+            if cluster.verify_quorum(&certified, KeyPolicy::Active).is_ok() {
+                return Some((certified, details));
+            }
+            for signature in &certified.signatures {
+                let statement = &certified.statement;
+                if cluster.verify_signature(statement, signature, KeyPolicy::Active).is_err() {
+                    self.entries[signature.operator.to_offset()] = None;
+                    exchange.reject_reply(signature.operator, "holds an invalid signature");
+                }
+            }
+        }
+    }
+
+    fn find_equal_entries(&self, operation: &Operation) -> Option<(Certified<S>, D)> {
+        let signers = OperatorSet::from_fn(|it| self.entries[it.to_offset()].is_some());
+        iter_subsets(signers, THRESHOLD).find_map(|members| {
+            let mut members = members.iter().filter_map(|operator| {
+                let entry = self.entries[operator.to_offset()].as_ref();
+                entry.zip(operation.get_accepted_epochs(operator))
+            });
+            let members = [members.next()?, members.next()?, members.next()?];
+            let (entries, reports) = (members.map(|it| it.0), members.map(|it| it.1));
+            let (statement, details, _) = entries[0];
+            let is_usable = entries.iter().all(|other| {
+                other.0 == *statement
+                    && other.1 == *details
+                    && AcceptedEpochs::accept_signature(&reports, &other.2)
+            });
+            let signatures = entries.map(|entry| entry.2);
+            is_usable
+                .then(|| (Certified { statement: statement.clone(), signatures }, details.clone()))
+        })
+    }
+}
+
+/// The end of a vote without a quorum.
+pub(super) struct NoQuorum {
+    /// Whether any operator may have received the request.
+    pub may_be_delivered: bool,
+}
+
+/// Repeats `request` until three operators give the same answer and none has fenced another.
+pub(super) async fn collect_votes<V: Copy + PartialEq>(
+    exchange: &mut Exchange<()>,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
+) -> Result<V, NoQuorum> {
+    let request = encode(request);
+    let mut votes = [None; OPERATOR_COUNT];
+    let mut delivery_count = 0_usize;
+    let mut event = Event::Retry;
+    loop {
+        match event {
+            Event::Retry => {
+                for operator in exchange.list_due().iter() {
+                    exchange.send(operator, request.clone(), ());
+                    delivery_count += 1;
+                }
+            }
+            Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
+                votes[operator.to_offset()] = read_vote(&response);
+                if let Some(vote) = find_agreement(&votes) {
+                    return Ok(vote);
+                }
+            }
+            Event::Reply(OperatorReply { result: Err(failure), .. }) => {
+                delivery_count -= usize::from(failure.is_not_sent());
+            }
+            Event::Stall => {
+                let refusing = exchange.list_failed(|failure| {
+                    failure.is_permanent() || *failure == Failure::Refused(Refusal::InvalidProof)
+                });
+                if !exchange.operation.has_quorum_without(refusing) {
+                    break;
+                }
+            }
+            Event::Deadline => break,
+        }
+        event = exchange.wait_for_event().await;
+    }
+    Err(NoQuorum { may_be_delivered: delivery_count > 0 })
+}
+
+fn find_agreement<V: Copy + PartialEq>(votes: &[Option<(V, Epochs)>; OPERATOR_COUNT]) -> Option<V> {
+    let get_vote = |operator: OperatorIndex| votes[operator.to_offset()];
+    let voters = OperatorIndex::ALL.into_iter().filter(|it| get_vote(*it).is_some()).collect();
+    iter_subsets(voters, THRESHOLD).find_map(|members| {
+        let (vote, _) = get_vote(members.iter().next()?)?;
+        let reports = members.iter().map(|operator| {
+            get_vote(operator).filter(|(other, _)| *other == vote).map(|it| (operator, it.1))
+        });
+        Epochs::reconcile(&reports.collect::<Option<Vec<_>>>()?).map(|_| vote)
+    })
+}

@@ -1,0 +1,95 @@
+//! Recovery codes and the signing keys that they derive.
+
+use rand_core::CryptoRng;
+use splitpass_crypto::{SigningKey, compute_digest};
+use splitpass_protocol::AccountId;
+use zeroize::Zeroizing;
+
+use super::InputError;
+
+/// Crockford's base 32, which has no I, L, O or U.
+const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const SYMBOL_COUNT: usize = 32;
+const GROUP_LENGTH: usize = 4;
+
+/// 160 random bits that reset an account's password, as 32 symbols of Crockford's base 32.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RecoveryCode(Zeroizing<[u8; SYMBOL_COUNT]>);
+
+impl RecoveryCode {
+    /// Draws a new code.
+    pub fn generate(rng: &mut (impl CryptoRng + ?Sized)) -> Self {
+        let mut symbols = Zeroizing::new([0; SYMBOL_COUNT]);
+        rng.fill_bytes(&mut *symbols);
+        for symbol in symbols.iter_mut() {
+            *symbol = ALPHABET[usize::from(*symbol) % ALPHABET.len()];
+        }
+        Self(symbols)
+    }
+
+    /// Parses a code in any case, ignoring white space and hyphens. O reads as 0; I and L as 1.
+    pub fn parse(text: &str) -> Result<Self, InputError> {
+        let is_separator =
+            |c: char| c.is_whitespace() || matches!(c, '-' | '\u{2010}'..='\u{2015}');
+        let mut characters = text.chars().filter(|character| !is_separator(*character));
+        let mut symbols = Zeroizing::new([0; SYMBOL_COUNT]);
+        for symbol in symbols.iter_mut() {
+            *symbol = match characters.next().map(|character| character.to_ascii_uppercase()) {
+                Some('O') => b'0',
+                Some('I' | 'L') => b'1',
+                Some(character) if character.is_ascii_alphanumeric() => character as u8,
+                _ => return Err(InputError::MalformedRecoveryCode),
+            };
+        }
+        characters
+            .next()
+            .is_none()
+            .then_some(Self(symbols))
+            .ok_or(InputError::MalformedRecoveryCode)
+    }
+
+    /// Returns the code as it is shown to the user: eight groups of four symbols.
+    pub fn expose_text(&self) -> Zeroizing<String> {
+        let mut text = Zeroizing::new(String::with_capacity(2 * SYMBOL_COUNT));
+        for (index, symbol) in self.0.iter().enumerate() {
+            if index > 0 && index % GROUP_LENGTH == 0 {
+                text.push('-');
+            }
+            text.push(char::from(*symbol));
+        }
+        text
+    }
+
+    /// Derives the recovery key of `account`. Administrators approve its public half.
+    pub fn derive_key(&self, account: &AccountId) -> SigningKey {
+        let seed = compute_digest("splitpass/1/recovery-key", &[&account.0, &*self.0]);
+        SigningKey::from_seed(&Zeroizing::new(seed.0))
+    }
+}
+
+impl std::fmt::Debug for RecoveryCode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("RecoveryCode(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CODE: &str = "0123-4567-89AB-CDEF-GHJK-MNPQ-RSTV-WXYZ";
+
+    #[test]
+    fn parsing_ignores_case_separators_and_confusable_letters() {
+        for text in [CODE, " ol23 4567\t89ab\u{2013}cdef ghjkmnpq--rstv wxyz\n"] {
+            assert_eq!(*RecoveryCode::parse(text).unwrap().expose_text(), CODE);
+        }
+    }
+
+    #[test]
+    fn other_lengths_and_characters_are_rejected() {
+        for text in ["", &CODE[1..], &format!("{CODE}0"), &CODE.replace('A', "\u{100}")] {
+            assert_eq!(RecoveryCode::parse(text), Err(InputError::MalformedRecoveryCode));
+        }
+    }
+}

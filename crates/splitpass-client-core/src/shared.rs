@@ -1,0 +1,149 @@
+//! The state that all clones of a client share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::{Mutex, RwLock};
+use splitpass_crypto::Digest;
+use splitpass_protocol::cluster::{Cluster, ClusterDocument};
+use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
+
+use super::Platform;
+use super::documents::{ClusterView, Documents};
+
+/// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
+const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The most credentials that one client refreshes at a time.
+const MAX_REFRESH_COUNT: usize = 16;
+
+pub(super) struct Shared {
+    pub platform: Arc<dyn Platform>,
+    documents: RwLock<Documents>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The operators' time minus the wall clock, in milliseconds.
+    clock_correction: i64,
+    next_update_times: [Duration; OPERATOR_COUNT],
+    refreshing_accounts: Vec<AccountId>,
+    task_count: usize,
+    idle_waiters: Vec<oneshot::Sender<()>>,
+}
+
+/// Counts one background task until it is dropped.
+pub(super) struct TaskGuard(Arc<Shared>);
+
+/// Excludes other refreshes of an account until it is dropped.
+pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
+
+impl Shared {
+    pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
+        Self { platform, documents: RwLock::new(Documents::new(cluster)), state: Mutex::default() }
+    }
+
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        Arc::clone(self.documents.read().get_view())
+    }
+
+    pub fn get_cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.documents.read().get_view().cluster)
+    }
+
+    pub fn list_provisional_clusters(&self) -> Vec<Arc<Cluster>> {
+        self.documents.read().iter_provisional().cloned().collect()
+    }
+
+    /// Returns whether the client has the document that `operator` names by `digest`.
+    pub fn has_document(&self, operator: OperatorIndex, digest: &Digest) -> bool {
+        self.documents.read().is_known(operator, digest)
+    }
+
+    /// Returns whether to ask `operator` for its `cluster.json` now.
+    pub fn begin_cluster_update(&self, operator: OperatorIndex) -> bool {
+        let now = self.platform.get_monotonic_time();
+        let next_time = &mut self.state.lock().next_update_times[operator.to_offset()];
+        let is_due = *next_time <= now;
+        if is_due {
+            *next_time = now + CLUSTER_UPDATE_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Records that an authenticated reply of `operator` names its `cluster.json` by `digest`.
+    pub fn record_digest(&self, operator: OperatorIndex, digest: Digest) {
+        if !self.documents.read().has_recorded(operator, &digest) {
+            self.documents.write().record_digest(operator, digest);
+        }
+    }
+
+    /// As [`Self::record_digest`], for a reply that holds the `document`.
+    pub fn record_document(
+        &self,
+        operator: OperatorIndex,
+        digest: Digest,
+        document: &ClusterDocument,
+    ) {
+        if let Err(error) = self.documents.write().record_document(operator, digest, document) {
+            tracing::warn!(%operator, %error, "ignoring an operator's cluster.json");
+        }
+    }
+
+    pub fn get_clock_correction(&self) -> i64 {
+        self.state.lock().clock_correction
+    }
+
+    pub fn set_clock_correction(&self, correction: i64) {
+        self.state.lock().clock_correction = correction;
+    }
+
+    pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
+        self.state.lock().task_count += 1;
+        TaskGuard(Arc::clone(self))
+    }
+
+    /// Returns `None` if `account`, or too many others, are being refreshed.
+    pub fn begin_refresh(self: &Arc<Self>, account: AccountId) -> Option<RefreshGuard> {
+        let accounts = &mut self.state.lock().refreshing_accounts;
+        (accounts.len() < MAX_REFRESH_COUNT && !accounts.contains(&account)).then(|| {
+            accounts.push(account);
+            RefreshGuard(Arc::clone(self), account)
+        })
+    }
+
+    pub fn is_refreshing(&self) -> bool {
+        !self.state.lock().refreshing_accounts.is_empty()
+    }
+
+    pub async fn wait_until_idle(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if state.task_count == 0 {
+                return;
+            }
+            state.idle_waiters.retain(|waiter| !waiter.is_canceled());
+            state.idle_waiters.push(sender);
+        }
+        // The last task drops the sender.
+        let _ = receiver.await;
+    }
+}
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.task_count -= 1;
+        if state.task_count == 0 {
+            state.idle_waiters.clear();
+        }
+    }
+}
+
+impl Drop for RefreshGuard {
+    fn drop(&mut self) {
+        self.0.state.lock().refreshing_accounts.retain(|account| *account != self.1);
+    }
+}

@@ -1,0 +1,374 @@
+//! Writes: obtain three operators' authorization, then three acknowledgements.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use splitpass_crypto::{SigningKey, SymmetricKey};
+use splitpass_protocol::account::{Credential, WriteIntent, WriteValue, is_outdated};
+use splitpass_protocol::context::{build_grant_proof_input, build_reset_proof_input};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{
+    AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
+};
+use splitpass_protocol::session::LEASE_DURATION;
+use splitpass_protocol::statement::{Authorization, Certified, Statement};
+use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
+
+use super::code_backup::CodeBackup;
+use super::exchange::{Event, Exchange, OperatorReply};
+use super::login::{Handshake, prove_password};
+use super::operation::Operation;
+use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
+use super::{
+    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Username,
+    WriteReceipt,
+};
+
+/// How often a write checks whether the `cluster.json` that it waits for has arrived.
+const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
+const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
+
+/// Why operators should authorize a write.
+#[derive(Clone, Copy)]
+pub(super) enum Authority<'a> {
+    /// The OPRF input of the current password.
+    Password(&'a [u8]),
+    /// The handshake of a completed login, for a refresh of that login's version only.
+    Refresh(&'a Handshake, u64),
+    Registration(Option<&'a Grant>),
+    RecoveryKey(&'a SigningKey),
+}
+
+/// A write, and what the user keeps if it takes effect.
+pub(super) struct Write<'a> {
+    pub value: WriteValue,
+    pub authority: Authority<'a>,
+    /// The password that must have the cluster's `min_password_length`.
+    pub new_password: Option<&'a Password>,
+    /// The new credential's device key, or `None` for a deletion.
+    pub device_key: Option<SigningKey>,
+    pub recovery_code: Option<RecoveryCode>,
+    /// Is saved under the new credential's export key before the value is sent.
+    pub backup: Option<(&'a CodeBackup, SymmetricKey)>,
+}
+
+/// The password to set, with the device key of its credential.
+pub(super) struct NewPassword<'a> {
+    pub username: &'a Username,
+    pub password: &'a Password,
+    pub device_key: SigningKey,
+    pub backup: Option<&'a CodeBackup>,
+}
+
+impl Client {
+    /// Deals a credential and commits `build_value` of it. If the operators have a newer
+    /// `cluster.json`, deals again: a share that is sealed to a destroyed key would be lost.
+    pub(super) async fn set_password(
+        &self,
+        NewPassword { username, password, device_key, backup }: NewPassword<'_>,
+        build_value: &(dyn Fn(Credential) -> WriteValue + Sync),
+        authority: Authority<'_>,
+        recovery_code: Option<RecoveryCode>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        // A refresh keeps the old password, whatever its length.
+        let new_password = Some(password).filter(|_| !matches!(authority, Authority::Refresh(..)));
+        let mut operation = None;
+        loop {
+            let cluster = self.get_cluster();
+            let account = username.derive_account(cluster.get_id());
+            let ((credential, export_key), ()) = try_join(
+                self.deal_credential(&cluster, username, password, &device_key),
+                self.check_raised_minimum(account, new_password.filter(|_| operation.is_none())),
+            )
+            .await?;
+            let write = Write {
+                value: build_value(credential),
+                authority,
+                new_password,
+                device_key: Some(device_key.clone()),
+                recovery_code: recovery_code.clone(),
+                backup: backup.map(|backup| (backup, export_key)),
+            };
+            let operation = operation.get_or_insert_with(|| Operation::new(self, account));
+            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+                return Ok(receipt);
+            }
+        }
+    }
+
+    /// Commits `registration`, or another dealing of its password if its credential is outdated.
+    pub(super) async fn commit_registration(
+        &self,
+        registration: Registration,
+        grant: Option<&Grant>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let Registration { account, value, recovery_code, device_key, username, password } =
+            registration;
+        let recovery_key = recovery_code.derive_key(&account).get_public_key();
+        let mut write = Write {
+            value,
+            authority: Authority::Registration(grant),
+            new_password: None,
+            device_key: Some(device_key.clone()),
+            recovery_code: Some(recovery_code),
+            backup: None,
+        };
+        let operation = &mut Operation::new(self, account);
+        loop {
+            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+                return Ok(receipt);
+            }
+            let cluster = self.get_cluster();
+            let (credential, _) =
+                self.deal_credential(&cluster, &username, &password, &device_key).await?;
+            write.value = WriteValue::Register { credential, recovery_key };
+        }
+    }
+
+    /// Applies a `min_password_length` above the client's own before any request names `account`.
+    /// An authorization without a write would show operators that the password was too short.
+    ///
+    /// The pinned value may have been lowered, so this asks for updates, whatever the length.
+    async fn check_raised_minimum(
+        &self,
+        account: AccountId,
+        new_password: Option<&Password>,
+    ) -> Result<(), ClientError> {
+        let is_raised = self.get_password_policy() != self.config.password_policy;
+        let Some(password) = new_password.filter(|_| is_raised) else { return Ok(()) };
+        let mut exchange = Exchange::new(Operation::new(self, account));
+        collect_votes(&mut exchange, &Request::GetStatus, |_| Some(((), Epochs::default())))
+            .await
+            .map_err(|_| exchange.build_unavailable_error())?;
+        let mut operation = exchange.operation.clone();
+        exchange.linger();
+        wait_for_cluster_update(&mut operation).await?;
+        Ok(self.get_password_policy().check_length(password)?)
+    }
+}
+
+impl Write<'_> {
+    /// Authorizes and commits the value. Returns `None`, with nothing committed, if the operators'
+    /// `cluster.json` has outdated its credential.
+    pub async fn run(
+        &self,
+        operation: &mut Operation,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<Option<WriteReceipt>, ClientError> {
+        let mut is_first_commit = true;
+        loop {
+            let authorization = self.authorize(operation, device.as_deref_mut()).await?;
+            if let Some(Credential { header, .. }) = self.value.get_credential() {
+                wait_for_cluster_update(operation).await?;
+                // Only now is `min_password_length` certainly current.
+                if let Some(password) = self.new_password {
+                    operation.client.get_password_policy().check_length(password)?;
+                }
+                if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs) {
+                    return Ok(None);
+                }
+            }
+            if let Some((backup, export_key)) = &self.backup {
+                backup.save(export_key).await?;
+            }
+            if std::mem::take(&mut is_first_commit) && authorization.statement.instance.version > 1
+            {
+                let now = operation.get_platform().get_monotonic_time();
+                operation.deadline = operation.deadline.max(now + MIN_COMMIT_TIMEOUT);
+            }
+            let receipt = self.commit(operation, authorization, device.as_deref_mut()).await?;
+            if receipt.is_some() {
+                return Ok(receipt);
+            }
+            operation.sync = true;
+        }
+    }
+
+    /// Returns `None` if the value needs another authorization.
+    async fn commit(
+        &self,
+        operation: &mut Operation,
+        authorization: Certified<Authorization>,
+        mut device: Option<&mut DeviceState>,
+    ) -> Result<Option<WriteReceipt>, ClientError> {
+        if let Some(device) = device.as_deref_mut() {
+            device.pending_device_key.clone_from(&self.device_key);
+        }
+        let version = authorization.statement.instance.version;
+        let value = self.value.clone();
+        let request = Request::Write(Box::new(WriteRequest { authorization, value }));
+        let mut exchange = Exchange::new(operation.clone());
+        let result = collect_votes(&mut exchange, &request, |response| match response {
+            Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
+            _ => None,
+        })
+        .await
+        .map_err(|NoQuorum { may_be_delivered }| match may_be_delivered {
+            true => ClientError::OutcomeUnknown {
+                detail: exchange.describe_operators(),
+                recovery_code: self.recovery_code.clone(),
+            },
+            false => exchange.build_unavailable_error(),
+        });
+        exchange.linger();
+
+        match (result?, &self.value) {
+            (WriteOutcome::Committed, _) => {
+                if let Some(device) = device {
+                    device.set_device_key(self.device_key.clone());
+                }
+                Ok(Some(WriteReceipt { version, recovery_code: self.recovery_code.clone() }))
+            }
+            (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
+                Err(ClientError::UsernameTaken)
+            }
+            (WriteOutcome::Conflict, _) => Err(ClientError::Conflict),
+            (WriteOutcome::Aborted, _) => Ok(None),
+        }
+    }
+
+    async fn authorize(
+        &self,
+        operation: &mut Operation,
+        device: Option<&mut DeviceState>,
+    ) -> Result<Certified<Authorization>, ClientError> {
+        let intent = self.value.compute_intent();
+        let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
+        match self.authority {
+            Authority::Password(input) => {
+                let handshake = Handshake::start(operation, input)?;
+                authorize_by_login(operation, handshake, intent, device).await
+            }
+            Authority::Refresh(handshake, version) => {
+                let certified =
+                    authorize_by_login(operation, handshake.clone(), intent, device).await?;
+                let is_same_version = certified.statement.instance.version == version + 1;
+                is_same_version.then_some(certified).ok_or(ClientError::Conflict)
+            }
+            Authority::Registration(grant) => {
+                let build_evidence = |expiry| match grant {
+                    Some(Grant { public, holder_key }) => {
+                        let input = build_grant_proof_input(&cluster_id, &account, &intent, expiry);
+                        Evidence::Grant { grant: *public, proof: holder_key.sign(&input) }
+                    }
+                    None => Evidence::OpenSignUp,
+                };
+                authorize_by_evidence(operation, intent, build_evidence, ClientError::InvalidGrant)
+                    .await
+            }
+            Authority::RecoveryKey(key) => {
+                let build_evidence = |expiry| {
+                    let input = build_reset_proof_input(&cluster_id, &account, &intent, expiry);
+                    Evidence::Reset(key.sign(&input))
+                };
+                let error = ClientError::InvalidCredentials;
+                authorize_by_evidence(operation, intent, build_evidence, error).await
+            }
+        }
+    }
+}
+
+async fn authorize_by_login(
+    operation: &mut Operation,
+    handshake: Handshake,
+    intent: WriteIntent,
+    device: Option<&mut DeviceState>,
+) -> Result<Certified<Authorization>, ClientError> {
+    let proof = prove_password(operation, handshake, Purpose::Write(intent), device).await?;
+    match proof.certified {
+        Certified { statement: Statement::Write(statement), signatures } => {
+            Ok(Certified { statement, signatures })
+        }
+        _ => Err(ClientError::build_wrong_statement_error()),
+    }
+}
+
+/// Authorizes a registration or a reset. Returns `invalid_error` if operators reject the evidence.
+async fn authorize_by_evidence(
+    operation: &mut Operation,
+    intent: WriteIntent,
+    build_evidence: impl Fn(Timestamp) -> Evidence,
+    invalid_error: ClientError,
+) -> Result<Certified<Authorization>, ClientError> {
+    let mut exchange = Exchange::new(operation.clone());
+    let mut signatures = SignatureCollector::default();
+    let mut expiry = None;
+    let mut event = Event::<Option<Epochs>>::Retry;
+    let result = loop {
+        match event {
+            Event::Retry => {
+                let is_epoch_refused = !exchange.list_stale_epochs().is_empty();
+                let is_refused = [Refusal::UsernameTaken, Refusal::InvalidProof]
+                    .into_iter()
+                    .any(|refusal| !exchange.list_refused(refusal).is_empty());
+                let operation = &mut exchange.operation;
+                operation.sync |= is_refused || signatures.count_entries() > 0;
+                operation.select_epochs(is_epoch_refused);
+                let expiry = *expiry.insert(operation.select_expiry(expiry));
+                let Operation { account, epochs, sync, .. } = *operation;
+                let evidence = build_evidence(expiry);
+                let request = AuthorizeRequest { account, intent, expiry, epochs, sync, evidence };
+                let request = encode(&Request::Authorize(request));
+                for operator in exchange.list_due().iter() {
+                    exchange.send(operator, request.clone(), epochs);
+                }
+            }
+            Event::Reply(OperatorReply {
+                operator,
+                tag: requested_epochs,
+                result: Ok(Response::Authorize { authorization, signature }),
+            }) => {
+                if requested_epochs.is_none() {
+                    exchange.operation.record_epochs(operator, authorization.epochs);
+                }
+                if let Err(reason) = signatures.insert(operator, authorization, (), signature) {
+                    exchange.reject_reply(operator, reason);
+                }
+                if let Some((certified, ())) = signatures.find_quorum(&mut exchange) {
+                    exchange.operation.save_clock_correction();
+                    break Ok(certified);
+                }
+            }
+            Event::Reply(_) => {}
+            Event::Stall => {
+                // Two stale operators and a liar also give three refusals.
+                let minimum_count =
+                    if exchange.operation.sync { THRESHOLD } else { OPERATOR_COUNT };
+                let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
+                if let Err(error) = exchange.check_permanent_failures() {
+                    break Err(error);
+                } else if is_refused(Refusal::UsernameTaken) {
+                    break Err(ClientError::UsernameTaken);
+                } else if is_refused(Refusal::InvalidProof) {
+                    break Err(invalid_error);
+                }
+            }
+            Event::Deadline => break Err(exchange.build_unavailable_error()),
+        }
+        event = exchange.wait_for_event().await;
+    };
+    operation.clone_from(&exchange.operation);
+    exchange.linger();
+    result
+}
+
+/// Waits while three operators, and so an honest one, report a `cluster.json` that is not merged.
+async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
+    let mut exchange = Exchange::<()>::new(operation.clone());
+    while exchange.operation.list_updated_operators().count() >= THRESHOLD {
+        if exchange.get_time() >= operation.deadline {
+            let detail = "their cluster.json does not chain from the client's";
+            return Err(ClientError::Unavailable(detail.to_owned()));
+        }
+        for operator in exchange.operation.list_updated_operators().iter() {
+            exchange.request_cluster_update(operator);
+        }
+        exchange.run_concurrently(operation.get_platform().sleep(UPDATE_POLL_INTERVAL)).await;
+    }
+    operation.adopt_cluster();
+    Ok(())
+}

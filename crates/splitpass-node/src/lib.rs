@@ -1,0 +1,204 @@
+//! One node of one operator, with no sockets, disk, clock or global random number generator.
+//!
+//! [`Node`] connects the modules. Each of them uses only those in the rows below its own:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`takeover`] | Rebuilds and resharding |
+//! | [`login`], [`paxos`] | Logins and the guess limit; deciding writes |
+//! | [`repair`] | Fetching the records that this node missed |
+//! | [`records`] | Certified records and their storage |
+//! | [`ownership`] | Partitions, the clock and heartbeats |
+
+mod environment;
+mod lease;
+pub mod login;
+pub mod ownership;
+pub mod paxos;
+mod peer;
+mod pending_resets;
+pub mod records;
+pub mod repair;
+pub mod takeover;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use splitpass_protocol::cluster::{Cluster, OperatorKeys};
+use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+use splitpass_protocol::store::{Store, StoreError};
+use splitpass_protocol::{NodeId, OperatorIndex};
+
+pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
+pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
+
+/// How long a node waits for the owner to answer a forwarded request.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a node starts from.
+pub struct NodeParameters {
+    /// The node's operator.
+    pub operator: OperatorIndex,
+    /// The node's number within its operator.
+    pub id: NodeId,
+    /// The pinned `cluster.json`.
+    pub cluster: Arc<Cluster>,
+    /// The operator's private keys.
+    pub keys: Arc<OperatorKeys>,
+    /// What local checks found out about the data in `store`.
+    pub store_origin: StoreOrigin,
+    /// The node's storage.
+    pub store: Arc<dyn Store>,
+    /// Time, randomness, tasks and network.
+    pub environment: Arc<dyn Environment>,
+}
+
+/// Whether a store holds everything that its node ever made durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreOrigin {
+    /// The store is as the node left it, or as [`ownership::initialize_store`] prepared it.
+    Intact,
+    /// The store is new, restored from a copy or damaged. The node rebuilds before it answers.
+    Suspect,
+}
+
+/// Who sent a client's request to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hop {
+    Client,
+    Node,
+}
+
+/// The protocol logic of one node. All methods may be called from any thread.
+pub struct Node {
+    operator: OperatorIndex,
+    id: NodeId,
+    cluster: RwLock<Arc<Cluster>>,
+    keys: RwLock<Arc<OperatorKeys>>,
+    store: Arc<dyn Store>,
+    environment: Arc<dyn Environment>,
+    pending_resets: pending_resets::PendingResets,
+    leases: lease::Leases,
+    login: login::State,
+    paxos: paxos::State,
+    repair: repair::State,
+    records: records::State,
+    ownership: ownership::State,
+    takeover: takeover::State,
+}
+
+impl Node {
+    /// Loads the node's state and spawns its background tasks.
+    pub fn start(mut parameters: NodeParameters) -> Result<Arc<Self>, StoreError> {
+        parameters.cluster = ownership::load_cluster(&parameters)?;
+        let node = Arc::new(Self {
+            ownership: ownership::State::load(&parameters)?,
+            takeover: takeover::State::load(&parameters)?,
+            leases: lease::Leases::new(),
+            login: login::State::load(&parameters)?,
+            paxos: paxos::State::load(&parameters)?,
+            records: records::State::load(&parameters)?,
+            repair: repair::State::load(&parameters)?,
+            pending_resets: Default::default(),
+            operator: parameters.operator,
+            id: parameters.id,
+            cluster: RwLock::new(parameters.cluster),
+            keys: RwLock::new(parameters.keys),
+            store: parameters.store,
+            environment: parameters.environment,
+        });
+        takeover::spawn_tasks(&node);
+        login::spawn_tasks(&node);
+        paxos::spawn_tasks(&node);
+        repair::spawn_tasks(&node);
+        Ok(node)
+    }
+
+    /// Serves a client's request, or forwards it to the node that owns its account.
+    ///
+    /// The driver drops the future when the client disconnects, which may happen at any point.
+    pub async fn handle_request(self: &Arc<Self>, request: Request) -> Reply {
+        let result = self.route_request(request, Hop::Client).await;
+        self.build_reply(result)
+    }
+
+    /// Adds this node's time and the identity of its `cluster.json` to `result`.
+    pub fn build_reply(&self, result: Result<Response, Refusal>) -> Reply {
+        let (time, cluster) = (self.get_time(), self.cluster.read());
+        Reply {
+            time,
+            cluster_revision: cluster.get_revision(),
+            cluster_digest: *cluster.get_digest(),
+            accepted_epochs: cluster.get_accepted_epochs(),
+            result,
+        }
+    }
+
+    /// Returns the newest `cluster.json` that the node has accepted.
+    pub fn get_cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.cluster.read())
+    }
+
+    /// Replaces the operator's private keys, after a rotation added some.
+    pub fn set_keys(&self, keys: Arc<OperatorKeys>) {
+        *self.keys.write() = keys;
+    }
+
+    /// Returns the operator's private keys.
+    pub fn get_keys(&self) -> Arc<OperatorKeys> {
+        Arc::clone(&self.keys.read())
+    }
+
+    /// Called by the adoption rule: the account's instances before `next_instance` are decided.
+    fn report_decision(&self, next_instance: splitpass_protocol::account::Instance) {
+        self.paxos.complete_instances(next_instance);
+    }
+
+    /// Serves `request` here if this node serves its partition, and otherwise forwards it.
+    ///
+    /// A request goes to the shard map's owner. While that node copies the partition, it passes the
+    /// request on to the previous owner, which serves until it is fenced.
+    async fn route_request(
+        self: &Arc<Self>,
+        request: Request,
+        hop: Hop,
+    ) -> Result<Response, Refusal> {
+        let partition = request.get_account().map(|account| self.get_partition(&account));
+        let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
+            return self.serve_request(request).await;
+        };
+        let cluster = self.get_cluster();
+        let owner = cluster.get_owner(self.operator, partition);
+        let holder = self.get_holder(&cluster, self.operator, partition);
+        let (target, request) = if hop == Hop::Client && owner.id != self.id {
+            (owner, PeerRequest::Forward(Box::new(request)))
+        } else if holder.id != self.id && self.is_reachable(self.operator, holder.id) {
+            (holder, PeerRequest::ForwardToHolder(Box::new(request)))
+        } else {
+            return self.serve_request(request).await;
+        };
+        let result = self.call_node(self.operator, target, &request, FORWARD_TIMEOUT).await;
+        result.map_err(|error| match error {
+            PeerError::Refused(refusal) => refusal,
+            _ => Refusal::NotReady(format!("forwarding to node {}: {error}", target.id.0)),
+        })
+    }
+
+    async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
+        match request {
+            Request::Start(request) => login::start(self, request, false).await,
+            Request::Reserve(request) => login::start(self, request, true).await,
+            Request::Finish(request) => login::finish(self, request).await,
+            Request::Release { account, attempt } => login::release(self, account, attempt),
+            Request::Confirm(certified) => login::confirm(self, &certified),
+            Request::CheckSession(certified) => login::check_session(self, &certified).await,
+            Request::Authorize(request) => paxos::authorize(self, request).await,
+            Request::Write(request) => paxos::submit(self, *request).await,
+            Request::GetCluster => {
+                Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
+            }
+            Request::GetStatus => Ok(Response::Status { is_ready: self.is_ready() }),
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! Reservations and waiting starts, which keep correct logins from using up the guess limit.
+//!
+//! Every function here runs under the account's lock. A reservation is never preempted: clients
+//! that claim revoked reservations would fill the log with attempts that cannot complete.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use splitpass_protocol::message::{Refusal, Response};
+use splitpass_protocol::{AccountId, AttemptId, Timestamp};
+
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
+use super::expiring_map::SHARD_COUNT;
+use super::pacer::{Pacer, TABLE_COST};
+use crate::Node;
+
+/// How long a reservation holds capacity.
+const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
+/// For this long after its answer, an entry's handshake is expected to finish and free its capacity.
+const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
+/// The most starts that wait for capacity in one account.
+const MAX_WAITER_COUNT: usize = 256;
+/// The most accounts in one shard with a reservation that outlasts its request. Beyond it a start is
+/// evaluated at once. Clients choose their shard, so a refusal would let them lock out an owner.
+const MAX_QUEUE_COUNT: usize = 1 << 12;
+
+/// The admission state of the accounts that have a login in progress.
+pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
+
+/// A start that asks for capacity.
+#[derive(Clone, Copy)]
+pub(super) struct AdmissionRequest {
+    pub key: EntryKey,
+    pub timestamp: Timestamp,
+    pub access: Access,
+    pub is_claim: bool,
+    /// Whether only the claim of an existing reservation may add an entry.
+    pub needs_reservation: bool,
+}
+
+/// What an [`AdmissionRequest`] may do with the capacity that it now holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Evaluate(Class),
+    Reserve,
+}
+
+/// The reservations and waiting starts of one account.
+#[derive(Default)]
+pub(super) struct Queue {
+    reservations: Vec<Reservation>,
+    /// In ascending order of rank.
+    waiters: Vec<Waiter>,
+}
+
+struct Reservation {
+    attempt: AttemptId,
+    class: Class,
+    expiry: Duration,
+}
+
+struct Waiter {
+    /// Equal at all operators, so that they give freed capacity to the same login.
+    rank: (Timestamp, AttemptId),
+    access: Access,
+    sender: oneshot::Sender<()>,
+}
+
+/// Gives up the reservation of `attempt`, if it has one.
+pub(crate) fn release(
+    node: &Node,
+    account: AccountId,
+    attempt: AttemptId,
+) -> Result<Response, Refusal> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let _guard = node.lock_account(&account);
+    release_locked(node, &account, &attempt, &AttemptLog::load(node, &account)?, &limits);
+    Ok(Response::Done)
+}
+
+/// As [`release`], and passes on any capacity that the current `log` leaves to waiting starts.
+pub(super) fn release_locked(
+    node: &Node,
+    account: &AccountId,
+    attempt: &AttemptId,
+    log: &AttemptLog,
+    limits: &Limits,
+) {
+    let mut shard = node.login.admission.get_shard(account).lock();
+    if let Some(queue) = shard.get_mut(account) {
+        queue.reservations.retain(|reservation| reservation.attempt != *attempt);
+        if !queue.waiters.is_empty() {
+            queue.serve_waiters(log, limits, node.environment.get_monotonic_time());
+        }
+        if queue.is_empty() {
+            shard.remove(account);
+        }
+    }
+}
+
+/// Returns the seconds until an entry's expiry leaves capacity for `request`, or `None` if a login in
+/// progress may free some earlier.
+pub(super) fn compute_retry_delay(
+    node: &Node,
+    request: &AdmissionRequest,
+    log: &AttemptLog,
+    limits: &Limits,
+) -> Option<u32> {
+    let stamp = node.get_aging_stamp();
+    let mut entries = log.list_counted(Some(request.key), limits);
+    entries.retain(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE);
+    let excess = entries.len().checked_sub(limits.compute_capacity(request.access, &entries))?;
+    let mut expiries: Vec<_> = entries.iter().map(|entry| entry.get_expiry()).collect();
+    let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
+    Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
+}
+
+impl Queues {
+    pub(super) fn new() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+
+    /// Calls `update` with the queue of `account`, and with whether its shard is full.
+    pub(super) fn update_queue<T>(
+        &self,
+        account: &AccountId,
+        update: impl FnOnce(&mut Queue, bool) -> T,
+    ) -> T {
+        let mut shard = self.get_shard(account).lock();
+        let is_full = shard.len() >= MAX_QUEUE_COUNT;
+        let queue = shard.entry(*account).or_default();
+        let output = update(queue, is_full);
+        if queue.is_empty() {
+            shard.remove(account);
+        }
+        output
+    }
+
+    pub(super) fn has_reservation(&self, account: &AccountId, attempt: &AttemptId) -> bool {
+        let shard = self.get_shard(account).lock();
+        shard.get(account).is_some_and(|queue| queue.find_reservation(attempt).is_some())
+    }
+
+    /// Frees the memory of abandoned reservations. It needs no account lock.
+    pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
+        for shard in &self.0 {
+            let mut queue_count = 0;
+            shard.lock().retain(|_, queue| {
+                queue_count += 1;
+                queue.remove_expired(now);
+                !queue.is_empty()
+            });
+            pacer.add_cost(queue_count * TABLE_COST).await;
+        }
+    }
+
+    fn get_shard(&self, account: &AccountId) -> &Mutex<BTreeMap<AccountId, Queue>> {
+        // The first bytes select the partition, of which a node may own only a few.
+        &self.0[usize::from(account.0[31]) % SHARD_COUNT]
+    }
+}
+
+impl Queue {
+    /// Finds capacity for `request` and holds it until the attempt is recorded or released.
+    pub(super) fn admit(
+        &mut self,
+        request: &AdmissionRequest,
+        log: &AttemptLog,
+        limits: &Limits,
+        now: Duration,
+    ) -> Option<Admission> {
+        self.serve_waiters(log, limits, now);
+        let AdmissionRequest { key, is_claim, .. } = *request;
+        let is_permitted =
+            |class: &Class| *class <= request.access.class && log.permits(key, *class, limits);
+        if let Some(entry) = log.find_entry(&key)
+            && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
+        {
+            return Some(Admission::Evaluate(class));
+        }
+        let (class, is_immediate) = match self.find_reservation(&key.attempt) {
+            Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
+            None => {
+                let entries = log.list_counted(Some(key), limits);
+                let used_count = entries.len() + self.reservations.len();
+                let class = self.select_class(request.access, &entries, limits)?;
+                self.reserve(key.attempt, class, now);
+                if request.needs_reservation {
+                    return Some(Admission::Reserve);
+                }
+                (class, used_count < limits.immediate)
+            }
+        };
+        Some(if is_immediate || is_claim { Admission::Evaluate(class) } else { Admission::Reserve })
+    }
+
+    /// Enqueues `request`, unless the queue is full. The receiver completes once it holds capacity.
+    pub(super) fn add_waiter(
+        &mut self,
+        request: &AdmissionRequest,
+    ) -> Option<oneshot::Receiver<()>> {
+        (self.waiters.len() < MAX_WAITER_COUNT).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            let rank = (request.timestamp, request.key.attempt);
+            let index = self.waiters.partition_point(|waiter| waiter.rank <= rank);
+            self.waiters.insert(index, Waiter { rank, access: request.access, sender });
+            receiver
+        })
+    }
+
+    fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Duration) {
+        self.remove_expired(now);
+        while !self.waiters.is_empty() {
+            let entries = log.list_counted(None, limits);
+            let next = self.waiters.iter().enumerate().find_map(|(index, waiter)| {
+                Some((index, self.select_class(waiter.access, &entries, limits)?))
+            });
+            let Some((index, class)) = next else { return };
+            let Waiter { rank: (_, attempt), sender, .. } = self.waiters.remove(index);
+            if sender.send(()).is_ok() && self.find_reservation(&attempt).is_none() {
+                self.reserve(attempt, class, now);
+            }
+        }
+    }
+
+    /// Returns the lowest class of `access` that has capacity beside `entries` and the reservations.
+    fn select_class(&self, access: Access, entries: &[&Entry], limits: &Limits) -> Option<Class> {
+        let used_count = entries.len() + self.reservations.len();
+        [Class::Open, access.class].into_iter().find(|&class| {
+            used_count < limits.compute_capacity(Access { class, ..access }, entries)
+        })
+    }
+
+    fn reserve(&mut self, attempt: AttemptId, class: Class, now: Duration) {
+        self.reservations.push(Reservation { attempt, class, expiry: now + RESERVATION_LIFETIME });
+    }
+
+    fn find_reservation(&self, attempt: &AttemptId) -> Option<&Reservation> {
+        self.reservations.iter().find(|reservation| reservation.attempt == *attempt)
+    }
+
+    fn remove_expired(&mut self, now: Duration) {
+        self.reservations.retain(|reservation| reservation.expiry > now);
+        self.waiters.retain(|waiter| !waiter.sender.is_canceled());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.reservations.is_empty() && self.waiters.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitpass_protocol::cluster::Settings;
+
+    use super::super::attempts::tests::{build_key, build_log};
+    use super::*;
+
+    fn build_request(index: u8, class: Class) -> AdmissionRequest {
+        let timestamp = Timestamp(index.into());
+        AdmissionRequest {
+            key: build_key(index),
+            timestamp,
+            access: Access { class, generation: 1 },
+            is_claim: false,
+            needs_reservation: false,
+        }
+    }
+
+    fn admit(queue: &mut Queue, request: AdmissionRequest, log: &AttemptLog) -> Option<Admission> {
+        queue.admit(&request, log, &Limits::new(&Settings::default()), Duration::ZERO)
+    }
+
+    #[test]
+    fn starts_are_evaluated_then_reserved_then_refused() {
+        let (mut queue, log) = (Queue::default(), build_log(1, 0));
+        let admissions: Vec<_> = (1..9)
+            .map(|index| admit(&mut queue, build_request(index, Class::Open), &log))
+            .collect();
+        assert_eq!(admissions[..2], [Some(Admission::Evaluate(Class::Open)); 2]);
+        assert_eq!(admissions[2..7], [Some(Admission::Reserve); 5]);
+        assert_eq!(admissions[7], None);
+        let claim = AdmissionRequest { is_claim: true, ..build_request(7, Class::Open) };
+        assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Open)));
+    }
+
+    #[test]
+    fn owner_reservation_is_claimed_only_with_a_proof() {
+        let (mut queue, log) = (Queue::default(), build_log(8, 0));
+        let owner = build_request(9, Class::Owner);
+        assert_eq!(admit(&mut queue, owner, &log), Some(Admission::Reserve));
+        let claim = AdmissionRequest { is_claim: true, ..owner };
+        assert_eq!(
+            admit(
+                &mut queue,
+                AdmissionRequest { access: Access { class: Class::Open, generation: 1 }, ..claim },
+                &log
+            ),
+            None
+        );
+        assert_eq!(admit(&mut queue, claim, &log), Some(Admission::Evaluate(Class::Owner)));
+    }
+
+    #[test]
+    fn last_entry_admits_only_the_owner_of_a_new_password() {
+        let admit_at = |class, generation, log| {
+            let access = Access { class, generation };
+            let request = AdmissionRequest { access, ..build_request(20, class) };
+            admit(&mut Queue::default(), request, &log)
+        };
+        assert_eq!(admit_at(Class::Owner, 1, build_log(8, 2)), Some(Admission::Reserve));
+        assert_eq!(admit_at(Class::Owner, 1, build_log(8, 3)), None);
+        assert_eq!(admit_at(Class::Open, 2, build_log(8, 3)), None);
+        assert_eq!(admit_at(Class::Owner, 2, build_log(8, 3)), Some(Admission::Reserve));
+        assert_eq!(admit_at(Class::Owner, 2, build_log(8, 4)), None);
+    }
+
+    #[test]
+    fn freed_room_goes_to_the_lowest_rank_that_still_waits() {
+        let mut queue = Queue::default();
+        let [mut late, mut early, earliest] =
+            [22, 21, 20].map(|index| queue.add_waiter(&build_request(index, Class::Open)).unwrap());
+        drop(earliest);
+        assert_eq!(admit(&mut queue, build_request(19, Class::Open), &build_log(7, 0)), None);
+        assert_eq!((early.try_recv(), late.try_recv()), (Ok(Some(())), Ok(None)));
+    }
+}

@@ -1,0 +1,119 @@
+//! Removal of attempts that proved the password: by `KE3`, or by three operators' signatures.
+
+use futures::future::join_all;
+use splitpass_protocol::AttemptId;
+use splitpass_protocol::account::WriteKind;
+use splitpass_protocol::cluster::KeyPolicy;
+use splitpass_protocol::message::{Refusal, Response};
+use splitpass_protocol::statement::{Certified, Confirmation, OperatorSignature, Statement};
+use splitpass_protocol::store::StoreError;
+
+use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
+use super::{admission, sign_statement};
+use crate::{Node, records};
+
+/// The most signatures for a peer that are queued ahead of logins at one time.
+const SIGNATURE_CHUNK_LENGTH: usize = 16;
+
+/// Removes the attempt of a statement that three operators signed.
+pub(crate) fn confirm(node: &Node, certified: &Certified<Statement>) -> Result<Response, Refusal> {
+    let confirmation = certified.statement.get_confirmation().ok_or_else(|| {
+        Refusal::InvalidRequest("the statement names no attempt to confirm".to_owned())
+    })?;
+    // The statement is not verified yet, so this condition must not read the account that it names.
+    if get_version(node, &confirmation.attempt) != Some(confirmation.version) {
+        (node.get_cluster().verify_quorum(certified, KeyPolicy::Active))
+            .map_err(|_| Refusal::InvalidProof)?;
+        apply(node, &confirmation)?;
+    }
+    Ok(Response::Done)
+}
+
+/// Returns whether a recent proof of the password covers the evaluation that `entry` names.
+pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
+    get_version(node, &entry.attempt).is_some_and(|version| is_covered(node, entry, version))
+}
+
+/// Returns the highest version whose password `attempt` recently proved.
+pub(super) fn get_version(node: &Node, attempt: &AttemptId) -> Option<u64> {
+    node.login.confirmed.lock_shard(attempt).get(attempt).copied()
+}
+
+/// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `entry`.
+///
+/// An older version is covered only if this node knows that a holder of its password replaced it.
+/// Otherwise whoever can reset the account could alternate between a copied credential and one of
+/// its own, and free each guess at the first with a login to the second.
+pub(super) fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
+    entry.version == proved_version
+        || entry.version < proved_version
+            && records::read_write_kind(node, &entry.account, entry.version + 1)
+                .is_ok_and(|kind| kind.is_some_and(|kind| kind != WriteKind::Reset))
+}
+
+/// Removes a proven attempt's entries and reservation, and remembers it for late starts and peers.
+pub(super) fn apply(node: &Node, confirmation: &Confirmation) -> Result<(), StoreError> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let _guard = node.lock_account(&confirmation.account);
+    apply_locked(node, confirmation, &limits).map(drop)
+}
+
+/// As [`apply`], for a caller that holds the account's lock.
+///
+/// Returns whether the account has other entries. A crash that undoes the removal frees no guess.
+pub(super) fn apply_locked(
+    node: &Node,
+    confirmation: &Confirmation,
+    limits: &Limits,
+) -> Result<bool, StoreError> {
+    let Confirmation { account, attempt, version } = confirmation;
+    {
+        let mut shard = node.login.confirmed.lock_shard(attempt);
+        let version = *shard.get(attempt).map_or(version, |known| known.max(version));
+        shard.insert(*attempt, version, node.environment.get_monotonic_time());
+    }
+    let remove_entries = || {
+        let mut log = AttemptLog::load(node, account)?;
+        let is_removed = |key: &EntryKey| {
+            key.attempt == *attempt && is_covered(node, &key.to_confirmation(*account), *version)
+        };
+        if log.remove_confirmed(is_removed) {
+            log.store(node, account)?;
+        }
+        admission::release_locked(node, account, attempt, &log, limits);
+        Ok(!log.get_entries().is_empty())
+    };
+    remove_entries().inspect_err(|_| peer_check::schedule(node, *confirmation))
+}
+
+/// Signs each of a peer's `confirmations` for which this node has seen proof of the password.
+pub(super) async fn sign_confirmations(
+    node: &Node,
+    confirmations: &[Confirmation],
+) -> Result<Vec<Option<OperatorSignature>>, Refusal> {
+    if confirmations.len() > MAX_CHECKS_PER_REQUEST {
+        return Err(Refusal::InvalidRequest(format!(
+            "the request has {} confirmations; the maximum is {MAX_CHECKS_PER_REQUEST}",
+            confirmations.len()
+        )));
+    }
+    let retention = &node.login.retention;
+    retention.check_loaded()?;
+    let is_known = |index: &usize| {
+        let entry = &confirmations[*index];
+        is_confirmed(node, entry)
+            || retention.get_version(&entry.attempt).is_some_and(|it| is_covered(node, entry, it))
+    };
+    let indices: Vec<_> = (0..confirmations.len()).filter(is_known).collect();
+
+    let cluster = node.get_cluster();
+    let mut signatures = vec![None; confirmations.len()];
+    for chunk in indices.chunks(SIGNATURE_CHUNK_LENGTH) {
+        let jobs = chunk.iter().map(|index| sign_statement(node, &cluster, &confirmations[*index]));
+        for (index, signature) in chunk.iter().zip(join_all(jobs).await) {
+            signatures[*index] = Some(signature);
+        }
+    }
+    Ok(signatures)
+}

@@ -1,0 +1,66 @@
+//! The committed credential of an account, or the fake one that takes its place.
+
+use splitpass_crypto::{Digest, FakeCredential, Ke1, OpaqueRecord, Share};
+use splitpass_protocol::cluster::{Cluster, OperatorKeys};
+use splitpass_protocol::context::build_oprf_context;
+use splitpass_protocol::message::{Refusal, StartRequest};
+use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::{AccountId, Epochs};
+
+use crate::Node;
+use crate::records::LoginRecord;
+
+/// What an evaluation needs of a real or fake credential.
+pub(super) struct EvaluationInput {
+    pub share: Share,
+    pub record: OpaqueRecord,
+    pub argon2_profile: u8,
+}
+
+/// Reads the committed record of `account`. A name that was never used has version 0.
+pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecord, StoreError> {
+    Ok(node.store.read(Table::Logins, &account.0)?.unwrap_or_default())
+}
+
+/// Returns the credential's digest. Clients see it only through keyed functions, so fake credentials
+/// share one.
+pub(super) fn get_digest(record: &LoginRecord) -> Digest {
+    record.account.as_ref().map_or(Digest([0; 32]), |real| real.credential_digest)
+}
+
+/// Returns the OPRF context for evaluating `record`.
+pub fn build_evaluation_context(
+    cluster: &Cluster,
+    request: &StartRequest,
+    record: &LoginRecord,
+    epochs: &Epochs,
+) -> Vec<u8> {
+    build_oprf_context(cluster.get_id(), request, record.version, &get_digest(record), epochs)
+}
+
+/// Returns the tag that tells a client which evaluations of `ke1` combine, and nothing else.
+pub fn compute_version_tag(keys: &OperatorKeys, oprf_context: &[u8], ke1: &Ke1) -> Digest {
+    let parts = [oprf_context, &ke1.get_blinded_element().0];
+    keys.get_enumeration_key().compute_mac("splitpass/1/version-tag", &parts)
+}
+
+/// Returns this operator's share. Deriving a fake one and decrypting a real one differ by about a
+/// microsecond: see `journal/fake-credential-timing.md`.
+pub(super) fn open_credential(
+    cluster: &Cluster,
+    keys: &OperatorKeys,
+    account: &AccountId,
+    record: &LoginRecord,
+) -> Result<EvaluationInput, Refusal> {
+    let Some(credential) = &record.account else {
+        let fake =
+            FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
+        let argon2_profile = cluster.get_settings().current_argon2_profile;
+        return Ok(EvaluationInput { share: fake.share, record: fake.record, argon2_profile });
+    };
+    let share = credential.decrypt_share(keys, account).ok_or_else(|| {
+        Refusal::NotReady(format!("the share of version {} does not open", record.version))
+    })?;
+    let header = &credential.header;
+    Ok(EvaluationInput { share, record: header.record, argon2_profile: header.argon2_profile })
+}

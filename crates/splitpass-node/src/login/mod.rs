@@ -1,0 +1,155 @@
+//! Logins and the guess limit. `docs/guess-limit.md` gives the rules and the argument for the bound.
+//!
+//! Only the durable log in `attempts` enforces the limit. Everything in `State` is advisory or
+//! recomputable: losing it fails some logins in progress and never frees a guess.
+
+mod admission;
+mod attempts;
+mod census;
+mod confirmation;
+mod credential;
+mod expiring_map;
+mod finish;
+mod pacer;
+mod peer_check;
+mod proof;
+mod refresh;
+mod retention;
+mod start;
+mod statistics;
+mod sweep;
+mod transfer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::SignJob;
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::statement::{Confirmation, OperatorSignature, Signable};
+use splitpass_protocol::store::StoreError;
+use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
+
+pub(super) use self::admission::release;
+pub(super) use self::confirmation::confirm;
+pub use self::credential::{build_evaluation_context, compute_version_tag};
+use self::expiring_map::ExpiringMap;
+pub(super) use self::finish::{check_session, finish};
+use self::pacer::Pacer;
+pub(super) use self::start::start;
+pub use self::statistics::LoginStatistics;
+pub use self::transfer::ExportedAttempts;
+pub(super) use self::transfer::{export_attempts, import_attempts};
+use super::{Node, NodeParameters};
+
+/// The most handshakes that await their `KE3`, at about 500 bytes each. The oldest is evicted.
+const MAX_HANDSHAKE_COUNT: usize = 1 << 17;
+/// The most confirmed attempts in memory, at about 130 bytes each. The oldest is evicted.
+const MAX_CONFIRMED_COUNT: usize = 1 << 20;
+/// How long a confirmed attempt stays in memory: at least two context lifetimes.
+const CONFIRMED_LIFETIME: Duration = Duration::from_secs(60);
+/// The interval between two passes over the in-memory state.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A request from a node of another operator.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// Asks for a signature over each attempt for which the peer has seen proof of the password.
+    SignConfirmations(Vec<Confirmation>),
+}
+
+/// The response to a [`PeerRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerResponse {
+    /// One element per requested confirmation, in order.
+    Signatures(Vec<Option<OperatorSignature>>),
+}
+
+pub(super) struct State {
+    /// Starts whose keyed hash is below this value are shed.
+    shed_threshold: AtomicU32,
+    admission: admission::Queues,
+    handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
+    /// The highest version whose password each recent attempt proved.
+    confirmed: ExpiringMap<AttemptId, u64>,
+    retention: retention::Retention,
+    checks: peer_check::Schedule,
+    refresh_limiter: refresh::RefreshLimiter,
+    counters: statistics::Counters,
+}
+
+impl State {
+    pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self {
+            shed_threshold: AtomicU32::new(0),
+            admission: admission::Queues::new(),
+            handshakes: ExpiringMap::new(MAX_HANDSHAKE_COUNT),
+            confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
+            retention: retention::Retention::new(),
+            checks: peer_check::Schedule::default(),
+            refresh_limiter: refresh::RefreshLimiter::default(),
+            counters: statistics::Counters::default(),
+        })
+    }
+}
+
+impl Node {
+    /// Sets the fraction of start requests, from 0 to 1, to refuse before any cryptography.
+    ///
+    /// All operators rank starts by the same keyed hash, so the starts that a node sheds include
+    /// those that any node with a lower `fraction` sheds.
+    pub fn set_shed_fraction(&self, fraction: f32) {
+        let threshold = f64::from(fraction) * f64::from(u32::MAX);
+        self.login.shed_threshold.store(threshold as u32, Ordering::Relaxed);
+    }
+}
+
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(run_maintenance(Arc::clone(node))));
+    node.environment.spawn(Box::pin(sweep::run_sweeps(Arc::clone(node))));
+    node.environment.spawn(Box::pin(peer_check::run_checks(Arc::clone(node))));
+}
+
+pub(super) async fn handle_peer_request(
+    node: &Arc<Node>,
+    _: OperatorIndex,
+    request: PeerRequest,
+) -> Result<PeerResponse, Refusal> {
+    let PeerRequest::SignConfirmations(confirmations) = request;
+    confirmation::sign_confirmations(node, &confirmations).await.map(PeerResponse::Signatures)
+}
+
+async fn run_maintenance(node: Arc<Node>) {
+    let pacer = &mut Pacer::new(&*node.environment);
+    retention::load(&node, pacer).await;
+    let mut retained_until = Duration::ZERO;
+    loop {
+        node.environment.sleep(MAINTENANCE_INTERVAL).await;
+        let now = node.environment.get_monotonic_time();
+        // After a pause of this node, the expiry below would remove what silent peers need.
+        let result = retention::retain_for_silent_peers(&node, &mut retained_until, now, pacer);
+        if let Err(error) = result.await {
+            tracing::warn!(%error, "cannot store confirmations for a silent peer");
+        }
+        node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME), pacer).await;
+        node.login.admission.remove_expired(now, pacer).await;
+    }
+}
+
+/// Signs `statement` with the operator's current key, through the driver's batch queue.
+async fn sign_statement(
+    node: &Node,
+    cluster: &Cluster,
+    statement: &impl Signable,
+) -> OperatorSignature {
+    let keys = node.get_keys();
+    let (key_epoch, epoch_keys) = keys.get_current(cluster);
+    let job = SignJob {
+        key: Arc::clone(&epoch_keys.signing_key),
+        message: statement.build_signing_input(cluster.get_id(), node.operator, key_epoch),
+    };
+    let signature = node.environment.sign(job).await;
+    OperatorSignature { operator: node.operator, key_epoch, signature }
+}

@@ -1,0 +1,216 @@
+//! Asks the peers whether this node's unconfirmed attempts proved the password elsewhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::statement::{Confirmation, OperatorSignature};
+use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
+use super::{PeerRequest, PeerResponse, confirmation};
+use crate::Node;
+
+/// The most attempts in one request.
+pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;
+/// The most requests to one peer node that a round has in progress.
+const MAX_BATCH_COUNT: usize = 8;
+/// The most scheduled checks, at about 150 bytes each. The one that is due last is dropped.
+pub(super) const MAX_SCHEDULED_COUNT: usize = 1 << 17;
+/// The time from an answer to the first check of its unfinished handshake.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
+/// The longest delay after peers did not know an attempt. They remember one for twice as long.
+const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The delay after too few peers answered.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
+/// The time between two rounds, if a handshake or a check is outstanding.
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The cost of scheduling one check.
+const CHECK_COST: usize = 4 * TABLE_COST;
+
+/// The scheduled checks, by due time and attempt.
+#[derive(Default)]
+pub(super) struct Schedule(Mutex<BTreeMap<(Duration, AttemptId, u64), Check>>);
+
+#[derive(Clone, Copy)]
+struct Check {
+    confirmation: Confirmation,
+    delay: Duration,
+}
+
+/// One round's state for one attempt that is still in the log.
+struct PeerQuery {
+    check: Check,
+    /// Whether every context of the attempt has expired, so that no peer can still confirm it.
+    is_final: bool,
+    signatures: Vec<OperatorSignature>,
+    answer_count: usize,
+}
+
+impl Schedule {
+    pub(super) fn count_checks(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    fn insert(&self, due_time: Duration, check: Check) {
+        let mut checks = self.0.lock();
+        checks.insert((due_time, check.confirmation.attempt, check.confirmation.version), check);
+        if checks.len() > MAX_SCHEDULED_COUNT {
+            checks.pop_last();
+        }
+    }
+
+    fn take_due(&self, now: Duration) -> Vec<Check> {
+        let mut checks = self.0.lock();
+        let take_first = || {
+            checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        };
+        std::iter::from_fn(take_first).take(MAX_CHECKS_PER_REQUEST).collect()
+    }
+}
+
+/// Schedules a check of an entry that has no handshake at this node.
+pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
+    let check = Check { confirmation, delay: FIRST_DELAY };
+    node.login.checks.insert(node.environment.get_monotonic_time(), check);
+}
+
+/// Checks unfinished handshakes and scheduled entries, and expires handshakes after their check.
+pub(super) async fn run_checks(node: Arc<Node>) {
+    let (state, pacer) = (&node.login, &mut Pacer::new(&*node.environment));
+    let mut checked_until = Duration::ZERO;
+    loop {
+        let is_idle = state.checks.count_checks() == 0 && state.handshakes.count_entries() == 0;
+        node.environment.sleep(if is_idle { FIRST_DELAY } else { ROUND_INTERVAL }).await;
+
+        let now = node.environment.get_monotonic_time();
+        let period = checked_until..now.saturating_sub(FIRST_DELAY);
+        checked_until = period.end;
+        let unfinished = state.handshakes.collect_period(period, pacer, |_, handshake| {
+            handshake.key.to_confirmation(handshake.account)
+        });
+        for confirmation in unfinished.await {
+            state.checks.insert(now, Check { confirmation, delay: FIRST_DELAY });
+            pacer.add_cost(CHECK_COST).await;
+        }
+
+        let limits = Limits::new(node.get_cluster().get_settings());
+        // A timestamp may be one context lifetime ahead of the answer.
+        let expiry_cutoff = now.saturating_sub(2 * limits.context_lifetime);
+        state.handshakes.remove_older_than(expiry_cutoff.min(checked_until), pacer).await;
+        run_round(&node, &limits, now, pacer).await;
+    }
+}
+
+/// Runs the checks that are due at `now`. Batches overlap, so a silent peer costs one timeout.
+async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut Pacer<'_>) {
+    let mut batches = Vec::new();
+    for _ in 0..MAX_BATCH_COUNT {
+        let mut queries = Vec::new();
+        for check in node.login.checks.take_due(now) {
+            queries.extend(begin_query(node, limits, check));
+            pacer.add_cost(ROW_COST).await;
+        }
+        if !queries.is_empty() {
+            let (task, batch) = ask_peers(Arc::clone(node), queries).remote_handle();
+            node.environment.spawn(Box::pin(task));
+            batches.push(batch);
+        }
+    }
+    for batch in batches {
+        let (queries, cluster) = (batch.await, node.get_cluster());
+        for query in queries {
+            let may_verify = query.signatures.len() >= THRESHOLD;
+            finish_query(node, &cluster, query);
+            pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
+        }
+    }
+}
+
+/// Returns `None` if the peers need not be asked in this round.
+fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> {
+    let key = EntryKey::from(&check.confirmation);
+    let Ok(log) = AttemptLog::load(node, &check.confirmation.account) else {
+        reschedule(node, check.confirmation, UNREACHABLE_DELAY);
+        return None;
+    };
+    let entry = log.find_entry(&key)?;
+    if confirmation::is_confirmed(node, &check.confirmation) {
+        // An earlier removal met a storage error. Another error schedules the check again.
+        let _ = confirmation::apply(node, &check.confirmation);
+        return None;
+    }
+    let age = entry.get_age(limits, node.get_aging_stamp());
+    let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
+    Some(PeerQuery { check, is_final, signatures: Vec::new(), answer_count: 0 })
+}
+
+/// Sends one request to each peer node that holds any of the accounts, and adds up the answers.
+async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuery> {
+    let (node, cluster) = (&*node, &*node.get_cluster());
+    let mut groups = BTreeMap::new();
+    for (index, query) in queries.iter().enumerate() {
+        let partition = cluster.get_partition(&query.check.confirmation.account);
+        for operator in node.operator.iter_peers() {
+            let address = node.get_holder(cluster, operator, partition);
+            let group = groups.entry((operator, address.id));
+            group.or_insert_with(|| (address, Vec::new())).1.push(index);
+        }
+    }
+    let calls = groups.iter().map(|((operator, _), (address, indices))| {
+        let confirmations = indices.iter().map(|index| queries[*index].check.confirmation);
+        let request = PeerRequest::SignConfirmations(confirmations.collect());
+        let request = crate::PeerRequest::Login(request);
+        async move { node.call_node(*operator, address, &request, REQUEST_TIMEOUT).await }
+    });
+    let responses = join_all(calls.collect::<Vec<_>>()).await;
+
+    for (((operator, _), (_, indices)), response) in groups.iter().zip(responses) {
+        let Ok(PeerResponse::Signatures(signatures)) = response else { continue };
+        for (index, signature) in indices.iter().zip(signatures) {
+            queries[*index].add_answer(*operator, signature);
+        }
+    }
+    queries
+}
+
+fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
+    let PeerQuery { check: Check { confirmation, delay }, is_final, .. } = query;
+    let mut signature_count = query.signatures.len();
+    if signature_count >= THRESHOLD {
+        let is_valid = |signature: &&OperatorSignature| {
+            cluster.verify_signature(&confirmation, signature, KeyPolicy::Active).is_ok()
+        };
+        signature_count = query.signatures.iter().filter(is_valid).take(THRESHOLD).count();
+    }
+    let silent_count = OPERATOR_COUNT - 1 - query.answer_count;
+    if signature_count >= THRESHOLD {
+        // A storage error schedules the check again.
+        if confirmation::apply(node, &confirmation).is_ok() {
+            node.login.counters.count_peer_confirmation();
+        }
+    } else if signature_count + silent_count >= THRESHOLD {
+        reschedule(node, confirmation, UNREACHABLE_DELAY);
+    } else if !is_final {
+        reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
+    }
+}
+
+fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
+    let due_time = node.environment.get_monotonic_time() + delay;
+    node.login.checks.insert(due_time, Check { confirmation, delay });
+}
+
+impl PeerQuery {
+    /// A peer counts only for itself, so the signers are distinct.
+    fn add_answer(&mut self, operator: OperatorIndex, signature: Option<OperatorSignature>) {
+        self.answer_count += 1;
+        self.signatures.extend(signature.filter(|signature| signature.operator == operator));
+    }
+}

@@ -1,0 +1,440 @@
+//! The first round of a login: admit, record, evaluate while the record syncs, answer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use splitpass_crypto::{Digest, Ke1, StartJob, Zeroizing};
+use splitpass_protocol::account::{WriteIntent, WriteKind};
+use splitpass_protocol::cluster::{Cluster, OperatorKeys};
+use splitpass_protocol::context::build_opaque_context;
+use splitpass_protocol::message::{
+    Evaluation, MAX_AUDIENCE_BYTES, Purpose, Refusal, Response, StartRequest, StartResponse,
+};
+use splitpass_protocol::store::{LogPosition, StoreError};
+use splitpass_protocol::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
+
+use super::admission::{self, Admission, AdmissionRequest};
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
+use super::finish::Handshake;
+use super::proof::Proof;
+use super::{confirmation, credential};
+use crate::records::LoginRecord;
+use crate::{Node, records, repair};
+
+/// How long a start waits for capacity before it is refused as busy.
+const MAX_WAIT: Duration = Duration::from_millis(500);
+/// Starts of one account whose timestamps fall in one such interval are shed together.
+const SHED_BUCKET_MS: u64 = 250;
+
+/// Serves a [`StartRequest`]. With `needs_reservation`, a new attempt is not evaluated at once.
+pub(crate) async fn start(
+    node: &Arc<Node>,
+    request: StartRequest,
+    needs_reservation: bool,
+) -> Result<Response, Refusal> {
+    let result = serve_start(node, request, needs_reservation).await;
+    node.login.counters.count_start(&result);
+    result.map(|response| Response::Start(Box::new(response)))
+}
+
+/// Fails unless the node trusts its time and `timestamp` is within one context lifetime of it.
+pub(super) fn check_freshness(
+    node: &Node,
+    timestamp: Timestamp,
+    limits: &Limits,
+) -> Result<(), Refusal> {
+    let is_fresh = node.get_trusted_time()?.abs_diff(timestamp) <= limits.context_lifetime;
+    is_fresh.then_some(()).ok_or(Refusal::ClockSkew)
+}
+
+/// One start in progress. Dropping it undoes what no answer depends on.
+struct Start<'a> {
+    node: &'a Node,
+    cluster: Arc<Cluster>,
+    keys: Arc<OperatorKeys>,
+    limits: Limits,
+    account: AccountId,
+    attempt: AttemptId,
+    needs_reservation: bool,
+    progress: Progress,
+    /// When the node began to read the account's record. Real and fake credentials take different
+    /// times, and a client could average out the noise over results that cost no guess.
+    read_time: Duration,
+}
+
+enum Progress {
+    NothingToUndo,
+    HoldsCapacity,
+    Recorded(Entry),
+}
+
+/// The account's state at the time of an admission decision.
+struct Snapshot {
+    record: LoginRecord,
+    epochs: Epochs,
+    /// Whether the attempt is in the log already, so that an evaluation costs no further guess.
+    has_entry: bool,
+}
+
+/// The class that a request's owner proof grants under the keys of one version.
+#[derive(Clone, Copy)]
+struct Verification {
+    version: u64,
+    class: Class,
+}
+
+enum Decision {
+    Admitted(Admission),
+    NeedsProof,
+    Wait(oneshot::Receiver<()>),
+    Throttle { retry_after_s: u32 },
+}
+
+async fn serve_start(
+    node: &Arc<Node>,
+    request: StartRequest,
+    needs_reservation: bool,
+) -> Result<StartResponse, Refusal> {
+    validate_purpose(&request.purpose)?;
+    let cluster = node.get_cluster();
+    let limits = Limits::new(cluster.get_settings());
+    check_freshness(node, request.timestamp, &limits)?;
+
+    let account = request.account;
+    let blinded_element = request.ke1.get_blinded_element();
+    let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
+    if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
+        let now = node.environment.get_monotonic_time();
+        node.login.refresh_limiter.check_refresh(&attempt, now)?;
+    }
+    let (keys, progress, read_time) = (node.get_keys(), Progress::NothingToUndo, Duration::ZERO);
+    let mut start = Start {
+        node,
+        cluster,
+        keys,
+        limits,
+        account,
+        attempt,
+        needs_reservation,
+        progress,
+        read_time,
+    };
+    if start.should_shed(&request) {
+        return Err(Refusal::Overloaded);
+    }
+    if request.sync {
+        repair::sync_account(node, account).await;
+    }
+
+    let result = start.build_response(request).await;
+    let read_time = start.read_time;
+    drop(start);
+    if !result.as_ref().is_ok_and(|response| response.evaluation.is_some()) {
+        node.environment.pad_duration(read_time).await;
+    }
+    result
+}
+
+fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
+    let message = match purpose {
+        Purpose::Session { audience, .. } if audience.len() > MAX_AUDIENCE_BYTES => {
+            format!("audience has {} bytes; the maximum is {MAX_AUDIENCE_BYTES}", audience.len())
+        }
+        Purpose::Write(intent) if matches!(intent.kind, WriteKind::Register | WriteKind::Reset) => {
+            format!("a login cannot authorize a write of kind {:?}", intent.kind)
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::InvalidRequest(message))
+}
+
+impl Start<'_> {
+    async fn build_response(&mut self, request: StartRequest) -> Result<StartResponse, Refusal> {
+        let (snapshot, admission) = self.admit(&request).await?;
+        let (oprf_context, version_tag) = self.build_context(&request, &snapshot);
+        // If a reservation's claim failed here, the client's other claims would be entries without
+        // a quorum. So a reservation needs a writable store and a share that opens.
+        if matches!(admission, Admission::Reserve) {
+            self.node.store.check_writable()?;
+        }
+        let input = credential::open_credential(
+            &self.cluster,
+            &self.keys,
+            &self.account,
+            &snapshot.record,
+        )?;
+        let evaluation = match admission {
+            Admission::Evaluate(class) => {
+                if snapshot.has_entry {
+                    self.node.environment.pad_duration(self.read_time).await;
+                }
+                Some(self.evaluate(request, &snapshot, input, class, oprf_context).await?)
+            }
+            Admission::Reserve => None,
+        };
+        self.progress = Progress::NothingToUndo;
+        Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
+    }
+
+    fn should_shed(&self, request: &StartRequest) -> bool {
+        let state = &self.node.login;
+        let threshold = state.shed_threshold.load(Ordering::Relaxed);
+        if threshold == 0
+            || request.claim_reservation
+                && state.admission.has_reservation(&self.account, &self.attempt)
+        {
+            return false;
+        }
+        let bucket = (request.timestamp.0 / SHED_BUCKET_MS).to_le_bytes();
+        let key = self.keys.get_enumeration_key();
+        let [a, b, c, d, ..] = key.compute_mac("splitpass/1/shed", &[&self.account.0, &bucket]).0;
+        u32::from_le_bytes([a, b, c, d]) <= threshold
+    }
+
+    /// Returns the OPRF context and its version tag.
+    fn build_context(&self, request: &StartRequest, snapshot: &Snapshot) -> (Vec<u8>, Digest) {
+        let Snapshot { record, epochs, .. } = snapshot;
+        let context = credential::build_evaluation_context(&self.cluster, request, record, epochs);
+        let version_tag = credential::compute_version_tag(&self.keys, &context, &request.ke1);
+        (context, version_tag)
+    }
+
+    /// Refuses a write's start that would leave an entry which no client confirms.
+    fn check_unconfirmed_write(&self, intent: &WriteIntent) -> Result<(), Refusal> {
+        let message = if intent.kind == WriteKind::Refresh {
+            // A refresh runs unattended, and its password may have been replaced.
+            "a refresh must reuse the KE1 of a recent login at the current version"
+        } else if records::is_committed(self.node, &self.account, intent)? {
+            // A delayed start would test the old password against the version that it created.
+            "the write is already committed"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::InvalidRequest(message.to_owned()))
+    }
+
+    /// Loads the log. A refresh keeps the password, so a retry across one renews its entry as `key`.
+    fn load_log(&self, key: EntryKey) -> Result<AttemptLog, StoreError> {
+        let mut log = AttemptLog::load(self.node, &self.account)?;
+        let previous_key = EntryKey { version: key.version.wrapping_sub(1), ..key };
+        if log.find_entry(&previous_key).is_some()
+            && log.find_entry(&key).is_none()
+            && records::read_write_kind(self.node, &self.account, key.version)?
+                == Some(WriteKind::Refresh)
+        {
+            log.replace_key(previous_key, key);
+        }
+        Ok(log)
+    }
+
+    /// Obtains capacity, verifying the request's proof and waiting only if there is none without.
+    async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
+        let mut verification = None;
+        let mut may_wait = true;
+        self.read_time = self.node.environment.get_monotonic_time();
+        loop {
+            let (snapshot, decision) = self.decide(request, verification, may_wait)?;
+            match decision {
+                Decision::Admitted(admission) => return Ok((snapshot, admission)),
+                Decision::NeedsProof => {
+                    let proof = Proof::new(request, &snapshot.record).resolve(&self.attempt);
+                    let class = if proof == Proof::Valid { Class::Owner } else { Class::Open };
+                    verification = Some(Verification { version: snapshot.record.version, class });
+                }
+                Decision::Wait(receiver) => {
+                    may_wait = false;
+                    self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
+                    self.read_time = self.node.environment.get_monotonic_time();
+                }
+                Decision::Throttle { retry_after_s } => {
+                    let (_, version_tag) = self.build_context(request, &snapshot);
+                    return Err(Refusal::Throttled { retry_after_s, version_tag });
+                }
+            }
+        }
+    }
+
+    fn decide(
+        &mut self,
+        request: &StartRequest,
+        verification: Option<Verification>,
+        may_wait: bool,
+    ) -> Result<(Snapshot, Decision), Refusal> {
+        let (node, account, limits) = (self.node, &self.account, &self.limits);
+        let guard = node.lock_account(account);
+        let epochs = guard.check_epochs(request.epochs)?;
+        let record = credential::load_record(node, account)?;
+        // A write may have replaced the keys while the start waited.
+        let verification = verification.filter(|it| it.version == record.version);
+        let confirmed_version = confirmation::get_version(node, &self.attempt);
+        let admission_request = AdmissionRequest {
+            key: EntryKey { attempt: self.attempt, version: record.version },
+            timestamp: request.timestamp,
+            access: Access {
+                class: verification.map_or(Class::Open, |it| it.class),
+                generation: record.account.as_ref().map_or(0, |real| real.generation),
+            },
+            is_claim: request.claim_reservation,
+            // The attempt proved another version's password, so its client may have finished.
+            needs_reservation: confirmed_version.is_some() || self.needs_reservation,
+        };
+        let mut snapshot = Snapshot { record, epochs, has_entry: false };
+        let entry = admission_request.key.to_confirmation(*account);
+        if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
+            return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
+        }
+        if let Purpose::Write(intent) = &request.purpose {
+            self.check_unconfirmed_write(intent)?;
+        }
+
+        let mut log = self.load_log(admission_request.key)?;
+        snapshot.has_entry = log.find_entry(&admission_request.key).is_some();
+        if admission_request.access.class == Class::Owner && log.resolve_proofs(limits) {
+            log.store(node, account)?;
+        }
+        let now = node.environment.get_monotonic_time();
+        let decision = node.login.admission.update_queue(account, |queue, is_full| {
+            let admission_request = AdmissionRequest {
+                is_claim: admission_request.is_claim || is_full,
+                ..admission_request
+            };
+            if let Some(admission) = queue.admit(&admission_request, &log, limits, now) {
+                return Ok(Decision::Admitted(admission));
+            }
+            if request.owner_proof.is_some() && verification.is_none() {
+                return Ok(Decision::NeedsProof);
+            }
+            match admission::compute_retry_delay(node, &admission_request, &log, limits) {
+                Some(retry_after_s) => Ok(Decision::Throttle { retry_after_s }),
+                None if may_wait => {
+                    queue.add_waiter(&admission_request).map(Decision::Wait).ok_or(Refusal::Busy)
+                }
+                None => Err(Refusal::Busy),
+            }
+        })?;
+        if matches!(decision, Decision::Admitted(_) | Decision::Wait(_)) {
+            self.progress = Progress::HoldsCapacity;
+        }
+        Ok((snapshot, decision))
+    }
+
+    /// Records the attempt, and evaluates while the disk syncs it, so that the starts of one group
+    /// commit form one batch. An invalid `KE1` rolls its entry back.
+    async fn evaluate(
+        &mut self,
+        request: StartRequest,
+        snapshot: &Snapshot,
+        input: credential::EvaluationInput,
+        class: Class,
+        oprf_context: Vec<u8>,
+    ) -> Result<Evaluation, Refusal> {
+        let proof = Proof::new(&request, &snapshot.record);
+        let StartRequest { account, ke1, timestamp, purpose, .. } = request;
+        let (Snapshot { record, epochs, .. }, environment) = (snapshot, &self.node.environment);
+        let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
+        let operator = self.node.operator;
+        let job = StartJob {
+            ke1,
+            share: input.share,
+            oprf_context,
+            record: input.record,
+            opaque_context: build_opaque_context(&account, &purpose, timestamp, epochs, operator),
+            server_key: Arc::clone(&epoch_keys.exchange_key),
+            cluster_id: self.cluster.get_id().0,
+            seed: Zeroizing::new(environment.generate_bytes()),
+        };
+
+        let key = EntryKey { attempt: self.attempt, version: record.version };
+        let position = self.record_attempt(&ke1, key, class, timestamp, proof, *epochs)?;
+        self.node.store.wait_for_sync_start(position).await;
+        let output = (environment.evaluate(job).await)
+            .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+        self.node.store.wait_until_durable(position).await?;
+        // The entry's lifetime covers only an answer that leaves while its context is fresh.
+        check_freshness(self.node, timestamp, &self.limits)?;
+
+        let id = HandshakeId(environment.generate_bytes());
+        let state = output.state;
+        let credential_digest = credential::get_digest(record);
+        let handshake = Handshake {
+            state,
+            account,
+            key,
+            credential_digest,
+            timestamp,
+            epochs: *epochs,
+            purpose,
+        };
+        let mut shard = self.node.login.handshakes.lock_shard(&id);
+        shard.insert(id, Box::new(handshake), environment.get_monotonic_time());
+        let argon2_profile = input.argon2_profile;
+        Ok(Evaluation { handshake: id, ke2: output.ke2, argon2_profile, key_epoch })
+    }
+
+    /// Turns the capacity into an entry. Returns the position that must be durable before the answer.
+    fn record_attempt(
+        &mut self,
+        ke1: &Ke1,
+        key: EntryKey,
+        class: Class,
+        timestamp: Timestamp,
+        proof: Proof,
+        epochs: Epochs,
+    ) -> Result<LogPosition, Refusal> {
+        let (node, account, limits) = (self.node, &self.account, &self.limits);
+        let guard = node.lock_account(account);
+        // A fence or a pause may have come between the admission and here.
+        guard.check_epochs(Some(epochs))?;
+        let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
+        check_freshness(node, timestamp, limits)?;
+
+        let mut log = self.load_log(key)?;
+        // A renewal cannot be rolled back, so it does not leave the validation to the evaluation.
+        if log.find_entry(&key).is_some() {
+            ke1.validate().map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+        }
+        let (position, progress) =
+            if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
+                (node.store.get_written_position(), Progress::NothingToUndo)
+            } else if log.permits(key, class, limits) {
+                let entry = log.record(key, class, proof, expiry);
+                (log.store(node, account)?, Progress::Recorded(entry))
+            } else {
+                return Err(Refusal::Busy);
+            };
+        admission::release_locked(node, account, &key.attempt, &log, limits);
+        self.progress = progress;
+        Ok(position)
+    }
+
+    /// Returns whether `entry` was removed.
+    fn roll_back(&self, entry: &Entry) -> Result<bool, StoreError> {
+        let _guard = self.node.lock_account(&self.account);
+        let mut log = AttemptLog::load(self.node, &self.account)?;
+        let is_removed = log.roll_back(entry);
+        if is_removed {
+            log.store(self.node, &self.account)?;
+            admission::release_locked(self.node, &self.account, &self.attempt, &log, &self.limits);
+        }
+        Ok(is_removed)
+    }
+}
+
+impl Drop for Start<'_> {
+    fn drop(&mut self) {
+        match &self.progress {
+            Progress::NothingToUndo => {}
+            // After a storage error the reservation expires by itself.
+            Progress::HoldsCapacity => {
+                drop(admission::release(self.node, self.account, self.attempt))
+            }
+            Progress::Recorded(entry) => {
+                if self.roll_back(entry) != Ok(true) {
+                    super::peer_check::schedule(self.node, entry.key.to_confirmation(self.account));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Background passes over the attempt log. Expired entries never count, so this only frees space
+//! and corrects the census.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_protocol::AccountId;
+use splitpass_protocol::store::StoreError;
+
+use super::attempts::{AttemptLog, Limits};
+use super::pacer::{Pacer, ROW_COST};
+use super::peer_check::{self, MAX_SCHEDULED_COUNT};
+use super::{retention, transfer};
+use crate::Node;
+
+/// The number of rows read at one time.
+const PAGE_LENGTH: usize = 256;
+/// The delay after a page with much to do. It allows deletions faster than a node can evaluate.
+const SHORT_DELAY: Duration = Duration::from_millis(2);
+/// The delay after a page with little to do.
+const LONG_DELAY: Duration = Duration::from_millis(100);
+/// The delay between two passes.
+const PASS_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Deletes expired rows. The first pass also asks the peers about every entry, because its login
+/// may have completed while this node was down.
+pub(super) async fn run_sweeps(node: Arc<Node>) {
+    let mut is_first_pass = true;
+    loop {
+        match run_pass(&node, is_first_pass).await {
+            Ok(()) => is_first_pass = false,
+            Err(error) => tracing::warn!(%error, "cannot sweep the attempt log"),
+        }
+        node.environment.sleep(PASS_INTERVAL).await;
+    }
+}
+
+async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let pacer = &mut Pacer::new(&*node.environment);
+    let census = &node.login.counters.census;
+    census.begin_recount();
+    let mut first_key = vec![0];
+    loop {
+        let page = transfer::scan_logs(node, &first_key, &[0xff; 32], PAGE_LENGTH)?;
+        census.recount_page(&page, &limits);
+        let mut expired_count = 0;
+        for (account, log) in &page {
+            let entries = log.get_entries();
+            if entries.is_empty() {
+                expired_count += 1;
+                delete_if_expired(node, account)?;
+                pacer.add_cost(ROW_COST).await;
+            }
+            for entry in entries.iter().filter(|_| is_first_pass) {
+                peer_check::schedule(node, entry.key.to_confirmation(*account));
+            }
+        }
+        // A long pass must not delay this table, whose rows expire in key order.
+        let has_expired_confirmations =
+            retention::remove_expired_page(node, &limits, pacer).await?;
+        match page.last() {
+            Some((account, _)) => first_key = [&account.0[..], &[0]].concat(),
+            None if has_expired_confirmations => {}
+            None => return Ok(()),
+        }
+        let is_urgent = is_first_pass || expired_count > PAGE_LENGTH / 4;
+        node.environment.sleep(if is_urgent { SHORT_DELAY } else { LONG_DELAY }).await;
+        while is_first_pass && node.login.checks.count_checks() > MAX_SCHEDULED_COUNT / 2 {
+            node.environment.sleep(LONG_DELAY).await;
+        }
+    }
+}
+
+fn delete_if_expired(node: &Node, account: &AccountId) -> Result<(), StoreError> {
+    let _guard = node.lock_account(account);
+    let mut log = AttemptLog::load(node, account)?;
+    if log.get_entries().is_empty() {
+        log.store(node, account)?;
+    }
+    Ok(())
+}

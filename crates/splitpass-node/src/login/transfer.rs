@@ -1,0 +1,104 @@
+//! The attempt log's part in a rebuild: export by three peers, and import of their union.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_protocol::AccountId;
+use splitpass_protocol::encoding::DecodeError;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::{StoreError, Table};
+
+use super::attempts::{AttemptLog, Class, EntryKey, Limits};
+use super::peer_check;
+use super::proof::Proof;
+use crate::Node;
+
+/// An import keeps at most this many times L entries per account. Honest operators hold at most 5L
+/// together.
+const MAX_LENGTH_FACTOR: usize = 8;
+
+/// One account's unconfirmed attempts, with remaining lifetimes, as a rebuilding node receives them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExportedAttempts {
+    /// The account.
+    pub account: AccountId,
+    entries: Vec<ExportedEntry>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct ExportedEntry {
+    key: EntryKey,
+    class: Class,
+    proof: Proof,
+    remaining_ms: u64,
+}
+
+/// Returns the attempts of the first `limit` accounts in `accounts` that have a row. Fewer than
+/// `limit` means the end.
+pub(crate) fn export_attempts(
+    node: &Node,
+    accounts: RangeInclusive<AccountId>,
+    limit: usize,
+) -> Result<Vec<ExportedAttempts>, Refusal> {
+    let aging_time = node.get_aging_time();
+    let export_log = |(account, log): (AccountId, AttemptLog)| {
+        let entries = log.get_entries().iter().map(|entry| ExportedEntry {
+            key: entry.key,
+            class: entry.class,
+            proof: entry.proof,
+            remaining_ms: entry.get_expiry().saturating_sub(aging_time).as_millis() as u64 + 1,
+        });
+        ExportedAttempts { account, entries: entries.collect() }
+    };
+    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit)?;
+    Ok(logs.into_iter().map(export_log).collect())
+}
+
+/// Adds an untrusted peer's attempts to this node's. The partition is not being served.
+pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
+    let limits = Limits::new(node.get_cluster().get_settings());
+    let max_length = MAX_LENGTH_FACTOR * limits.total;
+    for ExportedAttempts { account, entries } in attempts {
+        if entries.is_empty() {
+            continue;
+        }
+        let _guard = node.lock_account(&account);
+        let stamp = node.get_aging_stamp();
+        let mut log = AttemptLog::load(node, &account)?;
+        for imported in entries.into_iter().take(max_length) {
+            let remaining = Duration::from_millis(imported.remaining_ms);
+            let expiry = stamp + remaining.min(limits.attempt_lifetime);
+            let is_new = log.find_entry(&imported.key).is_none();
+            let entry = log.record(imported.key, imported.class, imported.proof, expiry);
+            // The peer has already asked about older entries itself.
+            if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
+                peer_check::schedule(node, entry.key.to_confirmation(account));
+            }
+        }
+        log.truncate(max_length);
+        log.store(node, &account)?;
+    }
+    Ok(())
+}
+
+/// Returns the first `limit` rows from `first_key` to `last_key`, including wholly expired ones.
+pub(super) fn scan_logs(
+    node: &Node,
+    first_key: &[u8],
+    last_key: &[u8],
+    limit: usize,
+) -> Result<Vec<(AccountId, AttemptLog)>, StoreError> {
+    let aging_time = node.get_aging_time();
+    let decode_row = |(key, value): (Vec<u8>, Vec<u8>)| {
+        let account = key.try_into().map(AccountId).map_err(|key: Vec<u8>| {
+            DecodeError::Malformed(format!("an attempt key has {} bytes, not 32", key.len()))
+        })?;
+        Ok((account, AttemptLog::decode(&value, aging_time)?))
+    };
+    node.store
+        .scan(Table::Attempts, first_key, last_key, limit)?
+        .into_iter()
+        .map(decode_row)
+        .collect()
+}

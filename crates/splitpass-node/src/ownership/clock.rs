@@ -1,0 +1,330 @@
+//! The node's two clocks: the time used for freshness, and the clock on which attempts age.
+//!
+//! Both are the monotonic clock plus an offset. Only [`Clock::apply_samples`] changes an offset, so
+//! a step of the wall clock moves neither. All values are milliseconds.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use splitpass_protocol::Timestamp;
+use splitpass_protocol::cluster::Settings;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::{StoreError, Table};
+
+use crate::{Environment, Node, NodeParameters, StoreOrigin};
+
+/// How often the clocks are stored. A restart without peers delays aging by up to this much.
+pub(crate) const CLOCK_STORE_INTERVAL: Duration = Duration::from_secs(10);
+/// The key of the [`ClockRow`] in [`Table::Metadata`].
+pub(crate) const CLOCK_KEY: &[u8] = b"recovery/clock";
+/// The smallest change of the wall clock against the monotonic clock that counts as a step.
+const STEP_THRESHOLD_MS: u64 = 500;
+/// Larger times are clamped, so that no sum of a peer's time and an offset overflows.
+const MAX_TIME_MS: u64 = 1 << 60;
+
+/// A node's clocks, as it reports them in a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockReport {
+    /// The wall clock.
+    pub wall_time: Timestamp,
+    /// The time used for freshness, unless it awaits confirmation.
+    pub trusted_time: Option<Timestamp>,
+}
+
+/// One peer operator's [`ClockReport`], as offsets from this node's monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockSample {
+    wall_offset: i64,
+    trusted_offset: Option<i64>,
+}
+
+/// The stored state of the clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClockRow {
+    aging_time: i64,
+    time: i64,
+    /// `time` minus the wall clock, if the peers had overruled the wall clock; else 0.
+    correction: i64,
+    needs_confirmation: bool,
+    anchor: Option<Anchor>,
+}
+
+/// The aging clock at a time that two peers confirmed. Downtime is measured from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Anchor {
+    aging_time: i64,
+    time: i64,
+}
+
+pub(crate) struct Clock {
+    time_offset: AtomicI64,
+    /// The wall clock's offset when the time was last confirmed. A deviation from it is a step.
+    wall_offset: AtomicI64,
+    needs_confirmation: AtomicBool,
+    aging_offset: AtomicI64,
+    /// `aging_offset` plus the downtime that awaits the peers' agreement.
+    stamp_offset: AtomicI64,
+    anchor: Mutex<Option<Anchor>>,
+    /// Two clocks agree if they differ by at most this much.
+    tolerance: Duration,
+}
+
+impl ClockSample {
+    /// Converts a report that was requested at monotonic time `sent_at` and took `round_trip`.
+    pub(crate) fn new(report: ClockReport, sent_at: Duration, round_trip: Duration) -> Self {
+        let monotonic = convert_duration(sent_at + round_trip / 2);
+        let get_offset = |time| convert_timestamp(time) - monotonic;
+        Self {
+            wall_offset: get_offset(report.wall_time),
+            trusted_offset: report.trusted_time.map(get_offset),
+        }
+    }
+}
+
+impl Clock {
+    pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let row = parameters.store.read(Table::Metadata, CLOCK_KEY)?;
+        if row.is_none() && parameters.store_origin == StoreOrigin::Suspect {
+            // Their expiries are on the lost aging clock. The takeover brings the attempts again.
+            for table in [Table::Attempts, Table::Confirmations] {
+                match parameters.store.delete_range(table, &[], &[0xff; 255]) {
+                    // Only a running node can repair that.
+                    Err(StoreError::Damaged(_)) => {}
+                    result => result?,
+                }
+            }
+        }
+        let row = row.unwrap_or_default();
+        let wall_offset = measure_wall_offset(&*parameters.environment);
+        let monotonic = parameters.environment.get_monotonic_time();
+        Ok(Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings()))
+    }
+
+    fn resume(row: ClockRow, monotonic: Duration, wall_offset: i64, settings: &Settings) -> Self {
+        let monotonic = convert_duration(monotonic);
+        let time = monotonic + wall_offset + row.correction;
+        let has_stepped_back = time + (STEP_THRESHOLD_MS as i64) < row.time;
+        // Downtime beyond an attempt's lifetime frees nothing more. The bound limits how long a
+        // wrong wall clock prolongs the attempts that are stamped before the peers answer.
+        let max_downtime = settings.get_attempt_lifetime() + 2 * CLOCK_STORE_INTERVAL;
+        let downtime = row.anchor.map_or(0, |anchor| {
+            (anchor.aging_time + (time - anchor.time) - row.aging_time)
+                .clamp(0, convert_duration(max_downtime))
+        });
+        Self {
+            time_offset: AtomicI64::new(time - monotonic),
+            wall_offset: AtomicI64::new(wall_offset),
+            needs_confirmation: AtomicBool::new(row.needs_confirmation || has_stepped_back),
+            aging_offset: AtomicI64::new(row.aging_time - monotonic),
+            stamp_offset: AtomicI64::new(row.aging_time + downtime - monotonic),
+            anchor: Mutex::new(row.anchor),
+            tolerance: settings.get_context_lifetime() / 2,
+        }
+    }
+
+    /// Returns the state to store.
+    pub(crate) fn build_row(&self, environment: &dyn Environment) -> ClockRow {
+        let anchor = *self.anchor.lock();
+        let is_trusted = self.read_trusted_time(environment).is_some();
+        let monotonic = convert_duration(environment.get_monotonic_time());
+        let (time_offset, wall_offset) =
+            (self.time_offset.load(SeqCst), self.wall_offset.load(SeqCst));
+        let is_corrected = !self.agrees(time_offset, wall_offset);
+        ClockRow {
+            aging_time: monotonic + self.aging_offset.load(SeqCst),
+            time: monotonic + if is_corrected { time_offset } else { wall_offset },
+            correction: if is_corrected { time_offset - wall_offset } else { 0 },
+            needs_confirmation: is_corrected || !is_trusted,
+            anchor,
+        }
+    }
+
+    pub(crate) fn build_report(&self, environment: &dyn Environment) -> ClockReport {
+        ClockReport {
+            wall_time: environment.get_wall_time(),
+            trusted_time: self.read_trusted_time(environment),
+        }
+    }
+
+    /// Returns the longest round trip of a usable sample.
+    pub(crate) fn get_max_round_trip(&self) -> Duration {
+        2 * self.tolerance
+    }
+
+    /// Confirms or corrects the time from at most one sample per peer operator, all taken while the
+    /// wall clock's offset was `wall_offset`. Returns whether the clocks should be stored now.
+    pub(crate) fn apply_samples(
+        &self,
+        monotonic: Duration,
+        wall_offset: i64,
+        samples: &[ClockSample],
+    ) -> bool {
+        let mut anchor = self.anchor.lock();
+        let current = self.time_offset.load(SeqCst);
+        let Some(verdict) = self.judge_samples(current, wall_offset, samples) else {
+            return false;
+        };
+        let monotonic = convert_duration(monotonic);
+        let (mut aging_offset, stamp_offset) =
+            (self.aging_offset.load(SeqCst), self.stamp_offset.load(SeqCst));
+        let is_changed = anchor.is_none()
+            || stamp_offset != aging_offset
+            || is_step(current, verdict.time_offset)
+            || is_step(self.wall_offset.load(SeqCst), wall_offset)
+            || self.needs_confirmation.load(SeqCst);
+        if let (Some(anchor), true) = (*anchor, verdict.confirms_wall_clock) {
+            let credited_offset = anchor.aging_time + verdict.earliest_offset - anchor.time;
+            aging_offset = credited_offset.clamp(aging_offset, stamp_offset);
+        }
+        self.aging_offset.store(aging_offset, SeqCst);
+        self.stamp_offset.store(aging_offset, SeqCst);
+        *anchor = Some(Anchor {
+            aging_time: monotonic + aging_offset,
+            time: monotonic + verdict.latest_offset,
+        });
+        // A reader that sees the new `wall_offset` must also see the new time.
+        self.time_offset.store(verdict.time_offset, SeqCst);
+        self.wall_offset.store(wall_offset, SeqCst);
+        self.needs_confirmation.store(false, SeqCst);
+        is_changed
+    }
+
+    /// Decides the time. Every rule needs three operators to agree, so two cannot move it.
+    fn judge_samples(&self, current: i64, wall: i64, samples: &[ClockSample]) -> Option<Verdict> {
+        let mut wall_offsets: Vec<_> = samples.iter().map(|sample| sample.wall_offset).collect();
+        wall_offsets.retain(|offset| self.agrees(*offset, wall));
+        wall_offsets.sort_unstable();
+        if let [earliest, .., latest] = wall_offsets[..] {
+            // Two peers agree with the wall clock. Follow it, but only toward their median.
+            let count = wall_offsets.len();
+            let median = current.clamp(wall_offsets[(count - 1) / 2], wall_offsets[count / 2]);
+            return Some(Verdict {
+                time_offset: median.clamp(current.min(wall), current.max(wall)),
+                earliest_offset: earliest.min(wall),
+                latest_offset: latest.max(wall),
+                confirms_wall_clock: true,
+            });
+        }
+        let mut offsets: Vec<_> = samples
+            .iter()
+            .map(|sample| sample.trusted_offset.unwrap_or(sample.wall_offset))
+            .collect();
+        offsets.sort_unstable();
+        let confirmation_count = samples
+            .iter()
+            .filter(|sample| sample.trusted_offset.is_some_and(|other| self.agrees(other, current)))
+            .count();
+        let majority = offsets.windows(3).find(|window| self.agrees(window[0], window[2]));
+        let time_offset = match majority {
+            Some(window) if !self.agrees(window[1], current) => window[1],
+            Some(_) => current,
+            None if confirmation_count >= 2 => current,
+            None => return None,
+        };
+        offsets.retain(|offset| self.agrees(*offset, time_offset));
+        Some(Verdict {
+            time_offset,
+            earliest_offset: time_offset,
+            latest_offset: offsets.into_iter().fold(time_offset, i64::max),
+            confirms_wall_clock: false,
+        })
+    }
+
+    fn agrees(&self, first: i64, second: i64) -> bool {
+        Duration::from_millis(first.abs_diff(second)) <= self.tolerance
+    }
+
+    fn read_trusted_time(&self, environment: &dyn Environment) -> Option<Timestamp> {
+        let expected_offset = self.wall_offset.load(SeqCst);
+        let monotonic = convert_duration(environment.get_monotonic_time());
+        let wall_offset = convert_timestamp(environment.get_wall_time()) - monotonic;
+        // A process that is paused between the two readings has not stepped, so measure again.
+        let has_stepped = is_step(expected_offset, wall_offset)
+            && is_step(expected_offset, measure_wall_offset(environment));
+        let is_trusted = !has_stepped && !self.needs_confirmation.load(SeqCst);
+        is_trusted.then(|| Timestamp(add_offset(monotonic, &self.time_offset)))
+    }
+}
+
+/// The outcome of comparing clocks with the peers, as offsets from the monotonic clock.
+struct Verdict {
+    time_offset: i64,
+    /// The bounds of the agreeing clocks. Downtime runs from a latest to an earliest one.
+    earliest_offset: i64,
+    latest_offset: i64,
+    confirms_wall_clock: bool,
+}
+
+impl Node {
+    /// Returns the time used for freshness, which steps only toward the peers' median.
+    pub fn get_time(&self) -> Timestamp {
+        Timestamp(self.read_clock(&self.ownership.clock.time_offset))
+    }
+
+    /// As `get_time`, but fails after a wall-clock step or suspension until two peers confirm the
+    /// time.
+    pub(crate) fn get_trusted_time(&self) -> Result<Timestamp, Refusal> {
+        self.ownership.clock.read_trusted_time(&*self.environment).ok_or_else(|| {
+            Refusal::NotReady(
+                "the wall clock stepped, and two peers have not yet confirmed the time".to_owned(),
+            )
+        })
+    }
+
+    /// Returns the clock against which attempts expire. It never runs ahead of real time, also
+    /// across restarts, and jumps forward when the peers confirm the node's downtime.
+    pub(crate) fn get_aging_time(&self) -> Duration {
+        Duration::from_millis(self.read_clock(&self.ownership.clock.aging_offset))
+    }
+
+    /// Returns the value of `get_aging_time` from which a new attempt's lifetime counts. It
+    /// includes unconfirmed downtime, whose confirmation therefore does not age the attempt.
+    pub(crate) fn get_aging_stamp(&self) -> Duration {
+        Duration::from_millis(self.read_clock(&self.ownership.clock.stamp_offset))
+    }
+
+    fn read_clock(&self, offset: &AtomicI64) -> u64 {
+        add_offset(convert_duration(self.environment.get_monotonic_time()), offset)
+    }
+}
+
+/// Returns the wall clock minus the monotonic clock, which only a step or a suspension changes.
+pub(crate) fn measure_wall_offset(environment: &dyn Environment) -> i64 {
+    loop {
+        let before = convert_duration(environment.get_monotonic_time());
+        let wall_time = convert_timestamp(environment.get_wall_time());
+        if convert_duration(environment.get_monotonic_time()) - before <= 10 {
+            return wall_time - before;
+        }
+    }
+}
+
+/// Returns whether two results of [`measure_wall_offset`] have a step between them.
+pub(crate) fn is_step(first_offset: i64, second_offset: i64) -> bool {
+    first_offset.abs_diff(second_offset) > STEP_THRESHOLD_MS
+}
+
+fn add_offset(monotonic: i64, offset: &AtomicI64) -> u64 {
+    (monotonic + offset.load(SeqCst)).max(0) as u64
+}
+
+fn convert_duration(duration: Duration) -> i64 {
+    duration.as_millis().min(MAX_TIME_MS.into()) as i64
+}
+
+fn convert_timestamp(timestamp: Timestamp) -> i64 {
+    timestamp.0.min(MAX_TIME_MS) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<ClockRow>("version-1/row-clock");
+    }
+}

@@ -1,0 +1,78 @@
+//! The requests and responses of heartbeats.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::{Digest, Signature};
+use splitpass_protocol::cluster::ClusterDocument;
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, THRESHOLD};
+
+use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition};
+
+/// Each operator's claim with the highest epoch for one partition, or `None` for epoch 0.
+pub type PartitionClaims = [Option<SignedClaim>; OPERATOR_COUNT];
+
+/// A request from another node.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// Offers the sender's `cluster.json`. Answered by [`PeerResponse::Cluster`].
+    ExchangeCluster(Box<ClusterDocument>),
+    /// Answered by [`PeerResponse::Heartbeat`].
+    Heartbeat(Box<HeartbeatRequest>),
+}
+
+/// The response to a [`PeerRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerResponse {
+    /// The receiver's `cluster.json`, with the sender's merged in.
+    Cluster(Box<ClusterDocument>),
+    /// See [`PeerRequest::Heartbeat`].
+    Heartbeat(Box<HeartbeatResponse>),
+}
+
+/// Which peers a takeover accepts as sources, and how many it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SourceRule {
+    /// Three peers that serve the partition. Nothing that was acknowledged is lost.
+    ThreeServing,
+    /// All four peers. Each serves the partition or has accepted its loss, as the claimant has.
+    AllWithLoss,
+}
+
+/// What a node sends every second to each node with which it shares a partition.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeartbeatRequest {
+    /// The sender.
+    pub node: NodeId,
+    /// Covers the partitions whose claims the sender asks for.
+    pub partitions: Option<PartitionRange>,
+    /// The [`HeartbeatResponse::claims_revision`] whose claims the sender has recorded.
+    pub claims_revision: Option<u64>,
+    /// The sender's latest durable position.
+    pub position: Option<SignedPosition>,
+    /// The signature of the [`HeartbeatResponse::position`] that the sender last checked. The
+    /// receiver replaces only that position, so no evidence of a rollback is lost unread.
+    pub checked_position: Option<Signature>,
+}
+
+/// The response to a [`HeartbeatRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeartbeatResponse {
+    /// The receiver's clocks.
+    pub clock: ClockReport,
+    /// The hash of the receiver's `cluster.json`.
+    pub cluster_digest: Digest,
+    /// Changes whenever the receiver records a claim.
+    pub claims_revision: u64,
+    /// The claims for the requested partitions; empty if the sender has this revision.
+    pub claims: Vec<SignedClaim>,
+    /// The position of the sender that the receiver holds.
+    pub position: Option<SignedPosition>,
+}
+
+impl SourceRule {
+    pub(crate) fn get_source_count(self) -> usize {
+        match self {
+            Self::ThreeServing => THRESHOLD,
+            Self::AllWithLoss => OPERATOR_COUNT - 1,
+        }
+    }
+}

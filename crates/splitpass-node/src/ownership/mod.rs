@@ -1,0 +1,69 @@
+//! What a node may answer for: its partitions, its clock, its `cluster.json`, and the heartbeats
+//! that keep them current. `docs/recovery.md` states the rules and why they are safe.
+
+mod claim;
+mod clock;
+pub(crate) mod heartbeat;
+pub(crate) mod membership;
+mod messages;
+pub(crate) mod partitions;
+pub(crate) mod position;
+
+use std::time::Duration;
+
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::StoreError;
+
+pub use self::claim::{Claim, PartitionRange, SignedClaim};
+pub use self::clock::ClockReport;
+pub(crate) use self::membership::load_cluster;
+pub use self::messages::{
+    HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse, SourceRule,
+};
+pub use self::partitions::{LOSS_CONSENT_LIFETIME, initialize_store};
+pub use self::position::{Position, RunId, SignedPosition};
+use crate::{Node, NodeParameters, PeerError};
+
+pub(crate) struct State {
+    pub(crate) partitions: partitions::Partitions,
+    clock: clock::Clock,
+    membership: membership::Membership,
+    pub(crate) positions: position::Positions,
+    pub(crate) links: heartbeat::Links,
+}
+
+impl State {
+    pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self {
+            // First, because it reads the log position at which the previous run ended.
+            positions: position::Positions::load(parameters)?,
+            partitions: partitions::Partitions::load(parameters)?,
+            clock: clock::Clock::load(parameters)?,
+            membership: membership::Membership::default(),
+            links: heartbeat::Links::default(),
+        })
+    }
+}
+
+pub(crate) fn handle_peer_request(
+    node: &Node,
+    sender: OperatorIndex,
+    request: PeerRequest,
+) -> Result<PeerResponse, Refusal> {
+    match request {
+        PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, *document),
+        PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
+    }
+}
+
+async fn call(
+    node: &Node,
+    operator: OperatorIndex,
+    address: &NodeAddress,
+    request: PeerRequest,
+    timeout: Duration,
+) -> Result<PeerResponse, PeerError> {
+    node.call_node(operator, address, &super::PeerRequest::Ownership(request), timeout).await
+}

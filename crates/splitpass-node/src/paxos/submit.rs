@@ -1,0 +1,119 @@
+//! A client's write request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_crypto::{Element, VerifyingKey, validate_element};
+use splitpass_protocol::account::{WriteKind, WriteValue};
+use splitpass_protocol::message::{Refusal, Response, WriteOutcome, WriteRequest};
+use splitpass_protocol::session::LEASE_DURATION;
+use splitpass_protocol::statement::Authorization;
+use splitpass_protocol::store::Table;
+use splitpass_protocol::{AccountId, Epochs};
+
+use super::driver::drive_instance;
+use super::proposal::verify_authorization;
+use super::proposer::Candidate;
+use crate::records::{LoginRecord, Record};
+use crate::{Node, records, repair};
+
+/// How long a request waits for the decision. It exceeds the lifetime of an authorization by the time
+/// that an abort takes.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// Proposes the value and reports the instance's outcome once that is durable at this node, and
+/// the leases on the passwords that it replaced have expired.
+pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Response, Refusal> {
+    let WriteRequest { authorization, value } = request;
+    let Authorization { instance, intent, .. } = authorization.statement;
+    if value.compute_intent() != intent {
+        return Err(Refusal::InvalidProof);
+    }
+    verify_authorization(node, &authorization, node.get_time())?;
+    let read_position = || -> Result<(Record, Epochs), Refusal> {
+        let guard = node.lock_account(&instance.account);
+        let epochs = guard.check_serving()?;
+        Ok((records::read_record(node, &instance.account)?, epochs))
+    };
+
+    let (mut record, mut epochs) = read_position()?;
+    if record.get_next_instance() < instance {
+        repair::sync_account(node, instance.account).await;
+        (record, epochs) = read_position()?;
+    }
+    if record.get_next_instance() <= instance {
+        validate_value(node, &value)?;
+        // After the expiry the node proposes an abort, which tells the client to deal again.
+        if node.get_time() < authorization.statement.expiry {
+            super::acceptor::check_key_epoch(node, &value)?;
+        }
+        // A node that lacks the predecessor leaves this check to the acceptors.
+        if record.get_next_instance() == instance {
+            record.state.apply_write(&instance.account, &value)?;
+        }
+        let candidate = Candidate { authorization, value: Some(value) };
+        let completion = drive_instance(node, candidate, DECISION_TIMEOUT)?;
+        (record, epochs) = read_position()?;
+        if record.get_next_instance() <= instance {
+            node.environment.run_with_timeout(DECISION_TIMEOUT, completion).await;
+            (record, epochs) = read_position()?;
+        } else {
+            node.paxos.driven.complete_instances(record.get_next_instance());
+        }
+    }
+    let outcome = record.find_outcome(&instance, &intent).ok_or(Refusal::Undecided)?;
+    node.store.flush().await?;
+    if outcome == WriteOutcome::Committed && intent.kind != WriteKind::Refresh {
+        wait_for_leases(node, &instance.account).await?;
+    }
+    Ok(Response::Write { outcome, epochs })
+}
+
+/// Waits until no application can accept, without asking, a session that this operator signed for
+/// an ended generation of `account`. That takes at most [`LEASE_DURATION`].
+async fn wait_for_leases(node: &Node, account: &AccountId) -> Result<(), Refusal> {
+    let expiry = {
+        let guard = node.lock_account(account);
+        guard.check_serving()?;
+        let record: LoginRecord = node.store.read(Table::Logins, &account.0)?.unwrap_or_default();
+        let generation = record.account.map(|credential| credential.generation);
+        // The first generation has no predecessor.
+        if generation == Some(1) {
+            return Ok(());
+        }
+        // An earlier process or owner may have signed until this one began to serve.
+        let inherited_expiry = guard.get_serving_start() + LEASE_DURATION;
+        node.leases.get_ended_expiry(account, generation).max(inherited_expiry)
+    };
+    let remaining = expiry.saturating_sub(node.environment.get_monotonic_time());
+    if !remaining.is_zero() {
+        node.environment.sleep(remaining).await;
+    }
+    Ok(())
+}
+
+/// Rejects a value with which its owner could not log in or reset.
+fn validate_value(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
+    let (credential, recovery_key) = match value {
+        WriteValue::Register { credential, recovery_key }
+        | WriteValue::Reset { credential, recovery_key } => (credential, Some(recovery_key)),
+        WriteValue::Change(credential) | WriteValue::Refresh(credential) => (credential, None),
+        WriteValue::Delete(_) => return Ok(()),
+    };
+    let keys =
+        [("device_key", Some(&credential.header.device_key)), ("recovery_key", recovery_key)];
+    for (name, key) in keys {
+        if let Some(Err(error)) = key.map(VerifyingKey::parse) {
+            return Err(Refusal::InvalidRequest(format!("{name}: {error}")));
+        }
+    }
+    let client_key = Element(std::array::from_fn(|offset| credential.header.record.0[offset]));
+    validate_element(&client_key, "client_public_key")
+        .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+    // The client may have a newer cluster.json than this node, so it should retry.
+    let profile = credential.header.argon2_profile;
+    if usize::from(profile) >= node.get_cluster().get_settings().argon2_profiles.len() {
+        return Err(Refusal::NotReady(format!("cluster.json has no argon2_profile {profile}")));
+    }
+    Ok(())
+}

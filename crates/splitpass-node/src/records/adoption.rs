@@ -1,0 +1,245 @@
+//! The one path by which a record enters the store: commits, repair, rebuilds and preloads.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+
+use splitpass_crypto::Digest;
+use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::statement::Certified;
+use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::{AccountId, Partition};
+
+use super::login_record::reencrypt_shares;
+use super::signatures::report_retired_signatures;
+use super::storage::{RecordBatch, RecordRow, read_record, read_version};
+use super::summary::ShareStatus;
+use super::{AcceptorState, LoginRecord, Record, SignatureChecks};
+use crate::Node;
+
+/// Records adopted between two yields: about a millisecond of work, in whole verification batches.
+const CHUNK_SIZE: usize = 8;
+const DELETION_CHUNK_SIZE: usize = 256;
+
+/// How a record reached this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// As one recent decision. It enters this node's feed and audit log.
+    Live,
+    /// With a whole range, which the peers already have or get by comparing digests.
+    Bulk,
+}
+
+/// A verified record, ready to store.
+pub(crate) struct PreparedRecord<'a> {
+    pub(crate) record: &'a Record,
+    pub(crate) row: RecordRow,
+    pub(crate) login: LoginRecord,
+}
+
+/// Stores those of `records` that supersede this node's, and returns their number.
+///
+/// The accounts must ascend. Nothing is stored if one of the superseding records is not certified.
+pub(crate) fn adopt_records(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+) -> Result<usize, Refusal> {
+    if !records.is_sorted_by(|left, right| left.account < right.account) {
+        return Err(Refusal::InvalidRequest("records must ascend by account".to_owned()));
+    }
+    let cluster = node.get_cluster();
+    let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Historical);
+    let mut relevant = Vec::new();
+    for record in records {
+        let (version, held) = (record.compute_version(), read_version(node, &record.account)?);
+        if version.supersedes(held.as_ref()) || held.is_some_and(|it| it.conflicts_with(&version)) {
+            record.add_checks(version.digest, &mut checks)?;
+            relevant.push((record, version.digest));
+        }
+    }
+    checks.verify()?;
+
+    let prepared = prepare_records(node, &cluster, &relevant);
+    let get_partition = |it: &PreparedRecord<'_>| cluster.get_partition(&it.record.account);
+    let mut adopted_count = 0;
+    for group in prepared.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
+        adopted_count += store_records(node, group, source)?;
+    }
+    Ok(adopted_count)
+}
+
+/// As [`adopt_records`] for any number of records, leaving the processor and the store's capacity to
+/// logins. An error may follow some adoptions.
+pub(crate) async fn adopt_in_chunks(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+) -> Result<usize, Refusal> {
+    let mut adopted_count = 0;
+    for chunk in records.chunks(CHUNK_SIZE) {
+        if source == Source::Bulk {
+            node.store.wait_for_capacity().await;
+        }
+        adopted_count += adopt_records(node, chunk, source)?;
+        yield_to_scheduler().await;
+    }
+    Ok(adopted_count)
+}
+
+/// Tries again to open a share that did not open at adoption, when its key may not have been loaded.
+pub(crate) fn reopen_share(node: &Node, account: &AccountId) -> Result<(), StoreError> {
+    let read_unreadable_row = || {
+        RecordRow::read(node, account)
+            .map(|row| row.filter(|row| row.get_share_status() == Some(ShareStatus::Unreadable)))
+    };
+    if read_unreadable_row()?.is_none() {
+        return Ok(());
+    }
+    let record = {
+        let _guard = node.lock_account(account);
+        read_record(node, account)?
+    };
+    let PreparedRecord { row, login, .. } =
+        prepare_records(node, &node.get_cluster(), &[(&record, record.state.compute_digest())])
+            .remove(0);
+    let _guard = node.lock_account(account);
+    let mut changes = RecordBatch::new(node);
+    if let Some(held) = read_unreadable_row()?
+        && held.get_version() == row.get_version()
+        && held.get_share_status() != row.get_share_status()
+    {
+        changes.replace_record(account, Some(&held), Some((&row, &login)));
+    }
+    changes.commit()
+}
+
+/// Deletes the records and undecided instances of `partition`, which this node does not serve.
+pub(crate) async fn delete_partition(
+    node: &Arc<Node>,
+    partition: Partition,
+) -> Result<(), StoreError> {
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
+    loop {
+        node.store.wait_for_capacity().await;
+        {
+            let _guard = node.lock_account(accounts.start());
+            let mut changes = RecordBatch::new(node);
+            for (account, row) in RecordRow::scan(node, &accounts, DELETION_CHUNK_SIZE)? {
+                changes.replace_record(&account, Some(&row), None);
+            }
+            if changes.batch.0.is_empty() {
+                let table = Table::Instances;
+                for (key, _) in node.store.scan(table, first_key, last_key, DELETION_CHUNK_SIZE)? {
+                    changes.batch.delete(table, &key);
+                }
+            }
+            if changes.batch.0.is_empty() {
+                return Ok(());
+            }
+            changes.commit()?;
+        }
+        yield_to_scheduler().await;
+    }
+}
+
+/// Lets the other ready tasks run.
+pub(crate) async fn yield_to_scheduler() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+pub(crate) fn prepare_records<'a>(
+    node: &Node,
+    cluster: &Cluster,
+    records: &[(&'a Record, Digest)],
+) -> Vec<PreparedRecord<'a>> {
+    let credentials = records.iter().map(|(record, _)| {
+        (&record.account, record.state.live.as_ref().map(|live| &live.credential))
+    });
+    let shares =
+        reencrypt_shares(cluster.get_id(), &node.get_keys(), &credentials.collect::<Vec<_>>());
+    let prepared = records.iter().zip(shares).map(|(&(record, digest), share)| {
+        let (row, login) = RecordRow::split_record(node, record, digest, share);
+        PreparedRecord { record, row, login }
+    });
+    prepared.collect()
+}
+
+/// Applies the adoption rule to one or more `records` of one partition, under its lock.
+fn store_records(
+    node: &Node,
+    records: &[PreparedRecord<'_>],
+    source: Source,
+) -> Result<usize, Refusal> {
+    let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
+    let mut guard = node.lock_account(&records[0].record.account);
+    guard.admit_records()?;
+    let (is_serving, mut new_writes) = (guard.check_serving().is_ok(), Vec::new());
+    let mut changes = RecordBatch::new(node);
+    for PreparedRecord { record, row, login } in records {
+        let account = &record.account;
+        let held = RecordRow::read(node, account)?;
+        let (version, held_version) =
+            (row.get_version(), held.as_ref().map(RecordRow::get_version));
+        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| *record));
+        if !version.supersedes(held_version.as_ref()) {
+            continue;
+        }
+        changes.replace_record(account, held.as_ref(), Some((row, login)));
+        let undecided = AcceptorState::read(node, account)?;
+        if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
+            changes.batch.delete(Table::Instances, &account.0);
+        }
+        if source == Source::Live {
+            changes.feed_entries.push((*account, version));
+        }
+        if is_serving && held_version.is_none_or(|held| held.digest != version.digest) {
+            let [write_vote, _] = record.list_votes(version.digest);
+            new_writes.extend(write_vote);
+        }
+        adopted.push(record);
+    }
+    changes.commit()?;
+    drop(guard);
+
+    for Certified { statement, signatures } in new_writes {
+        report_retired_signatures(node, &statement.instance.account, &statement, &signatures);
+    }
+    let counters = &node.records.counters;
+    counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);
+    for Record { account, state, .. } in conflicting {
+        counters.conflict_count.fetch_add(1, Ordering::Relaxed);
+        let version = state.version;
+        tracing::error!(
+            target: "audit",
+            %account, version, "two states are certified for one version; an operator is malicious"
+        );
+    }
+    for record in &adopted {
+        node.report_decision(record.get_next_instance());
+        if source == Source::Live {
+            log_decision(record);
+        }
+    }
+    Ok(adopted.len())
+}
+
+fn log_decision(record: &Record) {
+    let (account, version) = (record.account, record.state.version);
+    if let Some(abort) = &record.abort_certificate {
+        let abort_count = abort.abort_count + 1;
+        tracing::info!(target: "audit", %account, version, abort_count, "aborted a write");
+    } else if let Some(write) = record.state.recent_writes.first() {
+        tracing::info!(target: "audit", %account, version, kind = ?write.kind, "committed a write");
+    }
+}

@@ -1,0 +1,50 @@
+//! Certified records: their format, their storage, and the one rule by which a node adopts them.
+
+pub(crate) mod adoption;
+mod bucket_tree;
+pub(crate) mod feed;
+pub(crate) mod login_record;
+mod record;
+pub(crate) mod signatures;
+mod state;
+pub(crate) mod storage;
+pub(crate) mod summary;
+mod undecided;
+
+use std::sync::atomic::AtomicU64;
+
+use splitpass_protocol::store::StoreError;
+
+pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
+pub use self::feed::{FeedCursor, FeedPage};
+pub use self::login_record::{LoginCredential, LoginRecord};
+pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
+pub(crate) use self::signatures::SignatureChecks;
+pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
+pub(crate) use self::storage::{is_committed, read_record, read_write_kind, rewrite_feed_end};
+pub use self::summary::{BucketRange, Summary};
+pub use self::undecided::{Accepted, AcceptorState, Ballot, Proposal};
+use crate::NodeParameters;
+
+/// The most [`RecordVersion`]s in one message: about 450 kB.
+pub const MAX_VERSIONS_PER_MESSAGE: usize = 4096;
+
+pub(crate) struct State {
+    pub(crate) index: storage::Index,
+    signatures: signatures::SignatureCache,
+    pub(crate) counters: Counters,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub(crate) adopted_count: AtomicU64,
+    pub(crate) conflict_count: AtomicU64,
+    pub(crate) retired_key_write_count: AtomicU64,
+}
+
+impl State {
+    pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let index = storage::Index::load(parameters)?;
+        Ok(Self { index, signatures: Default::default(), counters: Counters::default() })
+    }
+}

@@ -1,0 +1,95 @@
+//! The state of an account, and the transition that a write applies to it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::Digest;
+use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind, WriteValue};
+use splitpass_protocol::encoding::hash_with_domain;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::{AccountId, Subject};
+
+/// How many of an account's latest writes a resend can be recognized as.
+pub const MAX_RECENT_WRITES: usize = 8;
+
+/// What the operators agree on for one version of an account. The default is an unused name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountState {
+    /// The number of committed writes.
+    pub version: u64,
+    /// The digest of the previous state, or `None` if that is an unused name.
+    pub predecessor: Option<Digest>,
+    /// The writes of `version`, `version - 1` and so on, at most [`MAX_RECENT_WRITES`].
+    pub recent_writes: Vec<RecentWrite>,
+    /// `None` for a tombstone or an unused name.
+    pub live: Option<LiveAccount>,
+}
+
+/// A [`WriteIntent`], shortened for storage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecentWrite {
+    /// The kind of the write.
+    pub kind: WriteKind,
+    /// The first half of the value's digest.
+    pub digest_prefix: [u8; 16],
+}
+
+impl From<&WriteIntent> for RecentWrite {
+    fn from(intent: &WriteIntent) -> Self {
+        Self { kind: intent.kind, digest_prefix: truncate_digest(&intent.value_digest) }
+    }
+}
+
+impl AccountState {
+    /// Returns the digest that votes bind.
+    pub fn compute_digest(&self) -> Digest {
+        hash_with_domain("splitpass/1/state", self)
+    }
+
+    /// Returns the next version. The result depends only on the arguments.
+    ///
+    /// Fails for a registration of a live account, another write to a free name, and a refresh that
+    /// replaces the device key.
+    pub fn apply_write(&self, account: &AccountId, value: &WriteValue) -> Result<Self, Refusal> {
+        let intent = value.compute_intent();
+        let version = self.version.saturating_add(1);
+        let build_account = |subject, generation, recovery_key, credential: &Credential| {
+            Some(LiveAccount { subject, generation, recovery_key, credential: credential.clone() })
+        };
+        let live = match (value, &self.live) {
+            (WriteValue::Register { credential, recovery_key }, None) => {
+                let digest = hash_with_domain("splitpass/1/subject", &(account, version, intent));
+                build_account(Subject(truncate_digest(&digest)), version, *recovery_key, credential)
+            }
+            (WriteValue::Register { .. }, Some(_)) => return Err(Refusal::UsernameTaken),
+            (_, None) => {
+                return Err(Refusal::InvalidRequest(format!(
+                    "a write of kind {:?} needs a registered account at version {}",
+                    intent.kind, self.version
+                )));
+            }
+            (WriteValue::Change(credential), Some(live)) => {
+                build_account(live.subject, version, live.recovery_key, credential)
+            }
+            (WriteValue::Refresh(credential), Some(live)) => {
+                if credential.header.device_key != live.credential.header.device_key {
+                    let reason = "a refresh must keep the credential's device_key";
+                    return Err(Refusal::InvalidRequest(reason.to_owned()));
+                }
+                build_account(live.subject, live.generation, live.recovery_key, credential)
+            }
+            (WriteValue::Reset { credential, recovery_key }, Some(live)) => {
+                build_account(live.subject, version, *recovery_key, credential)
+            }
+            (WriteValue::Delete(_), Some(_)) => None,
+        };
+        let recent_writes = std::iter::once(RecentWrite::from(&intent))
+            .chain(self.recent_writes.iter().copied())
+            .take(MAX_RECENT_WRITES)
+            .collect();
+        let predecessor = (self.version > 0).then(|| self.compute_digest());
+        Ok(Self { version, predecessor, recent_writes, live })
+    }
+}
+
+fn truncate_digest(digest: &Digest) -> [u8; 16] {
+    std::array::from_fn(|offset| digest.0[offset])
+}

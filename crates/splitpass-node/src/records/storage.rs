@@ -1,0 +1,330 @@
+//! How a record is split between `Table::Logins` and `Table::Records`, and the indexes that follow it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use splitpass_crypto::{Digest, SealedShare};
+use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind};
+use splitpass_protocol::encoding::{DecodeError, decode};
+use splitpass_protocol::store::{Row, Store, StoreError, Table, WriteBatch};
+use splitpass_protocol::{AccountId, OPERATOR_COUNT};
+
+use super::bucket_tree::BucketTree;
+use super::feed::FeedCursor;
+use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
+use super::{
+    AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
+};
+use crate::{Node, NodeParameters};
+
+/// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordRow {
+    version: u64,
+    digest: Digest,
+    predecessor: Option<Digest>,
+    recent_writes: Vec<RecentWrite>,
+    write_certificate: Option<Certificate>,
+    abort_certificate: Option<Certificate>,
+    shares: Option<(ShareStatus, [SealedShare; OPERATOR_COUNT])>,
+}
+
+/// The node's digests and the end of its feed, as last written to the store.
+pub(crate) struct Index {
+    buckets: Mutex<BucketTree>,
+    /// Held while writing, so that the feed's order is the log's order.
+    feed_end: Mutex<FeedCursor>,
+}
+
+/// Changes to records, with the matching changes to the indexes. The creator holds the lock of the
+/// records' partition from the first read until [`Self::commit`], and changes each account once.
+pub(crate) struct RecordBatch<'a> {
+    node: &'a Node,
+    pub(crate) batch: WriteBatch,
+    buckets: BTreeMap<u16, Bucket>,
+    pub(crate) feed_entries: Vec<(AccountId, RecordVersion)>,
+}
+
+impl RecordRow {
+    pub(crate) fn read(node: &Node, account: &AccountId) -> Result<Option<Self>, StoreError> {
+        node.store.read(Table::Records, &account.0)
+    }
+
+    /// Returns the first `limit` rows in `accounts`.
+    pub(crate) fn scan(
+        node: &Node,
+        accounts: &RangeInclusive<AccountId>,
+        limit: usize,
+    ) -> Result<Vec<(AccountId, Self)>, StoreError> {
+        let rows =
+            node.store.scan(Table::Records, &accounts.start().0, &accounts.end().0, limit)?;
+        rows.iter().map(Self::decode_row).collect()
+    }
+
+    /// Returns the rows in `range` that were not lost to corruption.
+    pub(crate) fn scan_remaining(
+        store: &dyn Store,
+        range: BucketRange,
+    ) -> Result<BTreeMap<AccountId, Self>, StoreError> {
+        let (first, last) = range.get_accounts().into_inner();
+        let rows = store.scan_remaining(Table::Records, &first.0, &last.0)?;
+        rows.iter().map(Self::decode_row).collect()
+    }
+
+    fn decode_row((key, value): &Row) -> Result<(AccountId, Self), StoreError> {
+        Ok((AccountId(parse_key(key)?), decode(value)?))
+    }
+
+    /// Divides `record`, whose state has `digest`, into its two rows.
+    pub(crate) fn split_record(
+        node: &Node,
+        record: &Record,
+        digest: Digest,
+        encrypted_share: Option<Vec<u8>>,
+    ) -> (Self, LoginRecord) {
+        let Record { state, write_certificate, abort_certificate, .. } = record.clone();
+        let AccountState { version, predecessor, recent_writes, live } = state;
+        let shares = live.as_ref().map(|LiveAccount { credential, .. }| {
+            let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
+            let opened = encrypted_share.as_ref().map(|_| ShareStatus::Opened { key_epoch });
+            (opened.unwrap_or(ShareStatus::Unreadable), credential.sealed_shares)
+        });
+        let account = live.map(|live| LoginCredential {
+            subject: live.subject,
+            generation: live.generation,
+            recovery_key: live.recovery_key,
+            credential_digest: live.credential.header.compute_digest(),
+            header: live.credential.header,
+            encrypted_share,
+        });
+        let row = Self {
+            version,
+            digest,
+            predecessor,
+            recent_writes,
+            write_certificate,
+            abort_certificate,
+            shares,
+        };
+        let abort_count = row.get_version().abort_count;
+        (row, LoginRecord { version, abort_count, account })
+    }
+
+    /// Reverses [`Self::split_record`]. Returns `None` if the rows are from different versions.
+    pub(crate) fn join_record(self, account: AccountId, login: LoginRecord) -> Option<Record> {
+        let live = login.account.zip(self.shares).map(|(live, (_, sealed_shares))| LiveAccount {
+            subject: live.subject,
+            generation: live.generation,
+            recovery_key: live.recovery_key,
+            credential: Credential { header: live.header, sealed_shares },
+        });
+        let Self {
+            version, predecessor, recent_writes, write_certificate, abort_certificate, ..
+        } = self;
+        let state = AccountState { version, predecessor, recent_writes, live };
+        (state.compute_digest() == self.digest).then_some(Record {
+            account,
+            state,
+            write_certificate,
+            abort_certificate,
+        })
+    }
+
+    pub(crate) fn get_version(&self) -> RecordVersion {
+        let (write, abort) = (self.write_certificate.as_ref(), self.abort_certificate.as_ref());
+        RecordVersion::new(self.version, self.digest, write, abort)
+    }
+
+    fn build_bucket(&self, account: &AccountId) -> Bucket {
+        Bucket::from_record(account, &self.get_version(), self.get_share_status())
+    }
+
+    pub(crate) fn get_share_status(&self) -> Option<ShareStatus> {
+        self.shares.as_ref().map(|(status, _)| *status)
+    }
+}
+
+/// Returns the account's record, which is [`Record::new`] for an unused name. The caller holds the
+/// account's lock.
+pub(crate) fn read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {
+    let Some(row) = RecordRow::read(node, account)? else {
+        return Ok(Record::new(*account));
+    };
+    let login = node.store.read(Table::Logins, &account.0)?;
+    login.and_then(|login| row.join_record(*account, login)).ok_or_else(|| {
+        DecodeError::Malformed(format!("the record of account {account} fails its digest")).into()
+    })
+}
+
+/// Returns the position of the account's record in the adoption order.
+pub(crate) fn read_version(
+    node: &Node,
+    account: &AccountId,
+) -> Result<Option<RecordVersion>, StoreError> {
+    Ok(RecordRow::read(node, account)?.map(|row| row.get_version()))
+}
+
+/// Returns the kind of the write that created `version`, if it is among the account's recent ones.
+pub(crate) fn read_write_kind(
+    node: &Node,
+    account: &AccountId,
+    version: u64,
+) -> Result<Option<WriteKind>, StoreError> {
+    Ok(RecordRow::read(node, account)?.and_then(|row| {
+        let index = usize::try_from(row.version.checked_sub(version)?).ok()?;
+        Some(row.recent_writes.get(index)?.kind)
+    }))
+}
+
+/// Returns whether `intent` is among the account's recent writes.
+pub(crate) fn is_committed(
+    node: &Node,
+    account: &AccountId,
+    intent: &WriteIntent,
+) -> Result<bool, StoreError> {
+    let row = RecordRow::read(node, account)?;
+    Ok(row.is_some_and(|row| row.recent_writes.contains(&RecentWrite::from(intent))))
+}
+
+/// Writes the end of the feed again.
+pub(crate) fn rewrite_feed_end(node: &Node) -> Result<(), StoreError> {
+    let feed_end = node.records.index.feed_end.lock();
+    let mut batch = WriteBatch::default();
+    feed_end.append_entries(&[], &mut batch);
+    node.store.write(batch).map(drop)
+}
+
+fn compute_buckets<'a>(
+    rows: impl Iterator<Item = (&'a AccountId, &'a RecordRow)>,
+) -> BTreeMap<u16, Bucket> {
+    let mut buckets = BTreeMap::<_, Bucket>::new();
+    for (account, row) in rows {
+        buckets.entry(get_bucket(account)).or_default().add_bucket(&row.build_bucket(account));
+    }
+    buckets
+}
+
+impl Index {
+    pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let rows = parameters.store.scan_remaining(Table::Digests, &[0; 2], &[0xff; 2])?;
+        let mut buckets = BucketTree::default();
+        for (key, value) in rows {
+            buckets.set_bucket(u16::from_be_bytes(parse_key(&key)?), &decode(&value)?);
+        }
+        for range in parameters.store.list_damaged_ranges() {
+            if range.table == Table::Digests {
+                let range = BucketRange::from_damaged_range(&range);
+                let rows = RecordRow::scan_remaining(&*parameters.store, range)?;
+                for (number, bucket) in compute_buckets(rows.iter()) {
+                    buckets.set_bucket(number, &bucket);
+                }
+            }
+        }
+        let feed_end = FeedCursor::load_end(parameters)?;
+        Ok(Self { buckets: Mutex::new(buckets), feed_end: Mutex::new(feed_end) })
+    }
+
+    pub(crate) fn get_feed_end(&self) -> FeedCursor {
+        *self.feed_end.lock()
+    }
+
+    /// Returns the summary of the records in `ranges`.
+    pub(crate) fn summarize_ranges(&self, ranges: &[BucketRange]) -> Summary {
+        let mut total = Summary::default();
+        self.buckets.lock().visit_ranges(ranges, |it| total = total.add_summary(it.summary));
+        total
+    }
+
+    /// Returns the number of registered accounts in `ranges` by the state of this operator's share.
+    pub(crate) fn count_shares(&self, ranges: &[BucketRange]) -> BTreeMap<ShareStatus, u32> {
+        let mut total = Bucket::default();
+        self.buckets.lock().visit_ranges(ranges, |bucket| total.add_bucket(bucket));
+        total.share_counts
+    }
+}
+
+impl<'a> RecordBatch<'a> {
+    pub(crate) fn new(node: &'a Node) -> Self {
+        let batch = WriteBatch::default();
+        Self { node, batch, buckets: BTreeMap::new(), feed_entries: Vec::new() }
+    }
+
+    /// Replaces the account's `held` row with `rows`, or deletes its record.
+    pub(crate) fn replace_record(
+        &mut self,
+        account: &AccountId,
+        held: Option<&RecordRow>,
+        rows: Option<(&RecordRow, &LoginRecord)>,
+    ) {
+        let bucket = self.buckets.entry(get_bucket(account)).or_insert_with_key(|number| {
+            self.node.records.index.buckets.lock().get_bucket(*number)
+        });
+        if let Some(held) = held {
+            bucket.subtract_bucket(&held.build_bucket(account));
+        }
+        let key = &account.0;
+        if let Some((row, login)) = rows {
+            bucket.add_bucket(&row.build_bucket(account));
+            self.batch.put(Table::Records, key, row).put(Table::Logins, key, login);
+        } else {
+            self.batch.delete(Table::Records, key).delete(Table::Logins, key);
+        }
+    }
+
+    /// Sets the digests of `range` to those of `rows`, which are all its records after this batch.
+    pub(crate) fn recompute_buckets<'b>(
+        &mut self,
+        range: BucketRange,
+        rows: impl Iterator<Item = (&'b AccountId, &'b RecordRow)>,
+    ) {
+        let held_numbers = self.node.records.index.buckets.lock().list_numbers(range);
+        self.buckets.extend(held_numbers.into_iter().map(|number| (number, Bucket::default())));
+        self.buckets.extend(compute_buckets(rows));
+    }
+
+    /// Writes the changes as one batch.
+    pub(crate) fn commit(mut self) -> Result<(), StoreError> {
+        if self.batch.0.is_empty() && self.buckets.is_empty() {
+            return Ok(());
+        }
+        for (number, bucket) in &self.buckets {
+            match bucket.summary.record_count {
+                0 => self.batch.delete(Table::Digests, &number.to_be_bytes()),
+                _ => self.batch.put(Table::Digests, &number.to_be_bytes(), bucket),
+            };
+        }
+        let index = &self.node.records.index;
+        if self.feed_entries.is_empty() {
+            self.node.store.write(self.batch)?;
+        } else {
+            let mut feed_end = index.feed_end.lock();
+            let new_end = feed_end.append_entries(&self.feed_entries, &mut self.batch);
+            self.node.store.write(self.batch)?;
+            *feed_end = new_end;
+        }
+        let mut buckets = index.buckets.lock();
+        self.buckets.iter().for_each(|(number, bucket)| buckets.set_bucket(*number, bucket));
+        Ok(())
+    }
+}
+
+pub(crate) fn parse_key<const N: usize>(key: &[u8]) -> Result<[u8; N], DecodeError> {
+    key.try_into()
+        .map_err(|_| DecodeError::Malformed(format!("a key has {} bytes, not {N}", key.len())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<LoginRecord>("version-1/row-login");
+        splitpass_fixtures::check_encoding::<RecordRow>("version-1/row-record");
+        splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
+        splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");
+        splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("version-1/row-feed");
+    }
+}

@@ -1,0 +1,191 @@
+//! Repair: bringing the operators' records up to date with each other. See `docs/writes.md`.
+
+mod compare;
+mod follower;
+mod replacement;
+mod serve;
+mod sync;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use splitpass_protocol::store::StoreError;
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
+
+pub(super) use self::compare::copy_partition;
+pub(super) use self::replacement::replace_partial_records;
+pub(super) use self::serve::handle_peer_request;
+pub(super) use self::sync::{announce_record, fetch_account, sync_account};
+use super::{Node, NodeParameters};
+use crate::records::summary::ShareStatus;
+use crate::records::{BucketRange, FeedCursor, FeedPage, Record, RecordVersion, Summary};
+
+/// The most records in one message: about 1.3 MB.
+pub const MAX_RECORDS_PER_MESSAGE: usize = 1024;
+
+/// A request about committed records. Lists of ranges are disjoint and ascending.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// A proposer's new decision. Answered by [`PeerResponse::Adopted`].
+    Announce(Box<Record>),
+    /// Answered by [`PeerResponse::Records`] with the account's record if it supersedes `held`.
+    GetNewerRecord {
+        /// The account.
+        account: AccountId,
+        /// The sender's version.
+        held: Option<RecordVersion>,
+    },
+    /// Up to [`MAX_RECORDS_PER_MESSAGE`] records, ascending by account, for the adoption rule.
+    /// Answered by [`PeerResponse::Adopted`] once they are durable.
+    Offer(Vec<Record>),
+    /// Answered by [`PeerResponse::Records`] with one record per account.
+    GetRecords(Vec<AccountId>),
+    /// Answered by [`PeerResponse::Summaries`] if the node serves the ranges.
+    GetSummaries(Vec<BucketRange>),
+    /// Answered by [`PeerResponse::Versions`] if the node serves the ranges.
+    ListVersions {
+        /// The accounts to list.
+        ranges: Vec<BucketRange>,
+        /// The last account of the previous page.
+        after: Option<AccountId>,
+    },
+    /// Answered by [`PeerResponse::Records`] if the node serves the ranges.
+    ListRecords {
+        /// The accounts to list.
+        ranges: Vec<BucketRange>,
+        /// The last account of the previous page.
+        after: Option<AccountId>,
+    },
+    /// Answered by [`PeerResponse::Feed`].
+    ReadFeed {
+        /// The accounts that the sender serves.
+        ranges: Vec<BucketRange>,
+        /// From the previous page.
+        cursor: Option<FeedCursor>,
+    },
+}
+
+/// The answer to a [`PeerRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerResponse {
+    /// The number of records that superseded the node's.
+    Adopted(u32),
+    /// Records, ascending by account in a page.
+    Records {
+        /// The records.
+        records: Vec<Record>,
+        /// Whether no page follows.
+        is_complete: bool,
+    },
+    /// One summary per range.
+    Summaries(Vec<Summary>),
+    /// Versions, ascending by account.
+    Versions {
+        /// The accounts and their versions.
+        versions: Vec<(AccountId, RecordVersion)>,
+        /// Whether no page follows.
+        is_complete: bool,
+    },
+    /// A part of the node's feed.
+    Feed(FeedPage),
+}
+
+/// Gauges over the partitions that a node serves, and its counters since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RepairStatistics {
+    /// Records, tombstones included.
+    pub record_count: u64,
+    /// Registered accounts by the epoch of the HPKE key that this operator's share is sealed to.
+    pub account_counts_by_key_epoch: BTreeMap<u32, u64>,
+    /// Registered accounts whose sealed share this operator cannot open.
+    pub unreadable_share_count: u64,
+    /// Records adopted from any source.
+    pub adopted_count: u64,
+    /// Records received from peers on this node's request.
+    pub fetched_count: u64,
+    /// Certified records whose version this node held with another state. Any is an alarm.
+    pub conflict_count: u64,
+    /// Background comparisons of range digests.
+    pub comparison_count: u64,
+    /// Pulls of one account.
+    pub sync_count: u64,
+    /// Pulls that the rate limit turned away.
+    pub limited_sync_count: u64,
+    /// By peer operator: the longest time since a follower reached the end of one of its feeds.
+    pub feed_lags: BTreeMap<OperatorIndex, Duration>,
+}
+
+pub(super) struct State {
+    sync_limiter: sync::SyncLimiter,
+    /// Makes followers fetch one at a time, so that each skips what the last one adopted.
+    fetch_lock: futures::lock::Mutex<()>,
+    /// The monotonic time of the last [`PeerRequest::Offer`] that brought a record.
+    last_offer_time: Mutex<Option<Duration>>,
+    /// The monotonic time at which each follower started or last reached the end of its feed.
+    feed_end_times: Mutex<BTreeMap<(OperatorIndex, NodeId), Duration>>,
+    counters: Counters,
+}
+
+#[derive(Default)]
+struct Counters {
+    fetched_count: AtomicU64,
+    comparison_count: AtomicU64,
+    sync_count: AtomicU64,
+    limited_sync_count: AtomicU64,
+}
+
+impl State {
+    pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self {
+            sync_limiter: Mutex::default(),
+            fetch_lock: futures::lock::Mutex::new(()),
+            last_offer_time: Mutex::default(),
+            feed_end_times: Mutex::default(),
+            counters: Counters::default(),
+        })
+    }
+}
+
+impl Node {
+    /// Returns the record counts and the counters of repair.
+    pub fn get_repair_statistics(&self) -> RepairStatistics {
+        let partition_count = self.get_cluster().get_settings().partition_count;
+        let mut ranges = Vec::new();
+        for partition in self.list_served_partitions() {
+            BucketRange::from_partition(partition, partition_count).append_to(&mut ranges);
+        }
+        let (index, counters) = (&self.records.index, &self.repair.counters);
+        let mut statistics = RepairStatistics {
+            record_count: index.summarize_ranges(&ranges).record_count,
+            adopted_count: self.records.counters.adopted_count.load(Ordering::Relaxed),
+            fetched_count: counters.fetched_count.load(Ordering::Relaxed),
+            conflict_count: self.records.counters.conflict_count.load(Ordering::Relaxed),
+            comparison_count: counters.comparison_count.load(Ordering::Relaxed),
+            sync_count: counters.sync_count.load(Ordering::Relaxed),
+            limited_sync_count: counters.limited_sync_count.load(Ordering::Relaxed),
+            ..RepairStatistics::default()
+        };
+        let now = self.environment.get_monotonic_time();
+        for (&(operator, _), &time) in self.repair.feed_end_times.lock().iter() {
+            let lag = statistics.feed_lags.entry(operator).or_default();
+            *lag = now.saturating_sub(time).max(*lag);
+        }
+        for (status, count) in index.count_shares(&ranges) {
+            match status {
+                ShareStatus::Opened { key_epoch } => {
+                    statistics.account_counts_by_key_epoch.insert(key_epoch, count.into());
+                }
+                ShareStatus::Unreadable => statistics.unreadable_share_count = count.into(),
+            }
+        }
+        statistics
+    }
+}
+
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(follower::follow_peers(Arc::clone(node))));
+}

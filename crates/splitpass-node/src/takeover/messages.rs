@@ -1,0 +1,80 @@
+//! The requests and responses of takeovers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_protocol::{AccountId, NodeId, Partition};
+
+use crate::login::ExportedAttempts;
+use crate::ownership::{PartitionClaims, PartitionRange, SignedClaim, SourceRule};
+use crate::paxos::ExportedInstance;
+
+/// A request from another node.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// Answered by [`PeerResponse::Instances`].
+    ExportInstances(ExportRequest),
+    /// Answered by [`PeerResponse::Attempts`].
+    ExportAttempts(ExportRequest),
+    /// Sent by a node to its own address. Answered by [`PeerResponse::Identity`].
+    Identify,
+    /// Answered by [`PeerResponse::Probe`] if the receiver durably qualifies as a source.
+    Probe(Partition, SourceRule),
+    /// Asks the receiver to fence the sender's previous owner. Answered by [`PeerResponse::Grant`].
+    RecordClaim {
+        /// One of the claim's partitions.
+        partition: Partition,
+        /// What the receiver must hold of `partition`.
+        rule: SourceRule,
+        /// The sender's claim.
+        claim: SignedClaim,
+    },
+    /// Tells the previous owner of a claim. Answered by [`PeerResponse::Done`].
+    AnnounceClaim(SignedClaim),
+    /// Tells the previous owner that a claim is imminent, or no longer so. Answered by
+    /// [`PeerResponse::Done`].
+    SetLeaving {
+        /// The partitions to be claimed.
+        partitions: PartitionRange,
+        /// See [`PeerResponse::Probe`].
+        is_leaving: bool,
+    },
+}
+
+/// The response to a [`PeerRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerResponse {
+    /// One page of undecided instances. A page that is not full is the last.
+    Instances(Vec<ExportedInstance>),
+    /// One page of unconfirmed attempts. A page that is not full is the last.
+    Attempts(Vec<ExportedAttempts>),
+    /// A random value that the receiving process drew at start-up.
+    Identity([u8; 16]),
+    /// See [`PeerRequest::Probe`].
+    Probe {
+        /// The node of the sender's operator that owns the partition in the receiver's shard map.
+        owner: NodeId,
+        /// Whether another node of the receiver's operator is about to fence it.
+        is_leaving: bool,
+        /// The claims that the receiver has recorded.
+        claims: Box<PartitionClaims>,
+    },
+    /// See [`PeerRequest::RecordClaim`].
+    Grant {
+        /// Whether the claim is durable, and the only one for its epoch at this operator.
+        is_granted: bool,
+        /// The claims that the receiver has recorded.
+        claims: Box<PartitionClaims>,
+    },
+    /// The request needs no answer.
+    Done,
+}
+
+/// A request for one page of a partition's rows.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExportRequest {
+    /// The lowest account of the page. The page ends within that account's partition.
+    pub first_account: AccountId,
+    /// The receiver's own epoch when it granted the sender's claim. It must still have it.
+    pub source_epoch: u32,
+    /// What the receiver must hold of the partition.
+    pub rule: SourceRule,
+}

@@ -1,0 +1,123 @@
+//! Moving partitions between nodes: rebuilds, resharding and the repair of corrupt rows.
+//!
+//! `docs/recovery.md` states the rules and why they are safe.
+
+mod damage;
+mod fence;
+mod messages;
+mod pass;
+mod precopy;
+mod release;
+mod source;
+mod statistics;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::StoreError;
+
+pub use self::messages::{ExportRequest, PeerRequest, PeerResponse};
+pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
+use super::{Node, NodeParameters, PeerError};
+use crate::ownership::{heartbeat, position};
+
+pub(super) struct State {
+    takeovers: pass::Takeovers,
+    detection_times: damage::DetectionTimes,
+    /// Distinguishes this process from another one with the same node number.
+    process_nonce: [u8; 16],
+    is_storing: AtomicBool,
+    /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
+    is_moving_data: AtomicBool,
+}
+
+impl State {
+    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        Ok(Self {
+            takeovers: pass::Takeovers::default(),
+            detection_times: damage::DetectionTimes::default(),
+            process_nonce: parameters.environment.generate_bytes(),
+            is_storing: AtomicBool::new(false),
+            is_moving_data: AtomicBool::new(false),
+        })
+    }
+}
+
+pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Box::pin(run_maintenance(Arc::clone(node))));
+}
+
+pub(super) async fn handle_peer_request(
+    node: &Arc<Node>,
+    sender: OperatorIndex,
+    request: PeerRequest,
+) -> Result<PeerResponse, Refusal> {
+    match request {
+        PeerRequest::ExportInstances(request) => source::export_instances(node, request),
+        PeerRequest::ExportAttempts(request) => source::export_attempts(node, request),
+        PeerRequest::Identify => Ok(PeerResponse::Identity(node.takeover.process_nonce)),
+        PeerRequest::Probe(partition, rule) => {
+            source::answer_probe(node, sender, partition, rule).await
+        }
+        PeerRequest::RecordClaim { partition, rule, claim } => {
+            source::grant_claim(node, sender, partition, rule, &claim).await
+        }
+        PeerRequest::SetLeaving { partitions, is_leaving } => {
+            source::set_leaving(node, sender, partitions, is_leaving)
+        }
+        PeerRequest::AnnounceClaim(claim) => {
+            heartbeat::record_relayed_claims(node, &[claim]).map(|()| PeerResponse::Done)
+        }
+    }
+}
+
+/// The module's only timer: sends heartbeats, then starts whatever work they revealed.
+async fn run_maintenance(node: Arc<Node>) {
+    loop {
+        heartbeat::run_round(&node).await;
+        node.ownership.partitions.mark_checked();
+        if position::is_checkpoint_due(&node) {
+            spawn_exclusive(&node, |state| &state.is_storing, position::write_checkpoint);
+        }
+        if !node.store.list_damaged_ranges().is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);
+        } else if !pass::list_missing_partitions(&node).is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, pass::run_pass);
+        } else if !release::list_moved_partitions(&node).is_empty() {
+            spawn_exclusive(&node, |state| &state.is_moving_data, release::run_pass);
+        } else if node.is_ready() {
+            node.store.confirm_complete();
+        }
+        node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
+    }
+}
+
+/// Spawns `run_task` unless a task that was spawned with the same flag is still running.
+fn spawn_exclusive<F: Future<Output = ()> + Send + 'static>(
+    node: &Arc<Node>,
+    get_flag: fn(&State) -> &AtomicBool,
+    run_task: fn(Arc<Node>) -> F,
+) {
+    if !get_flag(&node.takeover).swap(true, SeqCst) {
+        let owned_node = Arc::clone(node);
+        node.environment.spawn(Box::pin(async move {
+            run_task(Arc::clone(&owned_node)).await;
+            get_flag(&owned_node.takeover).store(false, SeqCst);
+        }));
+    }
+}
+
+async fn call(
+    node: &Node,
+    operator: OperatorIndex,
+    address: &NodeAddress,
+    request: PeerRequest,
+    timeout: Duration,
+) -> Result<PeerResponse, PeerError> {
+    node.call_node(operator, address, &super::PeerRequest::Takeover(request), timeout).await
+}

@@ -1,0 +1,268 @@
+//! Taking over partitions: after an empty or old disk, as a replacement, or in a resharding.
+//!
+//! A partition is first copied while its previous owner may still serve ([`precopy`]). The node
+//! then signs a claim, has three peers record it, and takes their remaining state ([`fence`]).
+//! Only the last step stores anything that permits serving, and every step may be repeated, so a
+//! crash at any point costs only the time to compare what was already copied.
+//!
+//! After an accepted loss, all four peers take the place of the three: see [`SourceRule`].
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::future::{join, join_all, try_join_all};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::StoreError;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
+
+pub(super) use self::precopy::probe_peers;
+use super::{PeerRequest, PeerResponse, call, fence, precopy};
+use crate::ownership::partitions::{DataState, iter_partitions};
+use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim, SourceRule};
+use crate::{Node, PeerError};
+
+/// The most partitions that are copied at once.
+const PRECOPY_PARALLELISM: usize = 8;
+/// The most partitions that are claimed, and so unavailable at this operator, at once.
+const MAX_CLAIM_PARTITION_COUNT: usize = 16;
+/// How long a step waits for the fourth peer after three have completed it.
+const FOURTH_PEER_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Takeovers {
+    /// By operator: how often it failed to finish a first copy in time.
+    pub(super) slow_copy_counts: [AtomicU64; OPERATOR_COUNT],
+    /// Partitions that are served, but that a power loss would make incomplete again.
+    pub(super) unsynced_count: AtomicU64,
+    pub(super) takeover_count: AtomicU64,
+    pub(super) failure_count: AtomicU64,
+}
+
+/// Why one try to take over a partition ended. The next pass tries again.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TakeoverError {
+    #[error("too few peers completed the {step}{}", describe_failures(.failures))]
+    NoQuorum { step: &'static str, failures: Vec<(OperatorIndex, PeerError)> },
+    #[error("the {0} timed out")]
+    Timeout(&'static str),
+    #[error("a later claim or shard map supersedes this node's claim")]
+    Superseded,
+    #[error(transparent)]
+    Peer(#[from] PeerError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Takeovers {
+    /// Returns whether every completed takeover survives a power loss.
+    pub(super) fn is_durable(&self) -> bool {
+        self.unsynced_count.load(SeqCst) == 0
+    }
+}
+
+/// Returns whether `partition` is assigned to this node and needs a takeover.
+pub(super) fn is_missing(node: &Node, cluster: &Cluster, partition: Partition) -> bool {
+    node.ownership.partitions.get_data_state(partition) != DataState::Complete
+        && node.is_assigned(cluster, partition)
+}
+
+pub(super) fn list_missing_partitions(node: &Node) -> Vec<Partition> {
+    let cluster = node.get_cluster();
+    iter_partitions(&cluster).filter(|partition| is_missing(node, &cluster, *partition)).collect()
+}
+
+/// Tries once to take over each missing partition.
+pub(super) async fn run_pass(node: Arc<Node>) {
+    if !is_at_own_address(&node).await {
+        tracing::warn!(node = node.id.0, "this node's address does not reach this process");
+        return;
+    }
+    // Two operators that claim one partition at the same time each need all three others, so they
+    // start at different partitions.
+    let mut partitions = list_missing_partitions(&node);
+    let first_index = partitions.len() * node.operator.to_offset() / OPERATOR_COUNT;
+    partitions.rotate_left(first_index);
+
+    let mut last_error = None;
+    let mut batches = stream::iter(partitions)
+        .map(|partition| {
+            let copy = run_in_task(&node, precopy::copy_partition(Arc::clone(&node), partition));
+            copy.map(move |result| (partition, result))
+        })
+        .buffer_unordered(PRECOPY_PARALLELISM)
+        .ready_chunks(MAX_CLAIM_PARTITION_COUNT);
+    while let Some(batch) = batches.next().await {
+        let mut copied_partitions = Vec::new();
+        let mut errors = Vec::new();
+        for (partition, result) in batch {
+            match result {
+                Ok(()) => copied_partitions.push((partition, ())),
+                Err(error) => errors.push(error),
+            }
+        }
+        copied_partitions.sort_unstable();
+        let ranges = PartitionRange::coalesce(copied_partitions);
+        let claims = ranges.into_iter().map(|(range, ())| claim_range(&node, range));
+        errors.extend(join_all(claims).await.into_iter().flatten());
+        node.takeover.takeovers.failure_count.fetch_add(errors.len() as u64, SeqCst);
+        last_error = errors.pop().or(last_error);
+    }
+    if let Some(error) = last_error {
+        let missing_partition_count = list_missing_partitions(&node).len();
+        tracing::warn!(missing_partition_count, %error, "the takeover will be retried");
+    }
+}
+
+/// Returns false if another process has this node's number, as after a replacement. Without this
+/// check the two would take the partitions from each other forever.
+async fn is_at_own_address(node: &Node) -> bool {
+    let cluster = node.get_cluster();
+    let Some(address) = cluster.get_operator(node.operator).get_node(node.id) else { return false };
+    match call(node, node.operator, address, PeerRequest::Identify, REQUEST_TIMEOUT).await {
+        Ok(PeerResponse::Identity(nonce)) => nonce == node.takeover.process_nonce,
+        // Behind address translation a node may be unable to reach itself.
+        _ => !node.ownership.partitions.has_duplicate_node_id.load(SeqCst),
+    }
+}
+
+/// Claims `partitions` under one new epoch and completes each. Returns the errors.
+async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<TakeoverError> {
+    let cluster = node.get_cluster();
+    if !partitions.iter_partitions().all(|partition| is_missing(node, &cluster, partition)) {
+        return vec![TakeoverError::Superseded];
+    }
+    let mut holders: Vec<_> = partitions
+        .iter_partitions()
+        .map(|partition| node.get_holder(&cluster, node.operator, partition))
+        .filter(|holder| holder.id != node.id && node.is_reachable(node.operator, holder.id))
+        .collect();
+    holders.dedup();
+    let notify_holders = |request: PeerRequest, timeout| {
+        let send = |holder| call(node, node.operator, holder, request.clone(), timeout);
+        join_all(holders.iter().copied().map(send))
+    };
+
+    // If three operators fenced their owners at once, none would find three sources, ever. Each
+    // marks its owner before it probes the others, so the last of three sees two marks and waits.
+    notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
+    let (signed, rules) = match prepare_claim(node, partitions).await {
+        Ok(prepared) => prepared,
+        Err(error) => {
+            let request = PeerRequest::SetLeaving { partitions, is_leaving: false };
+            notify_holders(request, FOURTH_PEER_TIMEOUT).await;
+            return vec![error];
+        }
+    };
+    let completions = partitions
+        .iter_partitions()
+        .zip(rules)
+        .map(|(partition, rule)| fence::complete_partition(node, partition, rule, &signed));
+    // A previous owner that misses the announcement learns of the claim from its next heartbeat.
+    let announcements =
+        notify_holders(PeerRequest::AnnounceClaim(signed.clone()), FOURTH_PEER_TIMEOUT);
+    let (results, _) = join(join_all(completions), announcements).await;
+    results.into_iter().filter_map(Result::err).collect()
+}
+
+/// Checks that enough peers can grant a claim to `partitions`, then signs and stores it. Also returns
+/// each partition's rule.
+async fn prepare_claim(
+    node: &Node,
+    partitions: PartitionRange,
+) -> Result<(SignedClaim, Vec<SourceRule>), TakeoverError> {
+    let probe = |partition| probe_peers(node, partition);
+    let sources = try_join_all(partitions.iter_partitions().map(probe)).await?;
+    let get_epoch = |partition| node.lock_partition(partition).get_epochs().get(node.operator);
+    let claim = Claim {
+        operator: node.operator,
+        node: node.id,
+        partitions,
+        epoch: partitions.iter_partitions().map(get_epoch).max().unwrap_or(0).saturating_add(1),
+        nonce: node.environment.generate_bytes(),
+    };
+    let signed =
+        SignedClaim { signature: node.get_keys().sign(&node.get_cluster(), &claim), claim };
+    for partition in partitions.iter_partitions() {
+        node.lock_partition(partition).record_claim(&signed)?;
+    }
+    // A claim that a restart forgot could later fence this node.
+    node.store.flush().await?;
+    Ok((signed, sources.into_iter().map(|(rule, _)| rule).collect()))
+}
+
+/// Runs `future` as a task of its own, so that copies use several threads.
+fn run_in_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    node: &Node,
+    future: F,
+) -> impl Future<Output = T> + use<T, F> {
+    let (task, handle) = future.remote_handle();
+    node.environment.spawn(Box::pin(task));
+    handle
+}
+
+/// Returns the peer operators whose holder of `partition` answered the last heartbeat.
+pub(super) fn list_reachable_peers(node: &Node, partition: Partition) -> Vec<OperatorIndex> {
+    let cluster = node.get_cluster();
+    node.operator
+        .iter_peers()
+        .filter(|peer| node.is_reachable(*peer, node.get_holder(&cluster, *peer, partition).id))
+        .collect()
+}
+
+/// Runs `run_step` for all `peers` at once until `is_quorum` accepts the successes, and then
+/// briefly waits for the rest. A peer that stalls or streams without end delays nothing further.
+pub(super) async fn collect_quorum<T, F: Future<Output = Result<T, PeerError>>>(
+    node: &Node,
+    step: &'static str,
+    peers: &[OperatorIndex],
+    run_step: impl Fn(OperatorIndex) -> F,
+    is_quorum: impl Fn(&[(OperatorIndex, T)]) -> bool,
+) -> Result<Vec<(OperatorIndex, T)>, TakeoverError> {
+    let (mut successes, mut failures) = (Vec::new(), Vec::new());
+    let mut pending: FuturesUnordered<_> =
+        peers.iter().map(|&peer| run_step(peer).map(move |result| (peer, result))).collect();
+    while !is_quorum(&successes) {
+        let is_possible = successes.len() + pending.len() >= splitpass_protocol::THRESHOLD;
+        match if is_possible { pending.next().await } else { None } {
+            Some((peer, Ok(value))) => successes.push((peer, value)),
+            Some((peer, Err(error))) => failures.push((peer, error)),
+            None => return Err(TakeoverError::NoQuorum { step, failures }),
+        }
+    }
+    if let Some(Some((peer, Ok(value)))) =
+        node.environment.run_with_timeout(FOURTH_PEER_TIMEOUT, pending.next()).await
+    {
+        successes.push((peer, value));
+    }
+    Ok(successes)
+}
+
+/// Verifies and records those of a peer's `claims` that raise an epoch of `partition`.
+pub(super) fn record_reported_claims(
+    node: &Node,
+    partition: Partition,
+    claims: &PartitionClaims,
+) -> Result<(), Refusal> {
+    let recorded = node.lock_partition(partition).get_epochs();
+    for (operator, signed) in OperatorIndex::ALL.into_iter().zip(claims) {
+        let Some(signed) = signed else { continue };
+        if signed.claim.operator != operator || !signed.claim.partitions.contains(partition) {
+            return Err(Refusal::InvalidProof);
+        }
+        if signed.claim.epoch > recorded.get(operator) {
+            signed.verify(node, KeyPolicy::Historical)?;
+            node.lock_partition(partition).record_claim(signed)?;
+        }
+    }
+    Ok(())
+}
+
+fn describe_failures(failures: &[(OperatorIndex, PeerError)]) -> String {
+    failures.iter().map(|(peer, error)| format!("; operator {peer}: {error}")).collect()
+}

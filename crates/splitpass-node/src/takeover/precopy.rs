@@ -1,0 +1,111 @@
+//! The first half of a takeover: copying records before anything is fenced.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::FutureExt;
+use splitpass_protocol::{OperatorIndex, Partition};
+
+use super::pass::{
+    REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
+};
+use super::{PeerRequest, PeerResponse};
+use crate::ownership::SourceRule;
+use crate::ownership::partitions::DataState;
+use crate::peer::{build_response_error, build_variant_error};
+use crate::{Node, PeerError, repair};
+
+/// How long one peer is the only source of a partition.
+const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Ends a copy that two failed peers prolong, so that the next pass can use a recovered one.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Copies the records of `partition` from enough sources that accept this node as its
+/// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
+pub(super) async fn copy_partition(
+    node: Arc<Node>,
+    partition: Partition,
+) -> Result<(), TakeoverError> {
+    let node = &node;
+    if !super::pass::is_missing(node, &node.get_cluster(), partition) {
+        return Err(TakeoverError::Superseded);
+    }
+    node.lock_partition(partition).set_data_state(DataState::Incomplete)?;
+    let (rule, mut peers) = probe_peers(node, partition).await?;
+
+    // One source first, so that each record is transferred and verified once. The others then only
+    // compare digests.
+    let slow_copy_counts = &node.takeover.takeovers.slow_copy_counts;
+    let first_index = usize::from(partition.0) % peers.len();
+    peers.rotate_left(first_index);
+    peers.sort_by_cached_key(|peer| slow_copy_counts[peer.to_offset()].load(SeqCst));
+    let first_copy = repair::copy_partition(node, partition, peers[0]);
+    let first_result = node.environment.run_with_timeout(FIRST_SOURCE_TIMEOUT, first_copy).await;
+    if first_result.is_none() {
+        slow_copy_counts[peers[0].to_offset()].fetch_add(1, SeqCst);
+    }
+
+    let copy_from = |peer| match first_result {
+        Some(Ok(())) if peer == peers[0] => futures::future::ready(Ok(())).left_future(),
+        _ => repair::copy_partition(node, partition, peer).right_future(),
+    };
+    let source_count = rule.get_source_count();
+    let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= source_count);
+    let result = node.environment.run_with_timeout(COPY_TIMEOUT, copies).await;
+    result.ok_or(TakeoverError::Timeout("copy"))?.map(drop)
+}
+
+/// Returns the peers that would grant a claim and their rule, and records the claims that they hold.
+pub(super) async fn probe_peers(
+    node: &Node,
+    partition: Partition,
+) -> Result<(SourceRule, Vec<OperatorIndex>), TakeoverError> {
+    let probe = async |rule| Ok((rule, find_sources(node, partition, rule).await?));
+    let result = probe(SourceRule::ThreeServing).await;
+    if result.is_err() && node.lock_partition(partition).is_loss_accepted() {
+        return probe(SourceRule::AllWithLoss).await;
+    }
+    result
+}
+
+async fn find_sources(
+    node: &Node,
+    partition: Partition,
+    rule: SourceRule,
+) -> Result<Vec<OperatorIndex>, TakeoverError> {
+    let peers = list_reachable_peers(node, partition);
+    let probe = |peer| probe_peer(node, partition, rule, peer);
+    let source_count = rule.get_source_count();
+    let probes =
+        collect_quorum(node, "probe", &peers, probe, |done| done.len() >= source_count).await?;
+    let mut peers: Vec<_> = probes.into_iter().map(|(peer, ())| peer).collect();
+    peers.sort_unstable();
+    Ok(peers)
+}
+
+async fn probe_peer(
+    node: &Node,
+    partition: Partition,
+    rule: SourceRule,
+    peer: OperatorIndex,
+) -> Result<(), PeerError> {
+    let request = crate::PeerRequest::Takeover(PeerRequest::Probe(partition, rule));
+    let PeerResponse::Probe { owner, is_leaving, claims } =
+        node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
+    else {
+        return Err(build_variant_error());
+    };
+    record_reported_claims(node, partition, &claims)?;
+    let epoch = claims[peer.to_offset()].as_ref().map_or(0, |signed| signed.claim.epoch);
+    if is_leaving || epoch != node.lock_partition(partition).get_epochs().get(peer) {
+        return Err(build_response_error("it is being succeeded by another node"));
+    }
+    if owner != node.id {
+        return Err(build_response_error(&format!(
+            "its shard map names node {} as owner",
+            owner.0
+        )));
+    }
+    Ok(())
+}

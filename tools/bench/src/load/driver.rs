@@ -1,0 +1,264 @@
+//! Single operations through the client library, each verified and turned into a history record.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::seq::IndexedRandom;
+use splitpass_client_core::{
+    Client, ClientConfig, ClientError, DeviceState, InputError, LoginOptions, Platform, Session,
+    SessionRequest, WriteOptions,
+};
+use splitpass_crypto::ExchangeKey;
+use splitpass_history::{Action, Operation, OperatorSet, Outcome, PasswordId};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::{AccountId, Nonce};
+use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
+use splitpass_sim::hooks::HookedPlatform;
+use splitpass_verifier::OfflineVerifier;
+
+use super::platform::{ABANDONMENT, StretchHooks, Stretching, create_platform};
+use super::workload::Workload;
+use crate::AccountSet;
+
+const AUDIENCE: &str = "splitpass-bench";
+
+/// The clients of one generator, and the application that accepts their sessions.
+pub(super) struct Driver {
+    /// By [`Stretching`].
+    clients: [Client; 3],
+    guesser: Guesser,
+    native: Arc<dyn Platform>,
+    application_key: ExchangeKey,
+}
+
+/// One account and one device.
+pub(super) struct User {
+    /// The account's number in the history.
+    id: u64,
+    accounts: AccountSet,
+    index: u64,
+    device: Option<DeviceState>,
+    /// The current password.
+    pub(super) password: PasswordId,
+    last_drawn_password: PasswordId,
+}
+
+/// The start of a run on the monotonic clock, and in microseconds since the Unix epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Clock {
+    pub(super) start: Instant,
+    pub(super) start_us: u64,
+}
+
+/// A finished operation.
+pub(super) struct Completion {
+    pub(super) operation: Operation,
+    /// The error's text, if there was one.
+    pub(super) detail: String,
+}
+
+impl Driver {
+    pub(super) fn new(
+        cluster: &Arc<Cluster>,
+        workload: &Workload,
+        max_socket_count: usize,
+    ) -> Self {
+        let native = create_platform(workload.connections, max_socket_count);
+        let config = ClientConfig {
+            timeout: Duration::from_millis(workload.timeout_ms.into()),
+            ..ClientConfig::default()
+        };
+        let hold_time = Duration::from_millis(workload.hold_ms.into());
+        let clients = [Stretching::Held, Stretching::DefaultProfile, Stretching::Abandoned].map(
+            |stretching| {
+                let hooks = StretchHooks { stretching, hold_time };
+                let platform = HookedPlatform { inner: Arc::clone(&native), hooks };
+                Client::new(Arc::clone(cluster), Arc::new(platform), config.clone())
+            },
+        );
+        let application_key = ExchangeKey::generate(&mut rand::rng());
+        let guesser = Guesser::new(Arc::clone(cluster), Arc::clone(&native));
+        Self { clients, guesser, native, application_key }
+    }
+
+    pub(super) fn get_client(&self) -> &Client {
+        &self.clients[Stretching::Held as usize]
+    }
+
+    pub(super) async fn log_in(
+        &self,
+        clock: Clock,
+        user: &mut User,
+        password: PasswordId,
+        stretching: Stretching,
+    ) -> Completion {
+        let operation = user.begin_operation(clock, Action::Login { password });
+        let (username, password) = (user.get_username(), user.build_password(password));
+        let nonce = Nonce(rand::random());
+        let request = SessionRequest {
+            audience: AUDIENCE.to_owned(),
+            nonce: Some(nonce),
+            application_key: Some(self.application_key.get_public_key()),
+        };
+        let client = &self.clients[stretching as usize];
+        let result = client
+            .login(&username, &password, &request, LoginOptions { device: user.device.as_mut() })
+            .await;
+        let result = match result {
+            Ok(session) => (self.verify_session(client, &session, &username, &nonce))
+                .map_err(|error| (Outcome::Invalid, error.to_string())),
+            Err(ClientError::InvalidInput(InputError::Crypto(ABANDONMENT))) => {
+                Err((Outcome::Abandoned, String::new()))
+            }
+            Err(error) => Err(describe_error(error)),
+        };
+        clock.end_operation(operation, result)
+    }
+
+    pub(super) async fn change_password(
+        &self,
+        clock: Clock,
+        user: &mut User,
+        new_password: PasswordId,
+    ) -> Completion {
+        let operation =
+            user.begin_operation(clock, Action::Change { password: user.password, new_password });
+        let [old_text, new_text] = [user.password, new_password].map(|it| user.build_password(it));
+        let (client, username) = (self.get_client(), user.get_username());
+        let result = client
+            .change_password(
+                &username,
+                &old_text,
+                &new_text,
+                WriteOptions { device: user.device.as_mut() },
+            )
+            .await;
+        clock
+            .end_operation(operation, result.map(|receipt| receipt.version).map_err(describe_error))
+    }
+
+    /// Sends a wrong password to three random operators, as an attacker would.
+    pub(super) async fn guess_password(&self, clock: Clock, user: &User) -> Completion {
+        let operators = SUBSETS.choose(&mut rand::rng()).expect("SUBSETS is not empty");
+        let mut operation = user.begin_operation(clock, Action::Guess);
+        operation.operators = OperatorSet::from(&operators[..]);
+        let result = async {
+            let password = format!("guess {}", rand::random::<u64>());
+            let mut guess = self
+                .guesser
+                .prepare_guess(&user.get_username(), &password)
+                .map_err(describe_error)?;
+            guess.request_evaluations(operators).await;
+            let outcome = match guess.test_password().await {
+                Verdict::Undecided => Outcome::Unavailable,
+                Verdict::Wrong => Outcome::Rejected,
+                Verdict::Correct => Outcome::Invalid,
+            };
+            Err((outcome, String::new()))
+        };
+        clock.end_operation(operation, result.await)
+    }
+
+    /// Waits for the requests that clients send after they have their result.
+    pub(super) async fn wait_until_idle(&self) {
+        for client in &self.clients {
+            client.wait_until_idle().await;
+        }
+    }
+
+    /// Checks the token and the proof as an application does, and returns the password generation.
+    fn verify_session(
+        &self,
+        client: &Client,
+        session: &Session,
+        username: &str,
+        nonce: &Nonce,
+    ) -> Result<u64> {
+        let (token, proof, now) =
+            (session.encode_token(), session.compute_proof(), self.native.get_wall_time());
+        let verified = OfflineVerifier::new(client.get_cluster(), AUDIENCE)
+            .with_expected_nonce(*nonce)
+            .verify(&token, &proof, &self.application_key, now)?;
+        let claims = &verified.claims;
+        ensure!(
+            verified.session_key.expose_secret() == session.session_key.expose_secret(),
+            "the application derived another session key"
+        );
+        ensure!(
+            claims.account == AccountId::derive(&claims.cluster_id, username),
+            "the token is for another account"
+        );
+        Ok(claims.generation)
+    }
+}
+
+impl User {
+    /// Returns a new device of account `index`, whose password has never changed.
+    pub(super) fn new(id: u64, accounts: &AccountSet, index: u64) -> Self {
+        Self {
+            id,
+            accounts: accounts.clone(),
+            index,
+            device: None,
+            password: 0,
+            last_drawn_password: 0,
+        }
+    }
+
+    /// Gives the device the key of the account's registration.
+    pub(super) fn with_device_key(self) -> Self {
+        let device_key = Some(self.accounts.derive_device_key(self.index));
+        Self { device: Some(DeviceState { device_key, ..DeviceState::default() }), ..self }
+    }
+
+    pub(super) fn get_username(&self) -> String {
+        self.accounts.build_username(self.index)
+    }
+
+    /// Returns a password that no earlier change has proposed.
+    pub(super) fn draw_password(&mut self) -> PasswordId {
+        self.last_drawn_password += 1;
+        self.last_drawn_password
+    }
+
+    fn build_password(&self, password: PasswordId) -> String {
+        self.accounts.build_password(self.index, password)
+    }
+
+    fn begin_operation(&self, clock: Clock, action: Action) -> Operation {
+        Operation {
+            account: self.id,
+            action,
+            outcome: Outcome::Abandoned,
+            start_us: clock.get_time_us(),
+            end_us: u64::MAX,
+            operators: OperatorSet::ALL,
+            held_us: 0,
+            has_device_key: self.device.is_some(),
+        }
+    }
+}
+
+impl Clock {
+    fn get_time_us(self) -> u64 {
+        self.start_us + self.start.elapsed().as_micros() as u64
+    }
+
+    fn end_operation(
+        self,
+        operation: Operation,
+        result: Result<u64, (Outcome, String)>,
+    ) -> Completion {
+        let (outcome, detail) = result
+            .map_or_else(|failure| failure, |version| (Outcome::Ok { version }, String::new()));
+        Completion {
+            operation: Operation { outcome, end_us: self.get_time_us(), ..operation },
+            detail,
+        }
+    }
+}
+
+fn describe_error(error: ClientError) -> (Outcome, String) {
+    (Outcome::from(&error), error.to_string())
+}

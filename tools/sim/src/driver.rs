@@ -1,0 +1,114 @@
+//! The simulator's implementation of a node's [`Environment`] and a client's [`Platform`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt as _, TryFutureExt as _};
+use rand::Rng as _;
+use splitpass_client_core::{Channel, ChannelError, Platform};
+use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
+use splitpass_node::{Environment, NetworkError, PeerRequestClass};
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::{OperatorIndex, Timestamp};
+
+use crate::{Call, Clock, Host, Network, NodeName, ProcessId, ResponseFuture, Scheduler};
+
+/// The time, randomness, tasks and network of one simulated process.
+#[derive(Clone)]
+pub struct Driver {
+    /// The scheduler that runs the process.
+    pub scheduler: Arc<Scheduler>,
+    /// The network that the process sends on.
+    pub network: Arc<Network>,
+    /// The clocks of the process's machine.
+    pub clock: Arc<Clock>,
+    /// The process that owns spawned tasks.
+    pub process: ProcessId,
+    /// The source of the process's requests.
+    pub host: Host,
+}
+
+struct SimulatedChannel {
+    driver: Driver,
+    destination: NodeName,
+}
+
+impl Driver {
+    fn send(&self, destination: NodeName, request: Vec<u8>) -> ResponseFuture {
+        self.network.send(Call { source: self.host, destination, request })
+    }
+}
+
+/// Implements the methods that [`Environment`] and [`Platform`] share.
+macro_rules! implement_shared_methods {
+    () => {
+        fn get_monotonic_time(&self) -> Duration {
+            self.clock.get_monotonic_time()
+        }
+
+        fn get_wall_time(&self) -> Timestamp {
+            self.clock.get_wall_time()
+        }
+
+        fn fill_random(&self, bytes: &mut [u8]) {
+            self.scheduler.draw(|rng| rng.fill_bytes(bytes));
+        }
+
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            let deadline = self.clock.get_monotonic_time().saturating_add(duration);
+            Arc::clone(&self.clock).sleep_until(deadline).boxed()
+        }
+
+        fn spawn(&self, task: BoxFuture<'static, ()>) {
+            self.scheduler.spawn(self.process, task);
+        }
+    };
+}
+
+impl Environment for Driver {
+    implement_shared_methods!();
+
+    fn call_peer(
+        &self,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        _: PeerRequestClass,
+        request: Vec<u8>,
+    ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
+        self.send(NodeName { operator, id: node.id }, request)
+    }
+}
+
+impl Platform for Driver {
+    implement_shared_methods!();
+
+    fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> BoxFuture<'static, Result<StretchedOutput, CryptoError>> {
+        ready(stretch(&oprf_output, &profile)).boxed()
+    }
+
+    fn open_channel(
+        &self,
+        _: &Arc<Cluster>,
+        operator: OperatorIndex,
+        node: &NodeAddress,
+        _: u32,
+    ) -> Box<dyn Channel> {
+        let destination = NodeName { operator, id: node.id };
+        Box::new(SimulatedChannel { driver: self.clone(), destination })
+    }
+}
+
+impl Channel for SimulatedChannel {
+    fn send(&self, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, ChannelError>> {
+        let convert_error = |error: NetworkError| match error.0 == Network::CONNECTION_REFUSED {
+            true => ChannelError::NotSent(error.0),
+            false => ChannelError::Interrupted(error.0),
+        };
+        self.driver.send(self.destination, request).map_err(convert_error).boxed()
+    }
+}

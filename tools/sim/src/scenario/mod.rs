@@ -1,0 +1,196 @@
+//! One random run: clients and guessers under random faults, checked against the promises.
+
+mod clients;
+mod documents;
+mod faults;
+mod reconfiguration;
+mod thief;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rand::RngExt as _;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::seq::{IndexedRandom as _, SliceRandom as _};
+use splitpass_crypto::Backend;
+use splitpass_history::{History, Outage, Report, check};
+use splitpass_protocol::store::Table;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+
+use crate::malicious::{Behavior, Coalition};
+use crate::workload::{Workload, draw_duration};
+use crate::{Simulation, SimulationConfig};
+
+/// How long guessers run, and in most scenarios also owners and faults.
+const GUESSING_DURATION: Duration = Duration::from_secs(45);
+/// The share of scenarios whose owners and faults continue until after the last guess has expired.
+const LONG_SCENARIO_PROBABILITY: f64 = 0.25;
+/// How long they continue after that.
+const POST_EXPIRY_DURATION: Duration = Duration::from_secs(30);
+/// How long after the last fault every write must be decided and stored at every operator.
+const SETTLING_DURATION: Duration = Duration::from_secs(10);
+/// The share of scenarios in which clients have unequal round trips to the operators.
+const UNEQUAL_DELAY_PROBABILITY: f64 = 0.4;
+/// The additional one-way delays in those. Round trips differ by more than a client waits before a retry.
+const CLIENT_DELAYS_MS: [u64; 5] = [0, 0, 5, 25, 70];
+/// The accounts of the random owners. One more is the thief's victim.
+const ACCOUNT_COUNT: usize = 3;
+
+/// What [`run_scenario`] recorded and found.
+pub struct ScenarioResult {
+    /// The clients' operations and the outages.
+    pub history: History,
+    /// The checker's result.
+    pub report: Report,
+    /// The configuration and each fault, in words.
+    pub events: Vec<String>,
+}
+
+struct Scenario {
+    simulation: Simulation,
+    workload: Workload,
+    malicious_operators: Vec<OperatorIndex>,
+    /// How long owners and faults run.
+    active_duration: Duration,
+    /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
+    /// their accounts stay under even a small limit, so that few refusals have an excuse.
+    has_owner_errors: bool,
+    /// Operators under a fault, which get no second one.
+    is_faulty: [Cell<bool>; OPERATOR_COUNT],
+    lost_disk_count: Cell<usize>,
+    resharding_count: Cell<usize>,
+    clock_fault_count: Cell<usize>,
+    outages: RefCell<Vec<Outage>>,
+    events: RefCell<Vec<String>>,
+}
+
+/// Runs the scenario that `seed` determines.
+///
+/// # Panics
+///
+/// If a node panics, does not recover from a fault, or leaves a write undecided.
+pub fn run_scenario(seed: u64) -> ScenarioResult {
+    Backend::get_fastest().run_with(|| {
+        let scenario = Scenario::new(seed);
+        scenario.draw_equivocation();
+        scenario.simulation.block_on(scenario.run());
+        let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
+        history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
+        history.operations = scenario.workload.take_operations();
+        history.outages = scenario.outages.take();
+        ScenarioResult { report: check(&mut history), history, events: scenario.events.take() }
+    })
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let scheduler = crate::Scheduler::new(!seed);
+        let mut config = SimulationConfig::default();
+        let behaviors = scheduler.draw(|rng| {
+            config.settings.guess_limit = *[6, 12, 12, 90, 90].choose(rng).expect("not empty");
+            config.settings.guess_window_s = *[36, 60].choose(rng).expect("not empty");
+            config.node_counts =
+                [(); OPERATOR_COUNT].map(|()| if rng.random_bool(0.15) { 2 } else { 1 });
+            let mut operators = OperatorIndex::ALL.to_vec();
+            operators.shuffle(rng);
+            operators.truncate(*[0, 0, 0, 0, 0, 0, 1, 2, 2].choose(rng).expect("not empty"));
+            // Together with one stale operator, old versions are a stated limit of the protocol.
+            let mut behaviors = Behavior::list_all();
+            behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
+            let first = behaviors.choose(rng).expect("not empty");
+            let second = behaviors.choose(rng).filter(|_| rng.random_bool(0.5)).unwrap_or(first);
+            operators.into_iter().zip([first.clone(), second.clone()]).collect::<BTreeMap<_, _>>()
+        });
+        let operators: Vec<_> = behaviors.keys().copied().collect();
+        let mut active_duration = GUESSING_DURATION;
+        if scheduler.draw_bool(LONG_SCENARIO_PROBABILITY) {
+            active_duration += config.settings.get_attempt_lifetime() + POST_EXPIRY_DURATION;
+        }
+        let mut events = vec![format!(
+            "L = {}, window = {} s, node_counts = {:?}, active_duration = {active_duration:?}",
+            config.settings.guess_limit, config.settings.guess_window_s, config.node_counts
+        )];
+        let simulation = Simulation::with_config(seed, config);
+        if !operators.is_empty() {
+            events.push(format!("malicious operators: {behaviors:?}"));
+            Coalition::with_behaviors(&simulation, behaviors).install();
+        }
+        if scheduler.draw_bool(UNEQUAL_DELAY_PROBABILITY) {
+            for operator in OperatorIndex::ALL {
+                let delay_ms =
+                    scheduler.draw(|rng| *CLIENT_DELAYS_MS.choose(rng).expect("not empty"));
+                events.push(format!("operator {operator} is {delay_ms} ms farther from clients"));
+                simulation.network.set_client_delay(operator, Duration::from_millis(delay_ms));
+            }
+        }
+        let outages = operators.iter().copied().map(Outage::build_permanent);
+        Self {
+            workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT + 1),
+            simulation,
+            is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
+            lost_disk_count: Cell::new(0),
+            resharding_count: Cell::new(0),
+            clock_fault_count: Cell::new(0),
+            outages: RefCell::new(outages.collect()),
+            malicious_operators: operators,
+            active_duration,
+            has_owner_errors: scheduler.draw_bool(0.6),
+            events: RefCell::new(events),
+        }
+    }
+
+    async fn run(&self) {
+        let fault_loops = join_all((0..self.sample_range(1..=4)).map(|_| self.run_faults()));
+        join(fault_loops, join(self.run_clients(), self.run_thief())).await;
+        self.simulation.sleep(SETTLING_DURATION).await;
+        let names = self.simulation.list_nodes();
+        for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {
+            let instances = self.simulation.get_disk(*name).list_rows(Table::Instances);
+            assert!(instances.is_empty(), "{name:?} has {} undecided instances", instances.len());
+        }
+        // With no links between nodes, a stale operator cannot catch up during the last logins.
+        self.log_event("all nodes are isolated".to_owned());
+        for name in &names {
+            self.simulation.partition(&[*name]);
+        }
+        let settings = self.simulation.get_cluster().get_settings().clone();
+        self.simulation
+            .sleep(settings.get_guess_window() + 4 * settings.get_context_lifetime())
+            .await;
+        self.log_in_on_all_subsets().await;
+    }
+
+    fn is_active(&self) -> bool {
+        self.simulation.scheduler.get_elapsed_time() < self.active_duration
+    }
+
+    fn sample_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.simulation.scheduler.draw(|rng| rng.random_range(range))
+    }
+
+    fn sample_bool(&self, probability: f64) -> bool {
+        self.simulation.scheduler.draw_bool(probability)
+    }
+
+    fn sample_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
+        self.simulation.scheduler.draw(|rng| draw_duration(rng, minimum_s, maximum_s))
+    }
+
+    async fn sleep_randomly(&self, minimum_s: f64, maximum_s: f64) {
+        self.simulation.sleep(self.sample_duration(minimum_s, maximum_s)).await;
+    }
+
+    fn log_event(&self, event: String) {
+        self.events.borrow_mut().push(format!("{} us: {event}", self.workload.get_time_us()));
+    }
+}
+
+impl Drop for Scenario {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.events.borrow().join("\n"));
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Random operations of every kind on a few accounts, recorded for the history checker.
+//!
+//! The code uses only [`Platform`], so it runs in the simulator and against real test clusters.
+
+mod account;
+mod application;
+mod held_login;
+mod stretch_delay;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom as _;
+use rand::{Rng, RngExt as _};
+use splitpass_client_core::{
+    Client, ClientError, DeviceState, LoginOptions, Platform, PlatformRng, RecoveryCode,
+    RegisterOptions, Session, SessionRequest, WriteOptions, WriteReceipt,
+};
+use splitpass_crypto::SigningKey;
+use splitpass_history::{Action, Operation, Outcome, PasswordId, Report};
+use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
+use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
+
+use self::account::Account;
+pub use self::held_login::HeldLogin;
+use self::stretch_delay::StretchDelay;
+use crate::guesser::{Guess, Guesser, SUBSETS};
+use crate::hooks::HookedPlatform;
+use crate::{Clock, Simulation};
+
+/// Accounts that start unregistered, what their owners know, and all operations so far.
+pub struct Workload {
+    username_prefix: String,
+    accounts: Vec<Mutex<Account>>,
+    operations: Mutex<Vec<Operation>>,
+    /// The client's explanation of each operation that got no answer, by its start time.
+    refusals: Mutex<Vec<(u64, String)>>,
+    get_time: Box<dyn Fn() -> Duration + Send + Sync>,
+    verifier: Verifier,
+    application_key: Element,
+}
+
+/// How one operation reaches the cluster.
+#[derive(Clone)]
+pub struct Caller {
+    /// The client's `cluster.json`.
+    pub cluster: Arc<Cluster>,
+    /// The client's machine.
+    pub platform: Arc<dyn Platform>,
+    /// The operators that the client may contact.
+    pub operators: Vec<OperatorIndex>,
+    /// The time added to each Argon2 run, for which a handshake stays open.
+    pub stretch_delay: Duration,
+    /// Whether the client is the owner's usual device.
+    pub has_device_state: bool,
+    /// Whether a login may go on to replace an outdated credential.
+    pub refresh_at_login: bool,
+    /// The client's timeout, or `None` for the default.
+    pub timeout: Option<Duration>,
+}
+
+/// What a client's call returned.
+struct Success {
+    /// As in [`Outcome::Ok`].
+    version: u64,
+    recovery_code: Option<RecoveryCode>,
+    session: Option<Session>,
+}
+
+/// Records an operation when dropped: as abandoned, unless it got an outcome.
+struct Recording<'a> {
+    workload: &'a Workload,
+    operation: Operation,
+}
+
+/// Draws a duration whose logarithm is uniform, so that short and long ones both occur.
+pub fn draw_duration(rng: &mut impl Rng, minimum_s: f64, maximum_s: f64) -> Duration {
+    Duration::from_secs_f64(rng.random_range(minimum_s.ln()..maximum_s.ln()).exp())
+}
+
+impl Caller {
+    /// Returns the owner's usual device, with no added delay.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        operators: &[OperatorIndex],
+    ) -> Self {
+        let operators = operators.to_vec();
+        Self {
+            cluster,
+            platform,
+            operators,
+            stretch_delay: Duration::ZERO,
+            has_device_state: true,
+            refresh_at_login: true,
+            timeout: None,
+        }
+    }
+}
+
+impl Workload {
+    /// `get_time` returns the time since the Unix epoch. The application verifies each session
+    /// with its own `application_client`, and so its own `cluster.json`.
+    pub fn new(
+        username_prefix: String,
+        account_count: usize,
+        get_time: impl Fn() -> Duration + Send + Sync + 'static,
+        application_client: Client,
+        application_key: ExchangeKey,
+    ) -> Self {
+        let public_key = application_key.get_public_key();
+        let config =
+            VerifierConfig { application_key: Some(application_key), ..Default::default() };
+        Self {
+            username_prefix,
+            accounts: (0..account_count).map(|_| Mutex::default()).collect(),
+            operations: Mutex::default(),
+            refusals: Mutex::default(),
+            get_time: Box::new(get_time),
+            verifier: Verifier::new(application_client, config),
+            application_key: public_key,
+        }
+    }
+
+    /// Returns a workload on the simulation's clock.
+    pub fn for_simulation(simulation: &Simulation, account_count: usize) -> Self {
+        let clock = Clock::new(&simulation.scheduler);
+        let get_time = move || clock.get_wall_time().saturating_duration_since(Timestamp(0));
+        Self::new(
+            "user".to_owned(),
+            account_count,
+            get_time,
+            simulation.create_client(),
+            simulation.application_key.clone(),
+        )
+    }
+
+    /// Returns the number of accounts.
+    pub fn count_accounts(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// Returns the time of the history's clock.
+    pub fn get_time_us(&self) -> u64 {
+        (self.get_time)().as_micros() as u64
+    }
+
+    /// Removes and returns the recorded operations.
+    pub fn take_operations(&self) -> Vec<Operation> {
+        std::mem::take(&mut self.operations.lock())
+    }
+
+    /// Adds the client's error message to each violation that is a refusal.
+    pub fn explain_violations(&self, report: &mut Report) {
+        for violation in &mut report.examples {
+            let refusals = self.refusals.lock();
+            let is_named = |start_us| violation.detail.contains(&format!("start_us: {start_us},"));
+            if let Some((_, message)) = refusals.iter().find(|(start_us, _)| is_named(start_us)) {
+                violation.detail += &format!(": {message}");
+            }
+        }
+    }
+
+    /// Finds the account's password among those that may be current, and uses it on each subset.
+    pub async fn log_in_on_subsets(
+        &self,
+        account: usize,
+        subsets: &[[OperatorIndex; THRESHOLD]],
+        build_caller: impl Fn(&[OperatorIndex]) -> Caller,
+    ) {
+        let mut candidates = self.accounts[account].lock().list_candidates().into_iter().peekable();
+        for subset in subsets {
+            while let Some(&password) = candidates.peek() {
+                let action = Action::Login { password };
+                match self.run_action(build_caller(subset), account, action).await {
+                    Outcome::Ok { .. } => break,
+                    _ => candidates.next(),
+                };
+            }
+        }
+    }
+
+    /// Draws the owner's next action, which sometimes uses an old or wrong password.
+    pub fn draw_action(&self, account: usize, platform: &dyn Platform) -> Action {
+        self.accounts[account].lock().draw_action(&mut PlatformRng(platform))
+    }
+
+    /// As [`Self::draw_action`], but never with a password that the owner knows to be wrong.
+    pub fn draw_valid_action(&self, account: usize, platform: &dyn Platform) -> Action {
+        let mut account = self.accounts[account].lock();
+        loop {
+            let action = account.draw_action(&mut PlatformRng(platform));
+            if action.get_password().is_none_or(|password| account.is_candidate(password)) {
+                return action;
+            }
+        }
+    }
+
+    /// Runs and records an `action` from [`Self::draw_action`], or a login and its verification.
+    /// Dropping the future records it as abandoned.
+    pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
+        let hooks = StretchDelay { duration: caller.stretch_delay, first_end_time: Arc::default() };
+        let platform = Arc::new(HookedPlatform { inner: Arc::clone(&caller.platform), hooks });
+        let mut config = Simulation::build_client_config(&caller.operators);
+        config.refresh_at_login = caller.refresh_at_login;
+        config.timeout = caller.timeout.unwrap_or(config.timeout);
+        let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
+        let challenge = match action {
+            Action::Login { .. } => Some(self.draw_challenge(&caller).await),
+            _ => None,
+        };
+        let mut recording = self.start_recording(account, action, &caller.operators);
+        let (mut device, write_count) = self.accounts[account].lock().begin(action);
+        if !caller.has_device_state {
+            device = DeviceState::default();
+        }
+        let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
+        let had_device_key = device.device_key.is_some() && has_current_key();
+        let call_time = platform.get_monotonic_time();
+        let result = self.call_client(&client, account, action, challenge, &mut device).await;
+        let outcome = result
+            .as_ref()
+            .map_or_else(Outcome::from, |success| Outcome::Ok { version: success.version });
+        if let Err(error @ (ClientError::Unavailable(_) | ClientError::OutcomeUnknown { .. })) =
+            &result
+        {
+            self.refusals.lock().push((recording.operation.start_us, error.to_string()));
+        }
+        let (recovery_code, session) = match result {
+            Ok(Success { recovery_code, session, .. }) => (recovery_code, session),
+            Err(ClientError::OutcomeUnknown { recovery_code, .. }) => (recovery_code, None),
+            Err(_) => (None, None),
+        };
+        let operation = &mut recording.operation;
+        operation.outcome = outcome;
+        operation.has_device_key = had_device_key && has_current_key();
+        if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
+            // No finish request leaves before the first Argon2 run ends.
+            let stretch_time = platform.hooks.first_end_time.get().copied().unwrap_or(call_time);
+            operation.held_us = (stretch_time - call_time).as_micros() as u64;
+            operation.start_us += operation.held_us;
+        }
+        self.accounts[account].lock().end(action, outcome, recovery_code, device, write_count);
+        drop(recording);
+        if let Some(session) = session {
+            let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+            let generation = session.certified.statement.generation;
+            self.run_verification(account, generation, &request, Some(&session.session_key)).await;
+        }
+        outcome
+    }
+
+    /// Tests one wrong password at three random operators, and records it. Half of the guesses have a
+    /// false owner proof.
+    pub async fn run_guess(
+        &self,
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        account: usize,
+    ) {
+        let operators =
+            SUBSETS.choose(&mut PlatformRng(&*platform)).expect("there are ten subsets");
+        let has_proof = PlatformRng(&*platform).random_bool(0.5);
+        let mut guess = self.prepare_guess(cluster, platform, account);
+        if has_proof {
+            guess.add_device_proof(&SigningKey::from_seed(&[1; 32]));
+        }
+        self.run_prepared_guess(guess, account, operators, false).await;
+    }
+
+    /// Blinds a wrong password. Sends nothing.
+    pub fn prepare_guess(
+        &self,
+        cluster: Arc<Cluster>,
+        platform: Arc<dyn Platform>,
+        account: usize,
+    ) -> Guess {
+        let password = format!("guess {}", PlatformRng(&*platform).random::<u64>());
+        let guess = Guesser::new(cluster, platform)
+            .prepare_guess(&self.format_username(account), &password);
+        guess.expect("the username and the password are valid")
+    }
+
+    /// Asks `operators` for the last evaluations of `guess`, and records whether it is now ruled out.
+    /// With `do_contexts_combine`, any three evaluations do that, whatever their version tags.
+    pub async fn run_prepared_guess(
+        &self,
+        mut guess: Guess,
+        account: usize,
+        operators: &[OperatorIndex],
+        do_contexts_combine: bool,
+    ) {
+        let mut recording = self.start_recording(account, Action::Guess, operators);
+        guess.request_evaluations(operators).await;
+        let has_output = |subset| guess.compute_oprf_output(subset).is_some();
+        let is_decided =
+            guess.is_decided() || do_contexts_combine && SUBSETS.into_iter().any(has_output);
+        recording.operation.outcome =
+            if is_decided { Outcome::Rejected } else { Outcome::Unavailable };
+    }
+
+    async fn call_client(
+        &self,
+        client: &Client,
+        account: usize,
+        action: Action,
+        challenge: Option<Challenge>,
+        device: &mut DeviceState,
+    ) -> Result<Success, ClientError> {
+        let (username, device) = (&self.format_username(account), Some(device));
+        let WriteReceipt { version, recovery_code, .. } = match action {
+            Action::Login { password } => {
+                let challenge = challenge.expect("a login has a challenge");
+                let request =
+                    SessionRequest::from_challenge(Settings::DEFAULT_AUDIENCE, &challenge)?;
+                let session = client
+                    .login(username, &format_password(password), &request, LoginOptions { device })
+                    .await?;
+                let version = session.certified.statement.generation;
+                return Ok(Success { version, recovery_code: None, session: Some(session) });
+            }
+            Action::Register { new_password } => {
+                client
+                    .register(
+                        username,
+                        &format_password(new_password),
+                        RegisterOptions { device, ..Default::default() },
+                    )
+                    .await?
+            }
+            Action::Change { password, new_password } => {
+                let (password, new_password) =
+                    (format_password(password), format_password(new_password));
+                client
+                    .change_password(username, &password, &new_password, WriteOptions { device })
+                    .await?
+            }
+            Action::Reset { recovery_code, new_password } => {
+                let recovery_code = self.accounts[account].lock().get_recovery_code(recovery_code);
+                client
+                    .reset(
+                        username,
+                        &recovery_code,
+                        &format_password(new_password),
+                        WriteOptions { device },
+                    )
+                    .await?
+            }
+            Action::Delete { password } => {
+                client.delete(username, &format_password(password), WriteOptions { device }).await?
+            }
+            Action::Guess | Action::Verify { .. } => {
+                unreachable!("{action:?} is no call of a client")
+            }
+        };
+        Ok(Success { version, recovery_code, session: None })
+    }
+
+    fn format_username(&self, account: usize) -> String {
+        format!("{}{account}", self.username_prefix)
+    }
+
+    fn start_recording(
+        &self,
+        account: usize,
+        action: Action,
+        operators: &[OperatorIndex],
+    ) -> Recording<'_> {
+        let start_us = self.get_time_us();
+        let operation = Operation {
+            account: account as u64,
+            action,
+            outcome: Outcome::Abandoned,
+            start_us,
+            held_us: 0,
+            end_us: start_us,
+            operators: operators.into(),
+            has_device_key: false,
+        };
+        Recording { workload: self, operation }
+    }
+}
+
+fn format_password(password: PasswordId) -> String {
+    format!("password {password}")
+}
+
+impl Drop for Recording<'_> {
+    fn drop(&mut self) {
+        self.operation.end_us = self.workload.get_time_us();
+        self.workload.operations.lock().push(self.operation);
+    }
+}

@@ -1,0 +1,165 @@
+//! Committed samples of the messages, and committed data directories that must keep working.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_client_core::{
+    ClientError, DeviceState, LoginOptions, RecoveryCode, SessionRequest, WriteOptions,
+};
+use splitpass_fixtures::{check_encoding, get_path, is_updating};
+use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, takeover};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorKeys};
+use splitpass_protocol::message::{FinishPayload, Reply, Request};
+use splitpass_protocol::session::Token;
+use splitpass_protocol::store::{Mutation, Store, Table, WriteBatch};
+use splitpass_sim::guesser::SUBSETS;
+use splitpass_sim::{Disk, DiskImage, Simulation};
+use splitpass_store::{DiskStore, StoreOptions};
+
+const ARCHIVE: &str = "version-1/cluster.tar.gz";
+const PASSWORD: &str = "tulip anchor nine";
+
+#[test]
+fn message_fixtures_are_unchanged() {
+    check_encoding::<Request>("version-2/request");
+    check_encoding::<Reply>("version-2/reply");
+    check_encoding::<FinishPayload>("version-2/finish-payload");
+    check_encoding::<PeerRequest>("version-2/peer-request");
+    check_encoding::<login::PeerResponse>("version-2/peer-response-login");
+    check_encoding::<paxos::PeerResponse>("version-2/peer-response-write");
+    check_encoding::<repair::PeerResponse>("version-2/peer-response-repair");
+    check_encoding::<takeover::PeerResponse>("version-2/peer-response-takeover");
+    check_encoding::<ownership::PeerResponse>("version-2/peer-response-ownership");
+    check_encoding::<WriteBatch>("version-1/log-batch");
+}
+
+/// Covers what samples cannot: the store's files, row keys, hashes, signatures and key derivations.
+#[test]
+fn cluster_fixture_opens_and_serves_its_accounts() {
+    if is_updating(ARCHIVE) {
+        let directory = tempfile::tempdir().unwrap();
+        write_cluster(directory.path());
+        run_tar("--create", directory.path());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    run_tar("--extract", directory.path());
+    let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
+    let simulation = Simulation::new(1);
+    let names = simulation.list_nodes();
+    names.iter().for_each(|name| simulation.crash(*name));
+    simulation.set_cluster(Arc::new(Cluster::from_json(&read_text("cluster.json")).unwrap()));
+    simulation.advance_time(Duration::from_secs(120));
+    for name in &names {
+        let keys = OperatorKeys::from_file_text(&read_text(&format!("{}.key", name.operator)));
+        simulation.set_keys(&Arc::new(keys.unwrap()));
+        let options = StoreOptions::new(directory.path().join(name.operator.to_string()));
+        let store = DiskStore::open(&options).unwrap();
+        assert_eq!(store.get_origin() == StoreOrigin::Intact, !is_backup(name.operator.get()));
+        let disk = Disk::new(&simulation.scheduler, DiskImage::default());
+        disk.write(copy_rows(&store)).unwrap();
+        // The peers hold positions of the original log, and would take a shorter one for a rollback.
+        while disk.write(WriteBatch::default()).unwrap().0 < 10_000 {}
+        simulation.replace_disk(*name, disk.copy_image(), StoreOrigin::Intact);
+        simulation.start(*name);
+        // No node can fetch from a peer what it fails to read.
+        simulation.partition(&[*name]);
+    }
+
+    let token: Token = serde_json::from_str(&read_text("token.json")).unwrap();
+    simulation.get_cluster().verify_quorum(&token.decode().unwrap(), KeyPolicy::Active).unwrap();
+    let device_bytes = fs::read(directory.path().join("device")).unwrap();
+    let mut device = DeviceState::decode(&device_bytes).unwrap();
+    let request = SessionRequest::default();
+    simulation.block_on(async {
+        simulation.wait_until_ready().await;
+        for subset in &SUBSETS {
+            let client = simulation.create_client_for(subset);
+            let result = client.login("alice", PASSWORD, &request, Default::default()).await;
+            assert!(matches!(result, Err(ClientError::Throttled { .. })), "{result:?}");
+            client
+                .login("alice", PASSWORD, &request, LoginOptions { device: Some(&mut device) })
+                .await
+                .unwrap();
+        }
+        simulation.network.heal();
+        let client = simulation.create_client();
+        let recovery_code = RecoveryCode::parse(&read_text("recovery-code")).unwrap();
+        let receipt =
+            client.reset("alice", &recovery_code, "new password", Default::default()).await;
+        assert_eq!(receipt.unwrap().version, 3);
+        assert_eq!(
+            client.register("deleted", PASSWORD, Default::default()).await.unwrap().version,
+            3
+        );
+    });
+}
+
+/// A backup has all rows in LMDB, and a new store has them in its log.
+fn is_backup(operator: u8) -> bool {
+    operator > 3
+}
+
+/// Writes a cluster in which `alice` has changed her password and is at the guess limit.
+fn write_cluster(directory: &Path) {
+    let write_file = |name: &str, bytes: &[u8]| fs::write(directory.join(name), bytes).unwrap();
+    let simulation = Simulation::new(0);
+    simulation.block_on(async {
+        let (client, request) = (simulation.create_client(), SessionRequest::default());
+        let mut device = DeviceState::default();
+        let receipt = client.register("alice", "old password", Default::default()).await.unwrap();
+        write_file("recovery-code", receipt.recovery_code.unwrap().expose_text().as_bytes());
+        client
+            .change_password(
+                "alice",
+                "old password",
+                PASSWORD,
+                WriteOptions { device: Some(&mut device) },
+            )
+            .await
+            .unwrap();
+        write_file("device", &device.encode());
+        let session = client.login("alice", PASSWORD, &request, Default::default()).await.unwrap();
+        write_file("token.json", &serde_json::to_vec(&session.encode_token()).unwrap());
+        client.register("deleted", PASSWORD, Default::default()).await.unwrap();
+        client.delete("deleted", PASSWORD, Default::default()).await.unwrap();
+        for _ in 0..simulation.get_cluster().get_settings().guess_limit {
+            client.login("alice", "wrong", &request, Default::default()).await.unwrap_err();
+        }
+        simulation.sleep(Duration::from_secs(5)).await;
+    });
+    write_file("cluster.json", simulation.get_cluster().get_document().to_json().as_bytes());
+    let scratch_directory = tempfile::tempdir().unwrap();
+    for name in simulation.list_nodes() {
+        let operator = name.operator;
+        write_file(
+            &format!("{operator}.key"),
+            simulation.get_keys(operator).to_file_text().as_bytes(),
+        );
+        let parent = if is_backup(operator.get()) { scratch_directory.path() } else { directory };
+        let options = StoreOptions::new(parent.join(operator.to_string()));
+        let rows = copy_rows(&*simulation.get_disk(name));
+        DiskStore::initialize(&options, |store| store.write(rows)).unwrap();
+        if is_backup(operator.get()) {
+            let store = DiskStore::open(&options).unwrap();
+            store.write_backup(&directory.join(operator.to_string())).unwrap();
+        }
+    }
+}
+
+fn copy_rows(store: &dyn Store) -> WriteBatch {
+    let list_mutations = |table| {
+        let rows = store.scan(table, &[0], &[0xff; 255], usize::MAX).unwrap();
+        rows.into_iter().map(move |(key, value)| Mutation { table, key, value: Some(value) })
+    };
+    WriteBatch(Table::ALL.into_iter().flat_map(list_mutations).collect())
+}
+
+fn run_tar(action: &str, directory: &Path) {
+    let mut command = Command::new("tar");
+    command.args([action, "--gzip", "--file"]).arg(get_path(ARCHIVE)).arg(".");
+    assert!(command.current_dir(directory).status().unwrap().success());
+}

@@ -1,0 +1,54 @@
+//! The last entry of the guess limit, which is held for a newly set password.
+
+use splitpass_client_core::{ClientError, DeviceState, LoginOptions, RecoveryCode, WriteOptions};
+use splitpass_sim::guesser::SUBSETS;
+
+use super::{ALL, DEVICE_LIMIT, Fixture, LIMIT, SECOND, USERNAME};
+
+const NEW_PASSWORD: &str = "battery staple";
+
+fn log_in(fixture: &Fixture, password: &str, device: &mut DeviceState) -> Result<(), ClientError> {
+    let (request, options) = (Default::default(), LoginOptions { device: Some(device) });
+    fixture.block_on(fixture.client.login(USERNAME, password, &request, options)).map(drop)
+}
+
+fn reset(fixture: &Fixture, code: &RecoveryCode, device: &mut DeviceState) -> RecoveryCode {
+    let options = WriteOptions { device: Some(device) };
+    let receipt = fixture.block_on(fixture.client.reset(USERNAME, code, NEW_PASSWORD, options));
+    receipt.expect("the code is correct").recovery_code.expect("a reset replaces the code")
+}
+
+#[test]
+fn owner_logs_in_after_twelve_typos_and_a_reset() {
+    for (seed, pause) in [(1, SECOND / 100), (2, 5 * SECOND)] {
+        let fixture = Fixture::new(seed);
+        let device_key = Some(fixture.device_key.clone());
+        let mut device = DeviceState { device_key, ..DeviceState::default() };
+        for _ in 0..LIMIT {
+            log_in(&fixture, "typo", &mut device).expect_err("the password is wrong");
+            fixture.sleep(pause);
+        }
+        reset(&fixture, &fixture.recovery_code, &mut device);
+        // A botnet cannot take the entry, and a success frees it.
+        for _ in 0..3 {
+            fixture.add_attempts(1);
+            assert_eq!(log_in(&fixture, NEW_PASSWORD, &mut device), Ok(()));
+        }
+        fixture.sleep(SECOND);
+        assert_eq!(fixture.count_attempts(), [DEVICE_LIMIT; ALL.len()]);
+    }
+}
+
+#[test]
+fn guesses_across_resets_stop_at_the_bound() {
+    let mut fixture = Fixture::new(3);
+    for subset in SUBSETS.iter().cycle().take(3 * LIMIT) {
+        fixture.block_on(fixture.guess(subset));
+        let mut device = DeviceState::default();
+        fixture.recovery_code = reset(&fixture, &fixture.recovery_code, &mut device);
+        fixture.device_key = device.device_key.expect("a reset keeps the device key");
+        fixture.sleep(SECOND);
+    }
+    assert_eq!(fixture.count_attempts(), [LIMIT; ALL.len()]);
+    assert_eq!(fixture.count_guesses(), 5 * LIMIT / 3);
+}

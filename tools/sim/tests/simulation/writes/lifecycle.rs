@@ -1,0 +1,348 @@
+//! Grants, resets, approvals, deletions and refreshes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use splitpass_client_core::{ClientError, RecoveryCode, Session, WriteReceipt};
+use splitpass_crypto::{Argon2Profile, SigningKey};
+use splitpass_node::StoreOrigin;
+use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::cluster::{Settings, SignUp, SignedUpdate};
+use splitpass_protocol::context::{
+    build_grant_input, build_grant_proof_input, build_reset_proof_input,
+};
+use splitpass_protocol::message::{
+    AuthorizeRequest, Evidence, Refusal, RegistrationGrant, Request, Response, WriteOutcome,
+    WriteRequest,
+};
+use splitpass_protocol::statement::Certified;
+use splitpass_protocol::{AccountId, Timestamp};
+
+use super::fixture::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn reset(
+    fixture: &Fixture,
+    code: &RecoveryCode,
+    password: &str,
+) -> Result<WriteReceipt, ClientError> {
+    fixture.block_on(fixture.create_client().reset(USERNAME, code, password, Default::default()))
+}
+
+fn approve(fixture: &Fixture, operators: &[u8], code: &RecoveryCode) {
+    let reset_key = code.derive_key(&fixture.account).get_public_key();
+    for node in operators.iter().map(|operator| fixture.get_node(get_name(*operator))) {
+        assert_eq!(fixture.block_on(node.approve_reset(fixture.account, reset_key, HOUR)), Ok(()));
+    }
+}
+
+fn log_in(fixture: &Fixture, password: &str) -> Session {
+    fixture.log_in(&ALL_OPERATORS, password).expect("the password is current")
+}
+
+fn is_current(fixture: &Fixture, session: &Session) -> bool {
+    fixture
+        .block_on(fixture.create_client().check_session(&session.certified))
+        .expect("three reply")
+}
+
+fn build_request(
+    account: AccountId,
+    value: &WriteValue,
+    expiry: Timestamp,
+    evidence: Evidence,
+) -> AuthorizeRequest {
+    AuthorizeRequest {
+        account,
+        intent: value.compute_intent(),
+        expiry,
+        epochs: None,
+        sync: false,
+        evidence,
+    }
+}
+
+/// Has operators 3, 4 and 5 authorize `value`.
+fn request_authorization(
+    fixture: &Fixture,
+    request: &AuthorizeRequest,
+    value: &WriteValue,
+) -> Result<WriteRequest, Refusal> {
+    let request = Request::Authorize(request.clone());
+    let send = |operator| match fixture.block_on(fixture.send_request(operator, &request))? {
+        Response::Authorize { authorization, signature } => {
+            Ok::<_, Refusal>((authorization, signature))
+        }
+        response => panic!("expected an authorization, got {response:?}"),
+    };
+    let ((statement, first), (_, second), (_, third)) = (send(3)?, send(4)?, send(5)?);
+    let authorization = Certified { statement, signatures: [first, second, third] };
+    Ok(WriteRequest { authorization, value: value.clone() })
+}
+
+#[test]
+fn lifecycle_works_with_any_one_operator_down() {
+    for absent in ALL_OPERATORS {
+        let fixture = Fixture::new(absent.into());
+        let (client, first_session) = (fixture.create_client(), log_in(&fixture, OLD_PASSWORD));
+        fixture.crash(get_name(absent));
+
+        let change =
+            client.change_password(USERNAME, OLD_PASSWORD, NEW_PASSWORD, Default::default());
+        assert_eq!(fixture.block_on(change).map(|receipt| receipt.version), Ok(2));
+        assert!(!is_current(&fixture, &first_session));
+        let receipt = reset(&fixture, &fixture.recovery_code, OTHER_PASSWORD);
+        assert_eq!(receipt.map(|receipt| receipt.version), Ok(3));
+        let reset_session = log_in(&fixture, OTHER_PASSWORD);
+        assert_eq!(
+            reset_session.certified.statement.subject,
+            first_session.certified.statement.subject
+        );
+
+        assert!(
+            fixture.block_on(client.delete(USERNAME, OTHER_PASSWORD, Default::default())).is_ok()
+        );
+        assert!(!is_current(&fixture, &reset_session));
+        assert_eq!(
+            fixture.log_in(&ALL_OPERATORS, OTHER_PASSWORD).err(),
+            Some(ClientError::InvalidCredentials)
+        );
+        let registration =
+            fixture.block_on(client.register(USERNAME, NEW_PASSWORD, Default::default()));
+        assert_eq!(registration.map(|receipt| receipt.version), Ok(5));
+        let subject = log_in(&fixture, NEW_PASSWORD).certified.statement.subject;
+        assert_ne!(subject, first_session.certified.statement.subject);
+
+        fixture.start(get_name(absent));
+        fixture.assert_password(NEW_PASSWORD);
+    }
+}
+
+#[test]
+fn recovery_code_works_once_and_is_replaced() {
+    let fixture = Fixture::new(0);
+    let wrong_code = fixture.scheduler.draw(RecoveryCode::generate);
+    assert_eq!(reset(&fixture, &wrong_code, NEW_PASSWORD), Err(ClientError::InvalidCredentials));
+    let receipt =
+        reset(&fixture, &fixture.recovery_code, OTHER_PASSWORD).expect("the code is current");
+    assert_eq!(
+        reset(&fixture, &fixture.recovery_code, OLD_PASSWORD),
+        Err(ClientError::InvalidCredentials)
+    );
+    assert!(
+        reset(&fixture, &receipt.recovery_code.expect("a reset has one"), NEW_PASSWORD).is_ok()
+    );
+    fixture.assert_password(NEW_PASSWORD);
+}
+
+#[test]
+fn reset_proof_and_authorization_serve_one_password_once() {
+    let fixture = Fixture::new(0);
+    let [value, other_value] = [NEW_PASSWORD, OTHER_PASSWORD].map(|password| WriteValue::Reset {
+        credential: fixture.deal_credential(password),
+        recovery_key: fixture.scheduler.draw(SigningKey::generate).get_public_key(),
+    });
+    let (account, expiry) = (fixture.account, fixture.get_time() + Duration::from_secs(3));
+    let input = build_reset_proof_input(
+        fixture.get_cluster().get_id(),
+        &account,
+        &value.compute_intent(),
+        expiry,
+    );
+    let evidence = Evidence::Reset(fixture.recovery_code.derive_key(&account).sign(&input));
+    let authorize = |value| {
+        request_authorization(&fixture, &build_request(account, value, expiry, evidence), value)
+    };
+    assert_eq!(authorize(&other_value), Err(Refusal::InvalidProof));
+
+    let request = authorize(&value).expect("the proof is valid");
+    let substituted = WriteRequest { value: other_value.clone(), ..request.clone() };
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &substituted), vec![Err(Refusal::InvalidProof); 5]);
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &request), vec![Ok(WriteOutcome::Committed); 5]);
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &substituted), vec![Err(Refusal::InvalidProof); 5]);
+    assert_eq!(authorize(&value), Err(Refusal::InvalidProof));
+    fixture.assert_password(NEW_PASSWORD);
+}
+
+#[test]
+fn writes_without_a_password_cannot_change_or_delete() {
+    let fixture = Fixture::new(0);
+    let (account, expiry) = (fixture.account, fixture.get_time() + Duration::from_secs(3));
+    for value in
+        [WriteValue::Change(fixture.deal_credential(NEW_PASSWORD)), WriteValue::Delete([0; 16])]
+    {
+        let request = build_request(account, &value, expiry, Evidence::OpenSignUp);
+        assert!(matches!(
+            request_authorization(&fixture, &request, &value),
+            Err(Refusal::InvalidRequest(_))
+        ));
+    }
+}
+
+#[test]
+fn authorization_lasts_a_few_seconds_at_most() {
+    let fixture = Fixture::new(0);
+    let bob = deal_registration(&fixture, "bob", NEW_PASSWORD);
+    for (lifetime_s, expected) in
+        [(0, Err(Refusal::ClockSkew)), (5, Err(Refusal::ClockSkew)), (3, Ok(()))]
+    {
+        let expiry = fixture.get_time() + Duration::from_secs(lifetime_s);
+        let request = build_request(bob.account, &bob.value, expiry, Evidence::OpenSignUp);
+        assert_eq!(request_authorization(&fixture, &request, &bob.value).map(drop), expected);
+    }
+}
+
+#[test]
+fn reset_by_approval_needs_three_operators_and_works_once() {
+    let fixture = Fixture::new(0);
+    let code = fixture.scheduler.draw(RecoveryCode::generate);
+    approve(&fixture, &[1, 2], &code);
+    assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+    approve(&fixture, &[4], &code);
+    fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
+    fixture.block_on(fixture.wait_until_ready());
+    assert!(reset(&fixture, &code, NEW_PASSWORD).is_ok());
+    for code in [&code, &fixture.recovery_code] {
+        assert_eq!(reset(&fixture, code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+    }
+    fixture.assert_password(NEW_PASSWORD);
+}
+
+#[test]
+fn approval_ends_with_its_lifetime_and_with_a_password_change() {
+    let fixture = Fixture::new(0);
+    let code = fixture.scheduler.draw(RecoveryCode::generate);
+    approve(&fixture, &ALL_OPERATORS, &code);
+    fixture.advance_time(HOUR);
+    assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+    approve(&fixture, &ALL_OPERATORS, &code);
+    fixture.change_password(&ALL_OPERATORS, NEW_PASSWORD);
+    assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+}
+
+#[test]
+fn grant_registers_only_its_free_name_for_its_holder() {
+    let [registrar, holder, stranger] = [1, 2, 3].map(|byte| SigningKey::from_seed(&[byte; 32]));
+    let fixture = Fixture::with_settings(0, |settings| {
+        settings.sign_up = SignUp::Grant;
+        settings.registrars = vec![registrar.get_public_key()];
+    });
+    let (cluster, expiry) = (fixture.get_cluster(), fixture.get_time() + Duration::from_secs(3));
+    let issue_grant = |signer: &SigningKey, account, expiry| {
+        let holder = holder.get_public_key();
+        let signature =
+            signer.sign(&build_grant_input(cluster.get_id(), &account, &holder, expiry));
+        RegistrationGrant { registrar: signer.get_public_key(), holder, expiry, signature }
+    };
+    let [bob, hijacked] =
+        [NEW_PASSWORD, OTHER_PASSWORD].map(|it| deal_registration(&fixture, "bob", it));
+    let present_grant = |grant, signer: &SigningKey, account, value: &WriteValue| {
+        let input =
+            build_grant_proof_input(cluster.get_id(), &account, &value.compute_intent(), expiry);
+        build_request(account, value, expiry, Evidence::Grant { grant, proof: signer.sign(&input) })
+    };
+    let present_for_bob = |grant, signer| present_grant(grant, signer, bob.account, &bob.value);
+    let grant = issue_grant(&registrar, bob.account, expiry + HOUR);
+    let valid = present_for_bob(grant, &holder);
+    for request in [
+        AuthorizeRequest { evidence: Evidence::OpenSignUp, ..valid.clone() },
+        present_for_bob(issue_grant(&stranger, bob.account, expiry + HOUR), &holder),
+        present_for_bob(issue_grant(&registrar, bob.account, expiry - HOUR), &holder),
+        present_for_bob(issue_grant(&registrar, fixture.account, expiry + HOUR), &holder),
+        // What an operator that saw `valid` can send.
+        AuthorizeRequest { intent: hijacked.value.compute_intent(), ..valid.clone() },
+        present_for_bob(grant, &stranger),
+        present_for_bob(
+            RegistrationGrant { holder: stranger.get_public_key(), ..grant },
+            &stranger,
+        ),
+    ] {
+        assert_eq!(
+            request_authorization(&fixture, &request, &bob.value),
+            Err(Refusal::InvalidProof)
+        );
+    }
+    let existing = present_grant(
+        issue_grant(&registrar, fixture.account, expiry),
+        &holder,
+        fixture.account,
+        &bob.value,
+    );
+    assert_eq!(request_authorization(&fixture, &existing, &bob.value), Err(Refusal::UsernameTaken));
+    let request = request_authorization(&fixture, &valid, &bob.value).expect("the grant is valid");
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &request), vec![Ok(WriteOutcome::Committed); 5]);
+}
+
+#[test]
+fn tombstone_survives_a_partition_and_a_restored_backup() {
+    let fixture = Fixture::new(0);
+    let backup = fixture.get_disk(get_name(3)).copy_image();
+    fixture.partition(&[get_name(4), get_name(5)]);
+    assert!(
+        fixture
+            .block_on(fixture.create_client().delete(USERNAME, OLD_PASSWORD, Default::default()))
+            .is_ok()
+    );
+    fixture.replace_disk(get_name(3), backup, StoreOrigin::Suspect);
+    fixture.start(get_name(3));
+    assert!(fixture.log_in(&[3, 4, 5], OLD_PASSWORD).is_err());
+    fixture.network.heal();
+    fixture.block_on(fixture.wait_until_ready());
+    assert_eq!(
+        fixture.submit(&ALL_OPERATORS, &fixture.registration),
+        vec![Ok(WriteOutcome::Committed); 5]
+    );
+    let state = fixture.wait_until_settled(&ALL_OPERATORS).state;
+    assert_eq!((state.version, state.live), (2, None));
+    assert_eq!(
+        reset(&fixture, &fixture.recovery_code, NEW_PASSWORD),
+        Err(ClientError::InvalidCredentials)
+    );
+    fixture.assert_password("no password");
+}
+
+#[test]
+fn login_refreshes_an_outdated_argon2_profile_and_sessions_stay_current() {
+    let fixture = Fixture::new(0);
+    let (cluster, session) = (fixture.get_cluster(), log_in(&fixture, OLD_PASSWORD));
+    let old = fixture.read_record(3).state.live.expect("the account is registered");
+    let update = cluster.propose_settings(Settings {
+        argon2_profiles: vec![Argon2Profile::MINIMAL; 2],
+        current_argon2_profile: 1,
+        ..cluster.get_settings().clone()
+    });
+    let signatures = fixture.sign([1, 2, 3], &update).to_vec();
+    let cluster = cluster.append_settings_update(SignedUpdate { update, signatures });
+    fixture.publish_cluster(cluster.expect("the update is valid"));
+
+    log_in(&fixture, OLD_PASSWORD);
+    fixture.advance_time(SETTLEMENT_TIMEOUT);
+    let new = fixture.wait_until_settled(&ALL_OPERATORS).state.live.expect("it is registered");
+    assert_eq!(new.credential.header.argon2_profile, 1);
+    assert_eq!(new.credential.header.device_key, old.credential.header.device_key);
+    assert_eq!(
+        (new.subject, new.generation, new.recovery_key),
+        (old.subject, old.generation, old.recovery_key)
+    );
+    assert!(is_current(&fixture, &session));
+    fixture.assert_password(OLD_PASSWORD);
+}
+
+#[test]
+fn record_from_before_a_key_rotation_is_rebuilt_counted_and_refreshed() {
+    let fixture = Fixture::new(0);
+    let stale_request = fixture.authorize_change(OTHER_PASSWORD);
+    fixture.rotate_keys();
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &stale_request), vec![Err(Refusal::InvalidProof); 5]);
+    fixture.wipe(get_name(5));
+    fixture.start(get_name(5));
+    fixture.block_on(fixture.wait_until_ready());
+    let count_accounts =
+        || fixture.get_node(get_name(5)).get_repair_statistics().account_counts_by_key_epoch;
+    assert_eq!(count_accounts(), BTreeMap::from([(0, 1)]));
+    assert!(fixture.log_in(&[3, 4, 5], OLD_PASSWORD).is_ok());
+    fixture.advance_time(SETTLEMENT_TIMEOUT);
+    assert_eq!(count_accounts(), BTreeMap::from([(1, 1)]));
+    fixture.assert_password(OLD_PASSWORD);
+}
