@@ -1,5 +1,6 @@
 //! The client's flows: registration, login, change, reset, deletion and revocation check.
 
+mod carriers;
 mod code_backup;
 mod credential;
 mod device;
@@ -23,6 +24,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use carriers::{CarrierError, Carriers};
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};

@@ -6,9 +6,11 @@
 //! - Setting a password: [`Dealer`], [`stretch`], [`seal_shares`].
 //! - Logging in, client: [`ClientLogin`], [`stretch`].
 //! - Logging in, operator: [`evaluate_batch`], [`ServerHandshake`], [`sign_batch`].
+//! - Sealing requests: [`encapsulate_batch`], [`decapsulate_batch`].
 
 mod aead;
 mod backend;
+mod channel;
 mod client;
 mod dealer;
 mod error;
@@ -33,6 +35,7 @@ mod x25519;
 pub use backend::Backend;
 #[cfg(feature = "fuzzing")]
 pub use backend::differential::compare_backends;
+pub use channel::{ChannelKeys, DecapsulationJob, decapsulate_batch, encapsulate_batch};
 pub use client::{Answer, ClientLogin, ClientSession, OpenedEnvelope, is_on_polynomial};
 pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
 pub use error::CryptoError;

@@ -72,6 +72,10 @@ define_byte_array!(
     PublicSealingKey, 32
 );
 define_byte_array!(
+    /// The sender's ephemeral public key in an HPKE key exchange.
+    EncapsulatedKey, 32
+);
+define_byte_array!(
     /// One operator's key share and zero share, sealed with HPKE.
     SealedShare, 112
 );

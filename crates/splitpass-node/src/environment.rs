@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, ready, select};
 use splitpass_crypto::{
-    CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
+    ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
+    decapsulate_batch, evaluate_batch, sign_batch,
 };
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
@@ -57,6 +58,11 @@ pub trait Environment: Send + Sync + 'static {
     ) -> BoxFuture<'static, Result<(), AuditError>> {
         emit_event();
         Box::pin(ready(Ok(())))
+    }
+
+    /// Derives one channel's keys. A driver overrides this to batch the jobs of concurrent requests.
+    fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
+        Box::pin(ready(decapsulate_batch(&[job]).swap_remove(0)))
     }
 
     /// Computes one `KE2`. A driver overrides this to batch the jobs of concurrent requests.

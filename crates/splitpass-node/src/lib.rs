@@ -10,10 +10,13 @@
 //! | [`records`] | Certified records and their storage |
 //! | [`ownership`] | Partitions, the clock and heartbeats |
 
+mod endpoint;
 mod environment;
+mod expiring_map;
 mod lease;
 pub mod login;
 pub mod ownership;
+mod pacer;
 pub mod paxos;
 mod peer;
 mod pending_resets;
@@ -80,6 +83,7 @@ pub struct Node {
     environment: Arc<dyn Environment>,
     pending_resets: pending_resets::PendingResets,
     leases: lease::Leases,
+    endpoint: endpoint::State,
     login: login::State,
     paxos: paxos::State,
     repair: repair::State,
@@ -95,6 +99,7 @@ impl Node {
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
             takeover: takeover::State::load(&parameters)?,
+            endpoint: endpoint::State::new(),
             leases: lease::Leases::new(),
             login: login::State::load(&parameters)?,
             paxos: paxos::State::load(&parameters)?,
@@ -112,6 +117,7 @@ impl Node {
         login::spawn_tasks(&node);
         paxos::spawn_tasks(&node);
         repair::spawn_tasks(&node);
+        node.environment.spawn(Box::pin(endpoint::expire_channels(Arc::clone(&node))));
         Ok(node)
     }
 

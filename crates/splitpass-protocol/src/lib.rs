@@ -16,6 +16,7 @@ pub mod statement;
 pub mod store;
 pub mod subsets;
 mod time;
+pub mod transport;
 
 pub use epochs::{EpochSelector, Epochs};
 pub use identifiers::{

@@ -7,7 +7,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::Rng;
 use splitpass_crypto::{
-    CryptoError, SignJob, Signature, StartJob, StartOutput, evaluate_batch, sign_batch,
+    ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
+    decapsulate_batch, evaluate_batch, sign_batch,
 };
 use splitpass_node::{AuditError, Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::cluster::NodeAddress;
@@ -21,6 +22,7 @@ use crate::batch::Batcher;
 const PADDED_DURATION: Duration = Duration::from_millis(1);
 
 thread_local! {
+    static DECAPSULATIONS: Batcher<DecapsulationJob, Option<ChannelKeys>> = Batcher::new(decapsulate_batch);
     static EVALUATIONS: Batcher<StartJob, Result<StartOutput, CryptoError>> =
         Batcher::new(evaluate_batch);
     static SIGNATURES: Batcher<SignJob, Signature> = Batcher::new(sign_batch);
@@ -82,6 +84,10 @@ impl Environment for SystemEnvironment {
         emit_event: &dyn Fn(),
     ) -> BoxFuture<'static, Result<(), AuditError>> {
         self.audit_log.write_event(emit_event).boxed()
+    }
+
+    fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
+        DECAPSULATIONS.with(|batcher| batcher.submit(job))
     }
 
     fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {

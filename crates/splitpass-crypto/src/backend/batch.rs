@@ -122,6 +122,12 @@ pub(crate) struct SealJob<'a> {
     pub(crate) plaintext: &'a [u8],
 }
 
+/// The sender's half of one HPKE key exchange in base mode.
+pub(crate) struct EncapsulationJob<'a> {
+    pub(crate) recipient: &'a PublicSealingKey,
+    pub(crate) info: &'a [u8],
+}
+
 /// One HPKE decryption in base mode.
 pub(crate) struct OpenJob<'a> {
     pub(crate) info: &'a [u8],

@@ -2,6 +2,7 @@
 
 use std::array;
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use arbitrary::{Result, Unstructured};
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -13,8 +14,9 @@ use sha2::{Digest as _, Sha512};
 use super::{Backend, Base, GroupBatch, Hash, Messages, OpenJob, SealJob};
 use crate::wire::{concatenate, get_array};
 use crate::{
-    PublicSealingKey, PublicSigningKey, SealingKey, Signature, SigningKey, VerifyJob, VerifyingKey,
-    X25519Job, Zeroizing, exchange_x25519_batch,
+    DecapsulationJob, EncapsulatedKey, PublicSealingKey, PublicSigningKey, SealingKey, Signature,
+    SigningKey, VerifyJob, VerifyingKey, X25519Job, Zeroizing, decapsulate_batch,
+    encapsulate_batch, exchange_x25519_batch,
 };
 
 /// Exceeds three vectors of eight lanes, the longest interleaving.
@@ -34,6 +36,7 @@ pub fn compare_backends(data: &[u8]) {
         compare_exchanges,
         compare_sealing,
         compare_opening,
+        compare_channels,
     ];
     let input = &mut Unstructured::new(data);
     let result = input.choose(&comparisons).and_then(|compare| compare(input));
@@ -115,6 +118,24 @@ fn compare_sealing(input: &mut Unstructured<'_>) -> Result<()> {
         plaintext,
     });
     assert_backends_agree(|| super::seal_all(&jobs, &mut ChaCha8Rng::from_seed(seed)));
+    Ok(())
+}
+
+fn compare_channels(input: &mut Unstructured<'_>) -> Result<()> {
+    let key = Arc::new(SealingKey::from_seed(&input.arbitrary()?));
+    let (info, seed): (Vec<u8>, _) = input.arbitrary()?;
+    let coordinates = (0..input.int_in_range(0..=9)?).map(|_| read_coordinate(input));
+    let coordinates = coordinates.collect::<Result<Vec<_>>>()?;
+    let recipients: Vec<_> =
+        coordinates.iter().map(|it| (PublicSealingKey(*it), info.clone())).collect();
+    assert_backends_agree(|| encapsulate_batch(&recipients, &mut ChaCha8Rng::from_seed(seed)));
+    let jobs = coordinates.iter().map(|coordinate| DecapsulationJob {
+        key: Arc::clone(&key),
+        info: info.clone(),
+        encapsulated_key: EncapsulatedKey(*coordinate),
+    });
+    let jobs: Vec<_> = jobs.collect();
+    assert_backends_agree(|| decapsulate_batch(&jobs));
     Ok(())
 }
 

@@ -10,13 +10,16 @@ mod portable;
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-pub(crate) use batch::{Base, GroupBatch, Hash, Messages, OpenJob, SealJob};
+pub(crate) use batch::{Base, EncapsulationJob, GroupBatch, Hash, Messages, OpenJob, SealJob};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use ifma::FixedBaseTable;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
+use crate::{
+    ChannelKeys, DecapsulationJob, EncapsulatedKey, SealingKey, Signature, SigningKey, VerifyJob,
+    X25519Job, X25519Output,
+};
 
 static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
     let is_forced = std::env::var_os("SPLITPASS_FORCE_PORTABLE")
@@ -145,4 +148,15 @@ pub(crate) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zer
 
 pub(crate) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
     dispatch!(Backend::get_active(), exchange_all(jobs))
+}
+
+pub(crate) fn encapsulate_all(
+    jobs: &[EncapsulationJob<'_>],
+    mut rng: &mut (impl CryptoRng + ?Sized),
+) -> Vec<Option<(EncapsulatedKey, ChannelKeys)>> {
+    dispatch!(Backend::get_active(), encapsulate_all(jobs, &mut rng))
+}
+
+pub(crate) fn decapsulate_all(jobs: &[DecapsulationJob]) -> Vec<Option<ChannelKeys>> {
+    dispatch!(Backend::get_active(), decapsulate_all(jobs))
 }

@@ -12,9 +12,12 @@ use rand_core::CryptoRng;
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
-use super::batch::{Base, GroupBatch, Hash, Messages, OpenJob, SealJob, Term};
+use super::batch::{Base, EncapsulationJob, GroupBatch, Hash, Messages, OpenJob, SealJob, Term};
 use crate::hash::compute_hmac;
-use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
+use crate::{
+    ChannelKeys, DecapsulationJob, EncapsulatedKey, SealingKey, Signature, SigningKey, VerifyJob,
+    X25519Job, X25519Output,
+};
 
 pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
     let bases = Zeroizing::new(batch.bases.iter().map(decode_base).collect::<Vec<_>>());
@@ -111,4 +114,45 @@ pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
         ),
     };
     jobs.iter().map(exchange_keys).collect()
+}
+
+pub(super) fn encapsulate_all(
+    jobs: &[EncapsulationJob<'_>],
+    mut rng: &mut dyn CryptoRng,
+) -> Vec<Option<(EncapsulatedKey, ChannelKeys)>> {
+    let encapsulate = |job: &EncapsulationJob<'_>| {
+        let (encapsulated_key, context) =
+            hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+                &OpModeS::Base,
+                &Deserializable::from_bytes(&job.recipient.0).ok()?,
+                job.info,
+                &mut rng,
+            )
+            .ok()?;
+        let keys = export_keys(|name, key| context.export(name, key));
+        Some((EncapsulatedKey(encapsulated_key.to_bytes().into()), keys))
+    };
+    jobs.iter().map(encapsulate).collect()
+}
+
+pub(super) fn decapsulate_all(jobs: &[DecapsulationJob]) -> Vec<Option<ChannelKeys>> {
+    let decapsulate = |job: &DecapsulationJob| {
+        let context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+            &OpModeR::Base,
+            &job.key.private_key,
+            &Deserializable::from_bytes(&job.encapsulated_key.0).ok()?,
+            &job.info,
+        )
+        .ok()?;
+        Some(export_keys(|name, key| context.export(name, key)))
+    };
+    jobs.iter().map(decapsulate).collect()
+}
+
+fn export_keys(export: impl Fn(&[u8], &mut [u8]) -> Result<(), hpke::HpkeError>) -> ChannelKeys {
+    ChannelKeys::export(|name| {
+        let mut key = Zeroizing::new([0; 32]);
+        export(name, &mut *key).expect("HKDF-SHA256 can export 32 bytes");
+        key
+    })
 }

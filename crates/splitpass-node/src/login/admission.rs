@@ -12,9 +12,9 @@ use splitpass_protocol::message::{Refusal, Response};
 use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 
 use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
-use super::expiring_map::SHARD_COUNT;
-use super::pacer::{Pacer, TABLE_COST};
 use crate::Node;
+use crate::expiring_map::SHARD_COUNT;
+use crate::pacer::{Pacer, TABLE_COST};
 
 /// How long a reservation holds capacity.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);

@@ -8,9 +8,7 @@ mod attempts;
 mod census;
 mod confirmation;
 mod credential;
-mod expiring_map;
 mod finish;
-mod pacer;
 mod peer_check;
 mod proof;
 mod refresh;
@@ -35,14 +33,14 @@ use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
 pub(super) use self::admission::release;
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
-use self::expiring_map::ExpiringMap;
 pub(super) use self::finish::{check_session, finish};
-use self::pacer::Pacer;
 pub(super) use self::start::start;
 pub use self::statistics::LoginStatistics;
 pub use self::transfer::ExportedAttempts;
 pub(super) use self::transfer::{export_attempts, import_attempts};
 use super::{Node, NodeParameters};
+use crate::expiring_map::ExpiringMap;
+use crate::pacer::Pacer;
 
 /// The most handshakes that await their `KE3`, at about 500 bytes each. The oldest is evicted.
 const MAX_HANDSHAKE_COUNT: usize = 1 << 17;

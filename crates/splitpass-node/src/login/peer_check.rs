@@ -12,9 +12,9 @@ use splitpass_protocol::statement::{Confirmation, OperatorSignature};
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
-use super::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
 use super::{PeerRequest, PeerResponse, confirmation};
 use crate::Node;
+use crate::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
 
 /// The most attempts in one request.
 pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;

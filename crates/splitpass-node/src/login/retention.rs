@@ -13,10 +13,10 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
 use super::attempts::{EntryKey, Limits};
-use super::expiring_map::ExpiringMap;
-use super::pacer::{Pacer, TABLE_COST};
 use super::{CONFIRMED_LIFETIME, MAINTENANCE_INTERVAL};
 use crate::Node;
+use crate::expiring_map::ExpiringMap;
+use crate::pacer::{Pacer, TABLE_COST};
 
 /// A peer that has answered no heartbeat for this long is silent.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);

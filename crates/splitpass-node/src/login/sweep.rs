@@ -8,10 +8,10 @@ use splitpass_protocol::AccountId;
 use splitpass_protocol::store::StoreError;
 
 use super::attempts::{AttemptLog, Limits};
-use super::pacer::{Pacer, ROW_COST};
 use super::peer_check::{self, MAX_SCHEDULED_COUNT};
 use super::{retention, transfer};
 use crate::Node;
+use crate::pacer::{Pacer, ROW_COST};
 
 /// The number of rows read at one time.
 const PAGE_LENGTH: usize = 256;

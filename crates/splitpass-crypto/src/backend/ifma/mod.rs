@@ -28,8 +28,11 @@ pub(crate) use edwards::FixedBaseTable;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-use super::{GroupBatch, Hash, Messages, OpenJob, SealJob};
-use crate::{SealingKey, Signature, SigningKey, VerifyJob, X25519Job, X25519Output};
+use super::{EncapsulationJob, GroupBatch, Hash, Messages, OpenJob, SealJob};
+use crate::{
+    ChannelKeys, DecapsulationJob, EncapsulatedKey, SealingKey, Signature, SigningKey, VerifyJob,
+    X25519Job, X25519Output,
+};
 
 /// Proof that the processor supports AVX-512 F, BW, DQ and IFMA.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +89,20 @@ impl Ifma {
     ) -> [Option<Vec<u8>>; N] {
         // SAFETY: the callee's only requirement is its target features, which `self` proves.
         unsafe { sealing::seal_all(jobs, rng) }
+    }
+
+    pub(super) fn encapsulate_all(
+        self,
+        jobs: &[EncapsulationJob<'_>],
+        rng: &mut dyn CryptoRng,
+    ) -> Vec<Option<(EncapsulatedKey, ChannelKeys)>> {
+        // SAFETY: the callee's only requirement is its target features, which `self` proves.
+        unsafe { sealing::encapsulate_all(jobs, rng) }
+    }
+
+    pub(super) fn decapsulate_all(self, jobs: &[DecapsulationJob]) -> Vec<Option<ChannelKeys>> {
+        // SAFETY: the callee's only requirement is its target features, which `self` proves.
+        unsafe { sealing::decapsulate_all(jobs) }
     }
 
     pub(super) fn open_all(

@@ -1,4 +1,4 @@
-//! HPKE base-mode encryption and decryption (RFC 9180) whose X25519 operations run in lanes.
+//! HPKE in base mode (RFC 9180), whose X25519 operations run in lanes.
 //!
 //! The `hpke` crate cannot take an external Diffie-Hellman result, so its key schedule is repeated
 //! here. The results equal that crate's byte for byte.
@@ -12,74 +12,134 @@ use sha2::Sha256;
 use zeroize::Zeroizing;
 
 use super::x25519::{compute_shared_secrets, exchange_all};
-use crate::backend::{OpenJob, SealJob};
+use crate::backend::{EncapsulationJob, OpenJob, SealJob};
 use crate::secret::draw_bytes;
 use crate::wire::{concatenate, get_array};
 use crate::x25519::is_zero;
-use crate::{SealingKey, X25519Job, X25519Output};
+use crate::{ChannelKeys, DecapsulationJob, EncapsulatedKey, SealingKey, X25519Job, X25519Output};
 
 /// `"HPKE-v1" || suite_id` of the KEM and of the key schedule.
 const KEM_PREFIX: &[u8] = b"HPKE-v1KEM\x00\x20";
 const SCHEDULE_PREFIX: &[u8] = b"HPKE-v1HPKE\x00\x20\x00\x01\x00\x03";
+
+/// The state of HPKE's key schedule from which its keys are expanded.
+struct KeySchedule {
+    secret: Zeroizing<[u8; 32]>,
+    context: [u8; 65],
+}
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn seal_all<const N: usize>(
     jobs: &[SealJob<'_>; N],
     rng: &mut dyn CryptoRng,
 ) -> [Option<Vec<u8>>; N] {
-    let outputs = exchange_all(&jobs.each_ref().map(|job| {
-        let key = extract(KEM_PREFIX, &[], "dkp_prk", &*draw_bytes::<32>(rng));
-        X25519Job {
-            private_key: expand(KEM_PREFIX, &key, "sk", &[], 32),
-            peer_key: job.recipient.0,
-        }
-    }));
+    let senders =
+        jobs.each_ref().map(|it| EncapsulationJob { recipient: it.recipient, info: it.info });
+    let senders = set_up_senders(&senders, rng);
     std::array::from_fn(|index| {
-        let (job, X25519Output { public_key, shared_secret }) = (&jobs[index], &outputs[index]);
-        let (cipher, nonce) =
-            derive_cipher(shared_secret, &[*public_key, job.recipient.0], job.info)?;
+        let (job, (encapsulated_key, schedule)) = (&jobs[index], senders[index].as_ref()?);
+        let (cipher, nonce) = schedule.derive_cipher();
         let payload = Payload { msg: job.plaintext, aad: job.associated_data };
-        Some([&public_key[..], &cipher.encrypt(&nonce.into(), payload).ok()?].concat())
+        Some([&encapsulated_key.0[..], &cipher.encrypt(&nonce.into(), payload).ok()?].concat())
     })
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
-    let private_key = Zeroizing::new(<[u8; 32]>::from(key.private_key.to_bytes()));
-    let exchanges = jobs
-        .iter()
-        .map(|job| X25519Job { private_key: private_key.clone(), peer_key: *job.encapsulated_key });
-    let shared_values = compute_shared_secrets(&exchanges.collect::<Vec<_>>());
-    let plaintexts = jobs.iter().zip(&*shared_values).map(|(job, shared_value)| {
-        let public_keys = [*job.encapsulated_key, key.get_public_key().0];
-        let (cipher, nonce) = derive_cipher(shared_value, &public_keys, job.info)?;
+    let schedules = set_up_receivers(jobs.iter().map(|job| (key, job.encapsulated_key, job.info)));
+    let plaintexts = jobs.iter().zip(&schedules).map(|(job, schedule)| {
+        let (cipher, nonce) = schedule.as_ref()?.derive_cipher();
         let payload = Payload { msg: job.ciphertext, aad: job.associated_data };
         cipher.decrypt(&nonce.into(), payload).ok().map(Zeroizing::new)
     });
     plaintexts.collect()
 }
 
-/// Returns the cipher and its nonce, or `None` if a public key has small order.
-///
-/// `public_keys` are the encapsulated key and the recipient's key.
-fn derive_cipher(
-    shared_value: &[u8; 32],
-    public_keys: &[[u8; 32]; 2],
-    info: &[u8],
-) -> Option<(ChaCha20Poly1305, [u8; 12])> {
-    if is_zero(shared_value) {
-        return None;
-    }
-    let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
-    let shared_secret = expand(KEM_PREFIX, &key, "shared_secret", public_keys.as_flattened(), 32);
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn encapsulate_all(
+    jobs: &[EncapsulationJob<'_>],
+    rng: &mut dyn CryptoRng,
+) -> Vec<Option<(EncapsulatedKey, ChannelKeys)>> {
+    let senders = set_up_senders(jobs, rng);
+    senders.iter().map(|it| it.as_ref().map(|(key, it)| (*key, it.export_keys()))).collect()
+}
 
-    let psk_id_hash = extract(SCHEDULE_PREFIX, &[], "psk_id_hash", &[]);
-    let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", info);
-    let context: [u8; 65] = concatenate(&[&[0], &*psk_id_hash, &*info_hash]);
-    let secret = extract(SCHEDULE_PREFIX, &*shared_secret, "secret", &[]);
-    let key = expand(SCHEDULE_PREFIX, &secret, "key", &context, 32);
-    let nonce = expand(SCHEDULE_PREFIX, &secret, "base_nonce", &context, 12);
-    Some((ChaCha20Poly1305::new((&*key).into()), *get_array(&*nonce, 0)))
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn decapsulate_all(jobs: &[DecapsulationJob]) -> Vec<Option<ChannelKeys>> {
+    let jobs = jobs.iter().map(|job| (&*job.key, &job.encapsulated_key.0, &job.info[..]));
+    set_up_receivers(jobs).iter().map(|it| it.as_ref().map(KeySchedule::export_keys)).collect()
+}
+
+/// The RFC's `SetupBaseS` for each job.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn set_up_senders(
+    jobs: &[EncapsulationJob<'_>],
+    rng: &mut dyn CryptoRng,
+) -> Vec<Option<(EncapsulatedKey, KeySchedule)>> {
+    let exchanges = jobs.iter().map(|job| {
+        let key = extract(KEM_PREFIX, &[], "dkp_prk", &*draw_bytes::<32>(rng));
+        X25519Job {
+            private_key: expand(KEM_PREFIX, &key, "sk", &[], 32),
+            peer_key: job.recipient.0,
+        }
+    });
+    let outputs = exchange_all(&exchanges.collect::<Vec<_>>());
+    let senders =
+        jobs.iter().zip(&outputs).map(|(job, X25519Output { public_key, shared_secret })| {
+            let schedule =
+                KeySchedule::new(shared_secret, &[*public_key, job.recipient.0], job.info)?;
+            Some((EncapsulatedKey(*public_key), schedule))
+        });
+    senders.collect()
+}
+
+/// The RFC's `SetupBaseR` for each private key, encapsulated key and `info`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn set_up_receivers<'a>(
+    jobs: impl Iterator<Item = (&'a SealingKey, &'a [u8; 32], &'a [u8])> + Clone,
+) -> Vec<Option<KeySchedule>> {
+    let exchanges = jobs.clone().map(|(key, encapsulated_key, _)| X25519Job {
+        private_key: Zeroizing::new(key.private_key.to_bytes().into()),
+        peer_key: *encapsulated_key,
+    });
+    let shared_values = compute_shared_secrets(&exchanges.collect::<Vec<_>>());
+    let schedules =
+        jobs.zip(&*shared_values).map(|((key, encapsulated_key, info), shared_value)| {
+            KeySchedule::new(shared_value, &[*encapsulated_key, key.get_public_key().0], info)
+        });
+    schedules.collect()
+}
+
+impl KeySchedule {
+    /// Returns `None` if a public key has small order.
+    ///
+    /// `public_keys` are the encapsulated key and the recipient's key.
+    fn new(shared_value: &[u8; 32], public_keys: &[[u8; 32]; 2], info: &[u8]) -> Option<Self> {
+        if is_zero(shared_value) {
+            return None;
+        }
+        let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
+        let shared_secret =
+            expand(KEM_PREFIX, &key, "shared_secret", public_keys.as_flattened(), 32);
+        let psk_id_hash = extract(SCHEDULE_PREFIX, &[], "psk_id_hash", &[]);
+        let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", info);
+        Some(Self {
+            secret: extract(SCHEDULE_PREFIX, &*shared_secret, "secret", &[]),
+            context: concatenate(&[&[0], &*psk_id_hash, &*info_hash]),
+        })
+    }
+
+    /// Returns the cipher and the nonce of the first message.
+    fn derive_cipher(&self) -> (ChaCha20Poly1305, [u8; 12]) {
+        let key = expand(SCHEDULE_PREFIX, &self.secret, "key", &self.context, 32);
+        let nonce = expand(SCHEDULE_PREFIX, &self.secret, "base_nonce", &self.context, 12);
+        (ChaCha20Poly1305::new((&*key).into()), *get_array(&*nonce, 0))
+    }
+
+    fn export_keys(&self) -> ChannelKeys {
+        let exporter_secret = expand(SCHEDULE_PREFIX, &self.secret, "exp", &self.context, 32);
+        ChannelKeys::export(|name| expand(SCHEDULE_PREFIX, &exporter_secret, "sec", name, 32))
+    }
 }
 
 /// The RFC's `LabeledExtract`.

@@ -13,12 +13,12 @@ use super::pacer::{Pacer, TABLE_COST};
 
 /// The number of independently locked parts of each in-memory table. A full shard rehashes in about
 /// a millisecond.
-pub(super) const SHARD_COUNT: usize = 64;
+pub(crate) const SHARD_COUNT: usize = 64;
 /// The order queue also holds removed keys, so it may be this many times longer than the map.
 const ORDER_FACTOR: usize = 4;
 
 /// A key with uniformly distributed bytes.
-pub(super) trait ShardKey: Copy + Eq + Hash {
+pub(crate) trait ShardKey: Copy + Eq + Hash {
     fn get_shard_byte(&self) -> u8;
 }
 
@@ -35,9 +35,9 @@ impl ShardKey for HandshakeId {
 }
 
 /// No method iterates over a hash map, so results do not depend on the hasher's random seed.
-pub(super) struct ExpiringMap<K, V>([Mutex<Shard<K, V>>; SHARD_COUNT]);
+pub(crate) struct ExpiringMap<K, V>([Mutex<Shard<K, V>>; SHARD_COUNT]);
 
-pub(super) struct Shard<K, V> {
+pub(crate) struct Shard<K, V> {
     capacity: usize,
     values: HashMap<K, V>,
     /// Keys with their insertion times, in ascending order of time.
@@ -45,7 +45,7 @@ pub(super) struct Shard<K, V> {
 }
 
 impl<K: ShardKey, V> ExpiringMap<K, V> {
-    pub(super) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize) -> Self {
         let capacity = capacity.div_ceil(SHARD_COUNT);
         Self(std::array::from_fn(|_| {
             Mutex::new(Shard { capacity, values: HashMap::default(), order: VecDeque::new() })
@@ -53,16 +53,16 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
     }
 
     /// Locks the shard that holds `key`.
-    pub(super) fn lock_shard(&self, key: &K) -> MutexGuard<'_, Shard<K, V>> {
+    pub(crate) fn lock_shard(&self, key: &K) -> MutexGuard<'_, Shard<K, V>> {
         self.0[usize::from(key.get_shard_byte()) % SHARD_COUNT].lock()
     }
 
-    pub(super) fn count_entries(&self) -> usize {
+    pub(crate) fn count_entries(&self) -> usize {
         self.0.iter().map(|shard| shard.lock().values.len()).sum()
     }
 
     /// Returns `convert` of each entry that was inserted during `period`.
-    pub(super) async fn collect_period<T>(
+    pub(crate) async fn collect_period<T>(
         &self,
         period: Range<Duration>,
         pacer: &mut Pacer<'_>,
@@ -79,7 +79,7 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
     }
 
     /// Removes the entries that were inserted before `cutoff`.
-    pub(super) async fn remove_older_than(&self, cutoff: Duration, pacer: &mut Pacer<'_>) {
+    pub(crate) async fn remove_older_than(&self, cutoff: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.0 {
             let key_count = shard.lock().remove_older_than(cutoff);
             pacer.add_cost(key_count * TABLE_COST).await;
@@ -88,17 +88,17 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
 }
 
 impl<K: ShardKey, V> Shard<K, V> {
-    pub(super) fn get(&self, key: &K) -> Option<&V> {
+    pub(crate) fn get(&self, key: &K) -> Option<&V> {
         self.values.get(key)
     }
 
-    pub(super) fn remove(&mut self, key: &K) -> Option<V> {
+    pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
         self.values.remove(key)
     }
 
     /// Sets the value of `key`, evicting the oldest entry if the shard is full. A key that is
     /// already present keeps its insertion time.
-    pub(super) fn insert(&mut self, key: K, value: V, time: Duration) {
+    pub(crate) fn insert(&mut self, key: K, value: V, time: Duration) {
         if self.values.insert(key, value).is_some() {
             return;
         }

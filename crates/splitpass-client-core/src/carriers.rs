@@ -1,0 +1,32 @@
+//! The sockets and connections that a client's driver provides. None of them is trusted.
+
+use crate::{PlatformFuture, ThreadSafe};
+
+/// One operation's access to the network. Its futures may outlive it.
+pub trait Carriers: ThreadSafe + 'static {
+    /// Returns whether the platform can send UDP at all. A browser cannot.
+    fn has_datagrams(&self) -> bool;
+
+    /// Sends `datagram` to `address`, which is `HOST:PORT`, without waiting. An error is a loss.
+    fn send_datagram(&self, address: &str, datagram: &[u8]);
+
+    /// Returns the next datagram that has arrived for this operation, from any source.
+    ///
+    /// At most one such future exists at a time. Dropping it loses no datagram.
+    fn receive_datagram(&self) -> PlatformFuture<Vec<u8>>;
+
+    /// Posts `body` to `url` and returns the body of the response, whatever its status, up to
+    /// [`splitpass_protocol::message::MAX_REPLY_BYTES`].
+    ///
+    /// The future may never complete. A request may begin while an earlier one is outstanding, and
+    /// must not wait for it. The body is sealed, so the server's certificate needs no verification.
+    fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>>;
+
+    /// Begins to connect to the server of `url`, because a [`Self::post`] is likely to follow.
+    fn preconnect(&self, _url: &str) {}
+}
+
+/// A request has no response. It may have been delivered, and the error may be forged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct CarrierError(pub String);

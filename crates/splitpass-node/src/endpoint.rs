@@ -1,0 +1,227 @@
+//! The node's end of sealed channels: it opens each request once, and repeats its reply.
+//!
+//! Channels are a cache. A node that has forgotten one repeats the key exchange, and treats the
+//! request as a client's retry: it makes a new handshake for a start, and refuses a finish.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use splitpass_crypto::{DecapsulationJob, EncapsulatedKey};
+use splitpass_protocol::encoding::{DecodeError, decode, encode};
+use splitpass_protocol::message::{Reply, Request};
+use splitpass_protocol::transport::{
+    Hint, MAX_DATAGRAM_BYTES, NodeChannel, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
+    SealedRequest, build_channel_info,
+};
+
+use crate::Node;
+use crate::expiring_map::{ExpiringMap, ShardKey};
+use crate::pacer::Pacer;
+
+/// The most channels in memory, at about 1.5 KB for a login. The oldest is evicted.
+const MAX_CHANNEL_COUNT: usize = 1 << 17;
+/// How long a channel stays in memory: two context lifetimes, after which a replayed start is stale.
+const CHANNEL_LIFETIME: Duration = Duration::from_secs(60);
+/// A channel keeps the replies to this many of its latest requests, and ignores older requests.
+const REPLY_WINDOW: usize = 4;
+/// The most duplicates that wait for one reply. The oldest gets none.
+const MAX_WAITER_COUNT: usize = 4;
+
+pub(crate) struct State {
+    channels: ExpiringMap<EncapsulatedKey, Arc<Channel>>,
+}
+
+struct Channel {
+    key_epoch: u32,
+    keys: NodeChannel,
+    /// In ascending order of counter.
+    slots: Mutex<Vec<(u32, Slot)>>,
+}
+
+enum Slot {
+    Serving(Vec<oneshot::Sender<Vec<u8>>>),
+    Replied(Vec<u8>),
+    /// No reply was kept, so a duplicate is served.
+    Vacant,
+}
+
+/// How a channel has seen a request before.
+enum Occurrence<'a> {
+    First(SlotGuard<'a>),
+    Serving(oneshot::Receiver<Vec<u8>>),
+    Replied(Vec<u8>),
+    OutsideWindow,
+}
+
+/// Vacates the slot of a request that stored no reply.
+struct SlotGuard<'a> {
+    channel: &'a Channel,
+    counter: u32,
+}
+
+impl Node {
+    /// Answers `packet`, or returns `None` for silence.
+    ///
+    /// `serve` gets each request once. It applies the driver's limits and calls
+    /// [`Self::handle_request`].
+    pub async fn handle_packet<F: Future<Output = Reply>>(
+        &self,
+        packet: &RequestPacket,
+        serve: impl FnOnce(Request) -> F,
+    ) -> Option<ReplyPacket> {
+        let body = match &packet.body {
+            RequestBody::Sealed(sealed) => self.answer_sealed_request(sealed, serve).await?,
+            RequestBody::GetCluster(_) => {
+                ReplyBody::Cluster(encode(self.get_cluster().get_document()))
+            }
+        };
+        Some(ReplyPacket { id: packet.get_id(), body })
+    }
+
+    /// Returns whether `request` names a channel in memory, so that it needs no key exchange.
+    pub fn has_channel(&self, request: &SealedRequest) -> bool {
+        self.endpoint.find_channel(request).is_some()
+    }
+
+    async fn answer_sealed_request<F: Future<Output = Reply>>(
+        &self,
+        sealed: &SealedRequest,
+        serve: impl FnOnce(Request) -> F,
+    ) -> Option<ReplyBody> {
+        let Some((channel, request)) = self.open_request(sealed).await else {
+            return Some(ReplyBody::Hint(Hint::UnknownKey));
+        };
+        let guard = match channel.record_request(sealed.counter) {
+            Occurrence::First(guard) => guard,
+            Occurrence::Serving(receiver) => return receiver.await.ok().map(ReplyBody::Sealed),
+            Occurrence::Replied(reply) => return Some(ReplyBody::Sealed(reply)),
+            Occurrence::OutsideWindow => return None,
+        };
+        let reply = match request {
+            Ok(request) => serve(request).await,
+            Err(error) => self.build_reply(Err(error.into())),
+        };
+        let nonce = self.environment.generate_bytes();
+        let reply = channel.keys.seal_reply(sealed.counter, &encode(&reply), &nonce);
+        guard.store_reply(&reply);
+        Some(ReplyBody::Sealed(reply))
+    }
+
+    /// Returns `None`, and changes nothing, unless `sealed` opens under an unretired transport key.
+    async fn open_request(
+        &self,
+        sealed: &SealedRequest,
+    ) -> Option<(Arc<Channel>, Result<Request, DecodeError>)> {
+        let (cluster, key_epoch) = (self.get_cluster(), sealed.key_epoch);
+        cluster.get_operator(self.operator).get_transport_key(key_epoch)?;
+        if let Some(channel) = self.endpoint.find_channel(sealed) {
+            let request = decode(&channel.keys.open_request(sealed)?);
+            return Some((channel, request));
+        }
+        let job = DecapsulationJob {
+            key: Arc::clone(self.get_keys().get_transport_key(key_epoch)?),
+            info: build_channel_info(cluster.get_id(), self.operator, key_epoch),
+            encapsulated_key: sealed.encapsulated_key,
+        };
+        let keys = NodeChannel(self.environment.decapsulate(job).await?);
+        let request = decode(&keys.open_request(sealed)?);
+
+        // A duplicate may have added the channel during the key exchange.
+        let mut shard = self.endpoint.channels.lock_shard(&sealed.encapsulated_key);
+        if let Some(channel) = shard.get(&sealed.encapsulated_key) {
+            return (channel.key_epoch == key_epoch).then(|| (Arc::clone(channel), request));
+        }
+        let channel = Arc::new(Channel { key_epoch, keys, slots: Mutex::default() });
+        let now = self.environment.get_monotonic_time();
+        shard.insert(sealed.encapsulated_key, Arc::clone(&channel), now);
+        Some((channel, request))
+    }
+}
+
+impl State {
+    pub(crate) fn new() -> Self {
+        Self { channels: ExpiringMap::new(MAX_CHANNEL_COUNT) }
+    }
+
+    fn find_channel(&self, request: &SealedRequest) -> Option<Arc<Channel>> {
+        let shard = self.channels.lock_shard(&request.encapsulated_key);
+        shard.get(&request.encapsulated_key).filter(|it| it.key_epoch == request.key_epoch).cloned()
+    }
+}
+
+/// Erases the keys of old channels.
+pub(crate) async fn expire_channels(node: Arc<Node>) {
+    let pacer = &mut Pacer::new(&*node.environment);
+    loop {
+        node.environment.sleep(CHANNEL_LIFETIME / 10).await;
+        let cutoff = node.environment.get_monotonic_time().saturating_sub(CHANNEL_LIFETIME);
+        node.endpoint.channels.remove_older_than(cutoff, pacer).await;
+    }
+}
+
+impl Channel {
+    fn record_request(&self, counter: u32) -> Occurrence<'_> {
+        let mut slots = self.slots.lock();
+        match slots.binary_search_by_key(&counter, |(counter, _)| *counter) {
+            Ok(index) => match &mut slots[index].1 {
+                Slot::Replied(reply) => Occurrence::Replied(reply.clone()),
+                slot @ Slot::Vacant => {
+                    *slot = Slot::Serving(Vec::new());
+                    Occurrence::First(SlotGuard { channel: self, counter })
+                }
+                Slot::Serving(waiters) => {
+                    let (sender, receiver) = oneshot::channel();
+                    if waiters.len() == MAX_WAITER_COUNT {
+                        waiters.remove(0);
+                    }
+                    waiters.push(sender);
+                    Occurrence::Serving(receiver)
+                }
+            },
+            Err(0) if slots.len() == REPLY_WINDOW => Occurrence::OutsideWindow,
+            Err(mut index) => {
+                if slots.len() == REPLY_WINDOW {
+                    slots.remove(0);
+                    index -= 1;
+                }
+                slots.insert(index, (counter, Slot::Serving(Vec::new())));
+                Occurrence::First(SlotGuard { channel: self, counter })
+            }
+        }
+    }
+}
+
+impl SlotGuard<'_> {
+    /// Passes `reply` to the waiting duplicates and keeps it for later ones.
+    ///
+    /// Only `cluster.json` is too large to keep, and a node may serve that request again.
+    fn store_reply(self, reply: &[u8]) {
+        let mut slots = self.channel.slots.lock();
+        if let Some((_, slot)) = slots.iter_mut().find(|(counter, _)| *counter == self.counter) {
+            if let Slot::Serving(waiters) = slot {
+                waiters.drain(..).for_each(|waiter| drop(waiter.send(reply.to_vec())));
+            }
+            if reply.len() <= MAX_DATAGRAM_BYTES {
+                *slot = Slot::Replied(reply.to_vec());
+            }
+        }
+    }
+}
+
+impl Drop for SlotGuard<'_> {
+    fn drop(&mut self) {
+        let mut slots = self.channel.slots.lock();
+        if let Some((_, slot @ Slot::Serving(_))) = slots.iter_mut().find(|it| it.0 == self.counter)
+        {
+            *slot = Slot::Vacant;
+        }
+    }
+}
+
+impl ShardKey for EncapsulatedKey {
+    fn get_shard_byte(&self) -> u8 {
+        self.0[0]
+    }
+}

@@ -1,0 +1,17 @@
+//! Sealed packets, which any carrier may deliver, drop, duplicate, reorder or replay.
+//!
+//! A client opens one channel per operation and operator with a [`ClientChannel`], and the node
+//! answers through a [`NodeChannel`]. `docs/internals/transport.md` specifies the bytes.
+
+mod channel;
+mod packet;
+mod relay;
+
+pub use self::channel::{ClientChannel, NodeChannel, build_channel_info};
+pub use self::packet::{
+    Cookie, Hint, MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION,
+    ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket, SealedRequest,
+};
+pub use self::relay::{
+    MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,
+};

@@ -1,0 +1,211 @@
+//! The cleartext framing of requests and replies, which is the same on every carrier.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::{EncapsulatedKey, define_byte_array};
+
+use crate::encoding::DecodeError;
+use crate::message::MAX_REQUEST_BYTES;
+use crate::{NodeId, OperatorIndex};
+
+/// The first byte of every packet.
+pub const PACKET_VERSION: u8 = 2;
+/// The HTTP path at which a node takes one [`RequestPacket`] and returns one [`ReplyPacket`].
+pub const PACKET_PATH: &str = "/v2/packet";
+/// The largest UDP payload in either direction. It fits the smallest IPv6 MTU.
+pub const MAX_DATAGRAM_BYTES: usize = 1200;
+/// The largest encoded [`RequestPacket`].
+pub const MAX_REQUEST_PACKET_BYTES: usize = MAX_REQUEST_BYTES + 256;
+
+define_byte_array!(
+    /// A node's stateless proof that a source address receives its datagrams.
+    Cookie, 16
+);
+
+/// A request with its routing. Only `body` is authenticated, so the other fields may differ between
+/// transmissions of one request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestPacket {
+    /// The operator that a relay forwards the packet to.
+    pub operator: OperatorIndex,
+    /// The node that a relay forwards the packet to.
+    pub node: NodeId,
+    /// From that node's [`Hint::Cookie`].
+    pub cookie: Option<Cookie>,
+    /// The request.
+    pub body: RequestBody,
+}
+
+/// What a [`RequestPacket`] asks for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestBody {
+    /// Answered by [`ReplyBody::Sealed`].
+    Sealed(SealedRequest),
+    /// For a client that knows none of the operator's transport keys. Answered by
+    /// [`ReplyBody::Cluster`].
+    GetCluster(RequestId),
+}
+
+/// An encrypted [`crate::message::Request`]. Changing any field makes it fail to open.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedRequest {
+    /// The epoch of the operator's transport key.
+    pub key_epoch: u32,
+    /// Random and equal for all operators, so that overloaded ones refuse the same logins.
+    pub shedding_tag: u32,
+    /// Names the channel. A node that remembers it skips the key exchange.
+    pub encapsulated_key: EncapsulatedKey,
+    /// The number of earlier requests on the channel.
+    pub counter: u32,
+    /// The encoded request and its tag.
+    pub ciphertext: Vec<u8>,
+}
+
+/// Matches a reply to its request. Nobody who has not seen the request can guess it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct RequestId {
+    /// The first bytes of the encapsulated key, or random ones for an unsealed request.
+    pub channel: [u8; 8],
+    /// As [`SealedRequest::counter`].
+    pub counter: u32,
+}
+
+/// The answer to a [`RequestPacket`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplyPacket {
+    /// From the request.
+    pub id: RequestId,
+    /// The answer.
+    pub body: ReplyBody,
+}
+
+/// What a [`ReplyPacket`] holds. Only [`Self::Sealed`] says anything about an operator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReplyBody {
+    /// A random nonce, an encrypted [`crate::message::Reply`] and its tag.
+    Sealed(Vec<u8>),
+    /// The request was not served.
+    Hint(Hint),
+    /// An encoded [`crate::cluster::ClusterDocument`], which anyone may have written.
+    Cluster(Vec<u8>),
+}
+
+/// Why a packet has no sealed reply. Anyone on the path can forge a hint, so it may change a
+/// client's route and timing, and never its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Hint {
+    /// Send the datagram again with this cookie.
+    #[error("the node requires a cookie")]
+    Cookie(Cookie),
+    /// The reply does not fit a datagram. Send the same request by another carrier.
+    #[error("the reply does not fit a datagram")]
+    TooLarge,
+    /// The request does not open under an unretired transport key. Fetch `cluster.json`.
+    #[error("the request does not open under the operator's transport keys")]
+    UnknownKey,
+    /// The node sheds this shedding tag.
+    #[error("the node is overloaded")]
+    Overloaded,
+    /// The source address is over its request rate.
+    #[error("the source address is over its rate limit")]
+    RateLimited,
+    /// A relay has no link to the node.
+    #[error("the relay cannot reach the node")]
+    Unreachable,
+}
+
+impl RequestPacket {
+    /// Returns the identifier that the reply carries.
+    pub fn get_id(&self) -> RequestId {
+        match &self.body {
+            RequestBody::Sealed(sealed) => sealed.get_id(),
+            RequestBody::GetCluster(id) => *id,
+        }
+    }
+
+    /// Encodes the packet, and appends zeros up to `min_length`.
+    ///
+    /// A node never sends an unvalidated address more bytes than it received.
+    pub fn encode(&self, min_length: usize) -> Vec<u8> {
+        let mut bytes = encode_packet(self);
+        bytes.resize(bytes.len().max(min_length), 0);
+        bytes
+    }
+
+    /// Reverses [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.len() > MAX_REQUEST_PACKET_BYTES {
+            return Err(DecodeError::Malformed(format!(
+                "the packet has {} bytes; the maximum is {MAX_REQUEST_PACKET_BYTES}",
+                bytes.len()
+            )));
+        }
+        decode_packet(bytes)
+    }
+}
+
+impl SealedRequest {
+    /// Returns the identifier that the reply carries.
+    pub fn get_id(&self) -> RequestId {
+        let channel = std::array::from_fn(|offset| self.encapsulated_key.0[offset]);
+        RequestId { channel, counter: self.counter }
+    }
+}
+
+impl ReplyPacket {
+    /// Encodes the packet.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_packet(self)
+    }
+
+    /// Reverses [`Self::encode`]. Memory use is proportional to `bytes.len()`, which callers bound.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_packet(bytes)
+    }
+}
+
+pub(super) fn encode_packet(packet: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&(PACKET_VERSION, packet)).expect("writing to a Vec cannot fail")
+}
+
+/// Ignores the bytes after the packet, which are padding.
+pub(super) fn decode_packet<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        Some((&PACKET_VERSION, mut body)) => {
+            T::deserialize(&mut body).map_err(|error| DecodeError::Malformed(error.to_string()))
+        }
+        Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
+        None => Err(DecodeError::Malformed("the packet is empty".to_owned())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_packet() -> RequestPacket {
+        let body = RequestBody::GetCluster(RequestId { channel: [7; 8], counter: 1 });
+        RequestPacket { operator: OperatorIndex::ALL[1], node: NodeId(3), cookie: None, body }
+    }
+
+    #[test]
+    fn packet_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<RequestPacket>("version-2/request-packet");
+        splitpass_fixtures::check_encoding::<ReplyPacket>("version-2/reply-packet");
+    }
+
+    #[test]
+    fn padding_does_not_change_the_packet() {
+        let bytes = build_packet().encode(600);
+        assert_eq!((bytes.len(), RequestPacket::decode(&bytes)), (600, Ok(build_packet())));
+    }
+
+    #[test]
+    fn oversized_packet_and_other_version_are_refused() {
+        let mut bytes = build_packet().encode(MAX_REQUEST_PACKET_BYTES + 1);
+        assert!(matches!(RequestPacket::decode(&bytes), Err(DecodeError::Malformed(_))));
+        bytes[0] = 1;
+        assert_eq!(RequestPacket::decode(&bytes[..100]), Err(DecodeError::UnknownVersion(1)));
+    }
+}
