@@ -96,7 +96,7 @@ obligations instead of 39,961, and still no violation.
 
 The availability check compared one count of failed attempts per account with the limit, and never lowered it. With
 expiry removed from the nodes, it passed all of seeds 0 to 199. It was replaced by an upper bound on each operator's
-attempt log, which fails 166 of them. The rules are in `docs/testing.md`; those of the sections above no longer apply.
+attempt log, which fails 166 of them. The rules are in `docs/internals/testing.md`; those of the sections above no longer apply.
 
 Both checkers on the same histories, seeds 0 to 999 at `7eee5ad`:
 

@@ -140,7 +140,7 @@ So the generator was the bottleneck; it was not profiled. Two effects matter bey
 
 The second checker flagged 11 operations of the `chaos` run. They were throttled after 8 to 19 failed attempts, although the open part
 is 20. Each of those accounts had failed attempts that overlapped writes, and an attempt counts once per version. With one entry for
-each overlap, each account has at least 23. That is a stated limit of the [guess limit](../docs/guess-limit.md#limits). The explanation
+each overlap, each account has at least 23. That is a stated limit of the [guess limit](../docs/internals/guess-limit.md#limits). The explanation
 is an upper bound from the record; the nodes' entries were not read.
 
 ### Secrecy and augmentation

@@ -145,7 +145,7 @@ A correct password can still be refused in these ways, all derived from the code
 | RFC 9180 | The authors' source after draft 12 | The SIMD back end's labeled KDF, DHKEM, key schedule, `DeriveKeyPair` and zero check |
 | RFC 8265 | The RFC, sections 3 and 4 | Both profiles, and the order of their rules |
 
-The vectors of RFC 9807 and RFC 9497 pass. Besides findings 13 and 14 and the differences in `docs/cryptography.md`:
+The vectors of RFC 9807 and RFC 9497 pass. Besides findings 13 and 14 and the differences in `docs/internals/cryptography.md`:
 
 - The default Argon2id profile has 64 MiB. RFC 9807 recommends 2 GiB where an application has no profile of its own.
 - The checks for a zero scalar in `DeriveKeyPair` and for the identity in `Blind` are omitted. Each case has probability 2^-252.

@@ -1,4 +1,4 @@
-// The packed archive outside the checkout, installed and used as `docs/integration.md` says.
+// The packed archive outside the checkout, installed and used as `docs/guide/integration.md` says.
 
 import assert from "node:assert/strict";
 import { readFileSync, statSync, writeFileSync } from "node:fs";
@@ -64,7 +64,7 @@ before(async () => {
 
   basePort = await reservePorts();
   const ports = { 7400: basePort, 7600: basePort + 20, 3000: basePort + 21 };
-  const guide = readFileSync(join(SDK_DIRECTORY, "../docs/integration.md"), "utf8").replace(
+  const guide = readFileSync(join(SDK_DIRECTORY, "../docs/guide/integration.md"), "utf8").replace(
     /\b(7400|7600|3000)\b/g,
     (port) => ports[port],
   );

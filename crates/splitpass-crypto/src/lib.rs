@@ -1,7 +1,7 @@
 //! Threshold OPRF (3HashTDH), OPAQUE-3DH and share sealing over ristretto255 and SHA-512.
 //!
 //! The crate has no I/O, clock or global random number generator. Contexts and associated data are
-//! opaque byte strings that the caller builds. `docs/cryptography.md` specifies the exact bytes.
+//! opaque byte strings that the caller builds. `docs/internals/cryptography.md` specifies the exact bytes.
 //!
 //! - Setting a password: [`Dealer`], [`stretch`], [`seal_shares`].
 //! - Logging in, client: [`ClientLogin`], [`stretch`].

@@ -1,6 +1,6 @@
 //! The official ristretto255 vectors of RFC 9497 and RFC 9807, through the production code.
 //!
-//! The files are not part of the repository: `docs/cryptography.md` says where to put them.
+//! The files are not part of the repository: `docs/internals/cryptography.md` says where to put them.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //! challenge, so a node that signed the session acknowledges no later password before then.
 //!
 //! The table is in memory and bounded. A record that it lacks, after a restart, a takeover or an
-//! eviction, counts as made at the latest possible time. `docs/writes.md` gives the argument.
+//! eviction, counts as made at the latest possible time. `docs/internals/writes.md` gives the argument.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! What clients, nodes and verifiers share: messages, encodings, `cluster.json` and tokens.
 //!
-//! The crate has no sockets, disk, clock or global random number generator. `docs/protocol.md`
+//! The crate has no sockets, disk, clock or global random number generator. `docs/internals/protocol.md`
 //! specifies the bytes.
 
 pub mod account;

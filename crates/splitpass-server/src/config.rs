@@ -11,7 +11,7 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 
 use crate::ServerError;
 
-/// The contents of `node.toml`. `docs/configuration.md` describes every key.
+/// The contents of `node.toml`. `docs/guide/configuration.md` describes every key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {

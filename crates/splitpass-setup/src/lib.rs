@@ -2,7 +2,7 @@
 //!
 //! Each operator runs the steps of [`ceremony`] on its own machine and exchanges only public or
 //! sealed files. The result is an [`OperatorDirectory`] with one self-contained directory per node.
-//! [`development`] runs the same steps for all five operators. `docs/runbook.md` is the procedure.
+//! [`development`] runs the same steps for all five operators. `docs/guide/runbook.md` is the procedure.
 
 mod activation;
 mod authority;

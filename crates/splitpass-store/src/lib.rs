@@ -3,7 +3,7 @@
 //! [`DiskStore`] implements [`splitpass_protocol::store::Store`]. A write goes to an in-memory
 //! overlay and to the log, which one thread makes durable in groups. Checkpoints move the overlay
 //! to LMDB in the background. A guard file outside the data directory exposes restored copies.
-//! `docs/storage.md` describes the files and the handling of each fault.
+//! `docs/internals/storage.md` describes the files and the handling of each fault.
 
 mod checkpoint;
 mod database;

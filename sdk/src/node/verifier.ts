@@ -39,7 +39,7 @@ export interface LoginRequest {
   username?: string;
 }
 
-/** The token's payload. `docs/protocol.md` defines all members. */
+/** The token's payload. `docs/internals/protocol.md` defines all members. */
 export interface Claims {
   iss: string;
   sub: string;

@@ -2,7 +2,7 @@
 //!
 //! [`preload`] registers an [`AccountSet`]. A [`load::Generator`] runs one [`Shard`] of a
 //! [`load::Workload`] through the real client, and returns a [`report::Report`] and the history of
-//! every operation. `docs/benchmarks.md` describes the commands.
+//! every operation. `docs/internals/benchmarks.md` describes the commands.
 
 mod accounts;
 pub mod audit;

@@ -5,7 +5,7 @@
 //! It has no message queue: a request can be handled at any time after it was sent, any number of
 //! times, or never. A replaced node keeps running beside its successor, which includes the case that
 //! its disk was lost. [`WriteModel::removed_rule`] disables one rule, to show that the properties can
-//! fail. `docs/writes.md` lists the bounds.
+//! fail. `docs/internals/writes.md` lists the bounds.
 
 mod properties;
 mod state;

@@ -1,4 +1,4 @@
-//! Logins and the guess limit. `docs/guess-limit.md` gives the rules and the argument for the bound.
+//! Logins and the guess limit. `docs/internals/guess-limit.md` gives the rules and the argument for the bound.
 //!
 //! Only the durable log in `attempts` enforces the limit. Everything in `State` is advisory or
 //! recomputable: losing it fails some logins in progress and never frees a guess.

@@ -1,5 +1,5 @@
 //! What a node may answer for: its partitions, its clock, its `cluster.json`, and the heartbeats
-//! that keep them current. `docs/recovery.md` states the rules and why they are safe.
+//! that keep them current. `docs/internals/recovery.md` states the rules and why they are safe.
 
 mod claim;
 mod clock;

@@ -1,4 +1,4 @@
-//! Writes: one Paxos instance per account and version. `docs/writes.md` gives the argument.
+//! Writes: one Paxos instance per account and version. `docs/internals/writes.md` gives the argument.
 
 mod acceptor;
 mod authorize;

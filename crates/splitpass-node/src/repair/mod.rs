@@ -1,4 +1,4 @@
-//! Repair: bringing the operators' records up to date with each other. See `docs/writes.md`.
+//! Repair: bringing the operators' records up to date with each other. See `docs/internals/writes.md`.
 
 mod compare;
 mod follower;

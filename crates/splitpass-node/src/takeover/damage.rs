@@ -1,6 +1,6 @@
 //! Replacing corrupt rows while the node serves. Until then, reads of a [`DamagedRange`] fail.
 //!
-//! `docs/storage.md` states the rule for each table.
+//! `docs/internals/storage.md` states the rule for each table.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Moving partitions between nodes: rebuilds, resharding and the repair of corrupt rows.
 //!
-//! `docs/recovery.md` states the rules and why they are safe.
+//! `docs/internals/recovery.md` states the rules and why they are safe.
 
 mod damage;
 mod fence;

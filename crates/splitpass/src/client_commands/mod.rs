@@ -1,4 +1,4 @@
-//! The commands of users and applications. `docs/cli.md` describes them.
+//! The commands of users and applications. `docs/guide/cli.md` describes them.
 
 mod account;
 mod input;

@@ -56,14 +56,14 @@ fn metrics_count_requests_and_match_the_dashboard_alerts_and_manual() {
     let existing_names = list_metric_names(&samples);
     let dashboard = read_repository_file("deploy/monitoring/dashboard.json");
     serde_json::from_str::<Value>(&dashboard).unwrap();
-    let manual = read_repository_file("docs/monitoring.md");
+    let manual = read_repository_file("docs/guide/monitoring.md");
     for text in [&dashboard, &read_repository_file("deploy/monitoring/alerts.yml"), &manual] {
         let names = list_metric_names(text);
         assert!(names.len() > 10, "{names:?}");
         assert_eq!(&names - &existing_names, BTreeSet::new(), "these metrics do not exist");
     }
     let undocumented_names = &existing_names - &list_metric_names(&manual);
-    assert_eq!(undocumented_names, BTreeSet::new(), "docs/monitoring.md lacks these metrics");
+    assert_eq!(undocumented_names, BTreeSet::new(), "docs/guide/monitoring.md lacks these metrics");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The setup in `docs/runbook.md`, by five operators that exchange only the files it names.
+//! The setup in `docs/guide/runbook.md`, by five operators that exchange only the files it names.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

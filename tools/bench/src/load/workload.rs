@@ -11,7 +11,7 @@ const MAX_DURATION_S: u64 = 86_400;
 /// The highest rate of any kind of operation, per second.
 const MAX_RATE: f64 = 1e7;
 
-/// A whole run. Rates and counts are totals over all generators. `docs/benchmarks.md` lists the keys.
+/// A whole run. Rates and counts are totals over all generators. `docs/internals/benchmarks.md` lists the keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Workload {
