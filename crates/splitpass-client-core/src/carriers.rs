@@ -2,6 +2,17 @@
 
 use crate::{PlatformFuture, ThreadSafe};
 
+/// A way for a sealed packet to reach an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    /// An HTTP request to [`crate::ClientConfig::relay`], with the packets for all operators.
+    Relay,
+    /// A UDP datagram to the node.
+    Datagram,
+    /// An HTTPS request to the node.
+    Https,
+}
+
 /// One operation's access to the network. Its futures may outlive it.
 pub trait Carriers: ThreadSafe + 'static {
     /// Returns whether the platform can send UDP at all. A browser cannot.

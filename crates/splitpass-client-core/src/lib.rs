@@ -24,7 +24,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use carriers::{CarrierError, Carriers};
+pub use carriers::{Carrier, CarrierError, Carriers};
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};
@@ -74,6 +74,10 @@ pub struct ClientConfig {
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
     pub refresh_at_login: bool,
+    /// The URL of a relay, which is then the first route to every operator. Default: none.
+    pub relay: Option<String>,
+    /// The only carrier to use, for diagnosis. Default: `None`, which allows all of them.
+    pub transport: Option<Carrier>,
 }
 
 impl Default for ClientConfig {
@@ -83,6 +87,8 @@ impl Default for ClientConfig {
             timeout: Duration::from_secs(10),
             password_policy: PasswordPolicy::default(),
             refresh_at_login: true,
+            relay: None,
+            transport: None,
         }
     }
 }

@@ -11,7 +11,7 @@ use splitpass_protocol::{OperatorIndex, Timestamp};
 pub(super) use target::Task;
 pub use target::{PlatformFuture, ThreadSafe};
 
-use super::Storage;
+use super::{Carriers, Storage};
 
 #[cfg(not(target_arch = "wasm32"))]
 mod target {
@@ -73,6 +73,11 @@ pub trait Platform: ThreadSafe + 'static {
         node: &NodeAddress,
         operation_id: u32,
     ) -> Box<dyn Channel>;
+
+    /// Returns the sockets and connections of one operation.
+    fn open_carriers(&self) -> Box<dyn Carriers> {
+        unimplemented!("the platform has no carriers")
+    }
 
     /// Returns the storage for backups of new recovery codes, if the platform has one.
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {
