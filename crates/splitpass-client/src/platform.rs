@@ -1,12 +1,13 @@
 //! The operating system's clocks, randomness and network.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
 use rand::Rng;
-use splitpass_client_core::{Channel, Platform, PlatformFuture, Storage};
+use splitpass_client_core::{Carriers, Channel, Platform, PlatformFuture, Storage};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
@@ -14,7 +15,10 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::FileStorage;
+use crate::carriers::NativeCarriers;
+use crate::datagrams::{Datagrams, NameCache};
 use crate::endpoint::Endpoint;
+use crate::https::{Pool, RequestLimits};
 
 /// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
 const MAX_INLINE_STRETCH_COST: u64 = 64;
@@ -23,6 +27,10 @@ const MAX_INLINE_STRETCH_COST: u64 = 64;
 pub struct NativePlatform {
     options: NativeOptions,
     start_time: Instant,
+    source_address: Option<IpAddr>,
+    names: Arc<NameCache>,
+    pool: Arc<Pool>,
+    limits: Arc<RequestLimits>,
     connection_limits: [Arc<Semaphore>; OPERATOR_COUNT],
     endpoints: RwLock<HashMap<(ClusterId, OperatorIndex, NodeId), Arc<Endpoint>>>,
 }
@@ -32,15 +40,15 @@ pub struct NativePlatform {
 pub struct NativeOptions {
     /// Default: [`ConnectionMode::Reused`].
     pub connections: ConnectionMode,
-    /// The most open sockets to one operator, so that a paused one cannot exhaust the process's
-    /// descriptors. Further requests to it fail at once. Default: 128.
+    /// The most HTTP requests in progress to one node or relay, so that a paused one cannot exhaust
+    /// the process's descriptors. Further requests to it fail at once. Default: 128.
     pub max_connections_per_operator: usize,
 }
 
 /// Whether connections outlive an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionMode {
-    /// Each operation opens one connection per operator, with a full TLS handshake.
+    /// Each operation opens the connections that it needs, with a full TLS handshake.
     Fresh,
     /// Operations share a pool of connections to each node.
     Reused,
@@ -59,9 +67,19 @@ impl NativePlatform {
         Self {
             options,
             start_time: Instant::now(),
+            names: Arc::default(),
+            pool: Arc::new(Pool::new(None)),
+            source_address: None,
+            limits: Arc::new(RequestLimits::new(options.max_connections_per_operator)),
             connection_limits: std::array::from_fn(|_| Arc::new(Semaphore::new(permit_count))),
             endpoints: RwLock::default(),
         }
+    }
+
+    /// Makes the platform send from the local `address`, instead of the operating system's choice.
+    #[must_use]
+    pub fn with_source_address(self, address: IpAddr) -> Self {
+        Self { source_address: Some(address), pool: Arc::new(Pool::new(Some(address))), ..self }
     }
 
     /// Replaces the operator's endpoints, and with them the pools, when its entry has changed.
@@ -140,6 +158,21 @@ impl Platform for NativePlatform {
         operation_id: u32,
     ) -> Box<dyn Channel> {
         Box::new(self.get_endpoint(cluster, operator, node).open_channel(operation_id))
+    }
+
+    fn open_carriers(&self) -> Box<dyn Carriers> {
+        let source_address = self.source_address;
+        let datagrams =
+            Datagrams::new(Arc::clone(&self.names), source_address.map(|ip| (ip, 0).into()));
+        let pool = match self.options.connections {
+            ConnectionMode::Fresh => Arc::new(Pool::new(source_address)),
+            ConnectionMode::Reused => Arc::clone(&self.pool),
+        };
+        Box::new(NativeCarriers {
+            datagrams: Arc::new(datagrams),
+            pool,
+            limits: Arc::clone(&self.limits),
+        })
     }
 
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {

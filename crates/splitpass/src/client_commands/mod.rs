@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use splitpass_client::{Client, ClientConfig, create_client};
+use anyhow::{Context, bail, ensure};
+use splitpass_client::{Carrier, Client, ClientConfig, create_client};
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
@@ -62,6 +62,12 @@ struct CommonOptions {
     /// The longest wait for operators
     #[arg(long, value_name = "SECONDS", default_value = "10", allow_hyphen_values = true)]
     timeout: String,
+    /// A relay to try first
+    #[arg(long, value_name = "URL")]
+    relay: Option<String>,
+    /// The only carrier for messages that fit it: datagram, relay or https [default: whichever works]
+    #[arg(long, value_name = "CARRIER")]
+    transport: Option<String>,
 }
 
 /// Runs `command` and prints its result.
@@ -171,6 +177,26 @@ impl CommonOptions {
             self.timeout
         );
         let timeout = Duration::from_secs_f64(seconds);
-        Ok(ClientConfig { operators, timeout, ..ClientConfig::default() })
+        let transport = self.transport.as_deref().map(|name| match name {
+            "datagram" => Ok(Carrier::Datagram),
+            "relay" if self.relay.is_none() => bail!("--transport relay needs --relay URL"),
+            "relay" => Ok(Carrier::Relay),
+            "https" => Ok(Carrier::Https),
+            _ => bail!("--transport is {name:?}; it must be datagram, relay or https"),
+        });
+        let relay = self.relay.clone();
+        if let Some(url) = &relay {
+            ensure!(
+                url.starts_with("https://") || url.starts_with("http://"),
+                "--relay is {url:?}; it must begin with https:// or http://"
+            );
+        }
+        Ok(ClientConfig {
+            operators,
+            timeout,
+            relay,
+            transport: transport.transpose()?,
+            ..ClientConfig::default()
+        })
     }
 }
