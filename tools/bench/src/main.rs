@@ -16,7 +16,7 @@ enum Command {
     /// Register test accounts, skipping those that exist.
     Preload(preload::Arguments),
     /// Send open-loop load to preloaded accounts and verify every result.
-    Load(load::Arguments),
+    Load(Box<load::Arguments>),
     /// Combine the result files of the generators of one run.
     Merge(report::merge::Arguments),
     /// Run random operations on real processes under random faults, and check the history.
@@ -40,7 +40,7 @@ enum Command {
 fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
-        Command::Load(arguments) => load::run(arguments),
+        Command::Load(arguments) => load::run(*arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

@@ -1,9 +1,9 @@
-//! TCP proxies in front of every node of a loopback cluster, which can block any direction.
+//! TCP and UDP proxies in front of every node of a loopback cluster, which can block any direction.
 //!
 //! A node listens on its own ports of 127.0.0.2, and its proxies on those of 127.0.0.1, which
 //! `cluster.json` names. Blocked bytes wait, as they do in TCP's retransmission queue.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -11,10 +11,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpass_protocol::OPERATOR_COUNT;
+use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
 use splitpass_server::ListenConfig;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
@@ -24,6 +25,10 @@ const NODE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// The bound on clients' connections to one operator. Those that a client abandons during a fault
 /// stay open until its end, and would use up the process's descriptors.
 const MAX_CLIENT_CONNECTION_COUNT: usize = MAX_POOLED_CONNECTION_COUNT + MAX_FRESH_CONNECTION_COUNT;
+/// The channels in one generation of a UDP proxy's table.
+const MAX_CHANNEL_COUNT: usize = 1 << 15;
+/// One in this many datagrams is lost, and one is duplicated.
+const DATAGRAM_FAULT_INTERVAL: u32 = 500;
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +70,14 @@ impl Network {
         operator: u8,
         listen: &mut ListenConfig,
     ) -> Result<()> {
+        let public = self.runtime.block_on(UdpSocket::bind(listen.client))?;
+        let private = self.runtime.block_on(UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)))?;
+        let node_address = SocketAddr::from((NODE_IP, listen.client.port()));
+        self.runtime.spawn(Arc::clone(self).forward_datagrams(
+            [public, private],
+            operator,
+            node_address,
+        ));
         for (address, is_for_peers) in [(&mut listen.client, false), (&mut listen.peer, true)] {
             let listener = self.runtime.block_on(TcpListener::bind(*address))?;
             address.set_ip(NODE_IP.into());
@@ -90,6 +103,47 @@ impl Network {
     /// Replaces the links that are blocked as a fault of `operator`.
     pub(super) fn set_blocked_links(&self, operator: u8, links: BTreeSet<Link>) {
         self.blocked_links.send_modify(|blocked_links| drop(blocked_links.insert(operator, links)));
+    }
+
+    /// Passes datagrams between clients and one node. It drops those of a blocked link, and drops or
+    /// duplicates a few others.
+    async fn forward_datagrams(
+        self: Arc<Self>,
+        [public, private]: [UdpSocket; 2],
+        operator: u8,
+        node_address: SocketAddr,
+    ) -> Result<()> {
+        // The clients of recent channels, in two generations.
+        let mut clients = [HashMap::new(), HashMap::new()];
+        let [mut request, mut reply] = [[0; MAX_DATAGRAM_BYTES]; 2];
+        loop {
+            let (socket, bytes, destination, link) = tokio::select! {
+                result = public.recv_from(&mut request) => {
+                    let (length, client) = result?;
+                    if clients[0].len() == MAX_CHANNEL_COUNT {
+                        clients = [HashMap::new(), std::mem::take(&mut clients[0])];
+                    }
+                    clients[0].insert(RequestPacket::decode(&request[..length])?.get_id().channel, client);
+                    (&private, &request[..length], node_address, (Host::Client, Host::Operator(operator)))
+                }
+                result = private.recv(&mut reply) => {
+                    let bytes = &reply[..result?];
+                    let channel = ReplyPacket::decode(bytes)?.id.channel;
+                    let Some(&client) = clients.iter().find_map(|it| it.get(&channel)) else { continue };
+                    (&public, bytes, client, (Host::Operator(operator), Host::Client))
+                }
+            };
+            let is_blocked = self.blocked_links.borrow().values().any(|set| set.contains(&link));
+            let copy_count = match rand::random_range(0..DATAGRAM_FAULT_INTERVAL) {
+                _ if is_blocked => 0,
+                0 => 0,
+                1 => 2,
+                _ => 1,
+            };
+            for _ in 0..copy_count {
+                socket.send_to(bytes, destination).await?;
+            }
+        }
     }
 
     async fn forward(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use itertools::Itertools as _;
 use rand::seq::IndexedRandom;
 use splitpass_client_core::{
     Client, ClientConfig, ClientError, DeviceState, InputError, LoginOptions, Platform, Session,
@@ -12,25 +13,38 @@ use splitpass_client_core::{
 use splitpass_crypto::ExchangeKey;
 use splitpass_history::{Action, Operation, OperatorSet, Outcome, PasswordId};
 use splitpass_protocol::cluster::Cluster;
-use splitpass_protocol::{AccountId, Nonce};
+use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
 use splitpass_sim::hooks::HookedPlatform;
 use splitpass_verifier::OfflineVerifier;
+use tokio_util::task::TaskTracker;
 
-use super::platform::{ABANDONMENT, StretchHooks, Stretching, create_platform};
-use super::workload::Workload;
+use super::platform::{
+    ABANDONMENT, StretchHooks, Stretching, create_loopback_platform, create_platform,
+};
+use super::workload::{Connections, Transport, Workload};
 use crate::AccountSet;
 
 const AUDIENCE: &str = "splitpass-bench";
+/// How long a stuffing attempt waits. It ends before the first retransmission, as a bot's would.
+const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The clients of one generator, and the application that accepts their sessions.
 pub(super) struct Driver {
-    /// By [`Stretching`].
-    clients: [Client; 3],
+    /// By relay, then by [`Stretching`].
+    clients: Vec<[ClientParts; 3]>,
+    connections: Connections,
+    /// The background work of fresh clients.
+    cleanups: TaskTracker,
     guesser: Guesser,
+    /// One for each source address.
+    stuffers: Vec<Guesser>,
     native: Arc<dyn Platform>,
     application_key: ExchangeKey,
 }
+
+/// A long-lived client, and what it was made from.
+type ClientParts = (Client, ClientConfig, Arc<dyn Platform>);
 
 /// One account and one device.
 pub(super) struct User {
@@ -41,7 +55,7 @@ pub(super) struct User {
     device: Option<DeviceState>,
     /// The current password.
     pub(super) password: PasswordId,
-    last_drawn_password: PasswordId,
+    last_allocated_password: PasswordId,
 }
 
 /// The start of a run on the monotonic clock, and in microseconds since the Unix epoch.
@@ -65,25 +79,58 @@ impl Driver {
         max_socket_count: usize,
     ) -> Self {
         let native = create_platform(workload.connections, max_socket_count);
-        let config = ClientConfig {
-            timeout: Duration::from_millis(workload.timeout_ms.into()),
-            ..ClientConfig::default()
-        };
         let hold_time = Duration::from_millis(workload.hold_ms.into());
-        let clients = [Stretching::Held, Stretching::DefaultProfile, Stretching::Abandoned].map(
-            |stretching| {
-                let hooks = StretchHooks { stretching, hold_time };
-                let platform = HookedPlatform { inner: Arc::clone(&native), hooks };
-                Client::new(Arc::clone(cluster), Arc::new(platform), config.clone())
-            },
-        );
-        let application_key = ExchangeKey::generate(&mut rand::rng());
+        let create_clients = |relay: Option<&String>| {
+            let config = ClientConfig {
+                timeout: Duration::from_millis(workload.timeout_ms.into()),
+                relay: relay.cloned(),
+                transport: workload.transport.map(Transport::into),
+                ..ClientConfig::default()
+            };
+            [Stretching::Held, Stretching::DefaultProfile, Stretching::Abandoned].map(
+                |stretching| {
+                    let hooks = StretchHooks { stretching, hold_time };
+                    let platform: Arc<dyn Platform> =
+                        Arc::new(HookedPlatform { inner: Arc::clone(&native), hooks });
+                    (
+                        Client::new(Arc::clone(cluster), Arc::clone(&platform), config.clone()),
+                        config.clone(),
+                        platform,
+                    )
+                },
+            )
+        };
+        let relays = workload.relays.iter().map(Some).pad_using(1, |_| None);
         let guesser = Guesser::new(Arc::clone(cluster), Arc::clone(&native));
-        Self { clients, guesser, native, application_key }
+        let stuffers = (0..workload.stuffing_source_count)
+            .map(|index| Guesser::new(Arc::clone(cluster), create_loopback_platform(index)))
+            .pad_using(1, |_| guesser.clone());
+        Self {
+            clients: relays.map(create_clients).collect(),
+            connections: workload.connections,
+            cleanups: TaskTracker::new(),
+            stuffers: stuffers.collect(),
+            guesser,
+            native,
+            application_key: ExchangeKey::generate(&mut rand::rng()),
+        }
     }
 
-    pub(super) fn get_client(&self) -> &Client {
-        &self.clients[Stretching::Held as usize]
+    pub(super) fn get_long_lived_client(&self) -> &Client {
+        &self.clients[0][Stretching::Held as usize].0
+    }
+
+    /// Logs `user` in before the run, so that its device has the state of a returning one.
+    pub(super) async fn log_in_first(&self, mut user: User) -> Result<User> {
+        let clock = Clock { start: Instant::now(), start_us: 0 };
+        let Completion { operation, detail } =
+            self.log_in(clock, &mut user, 0, Stretching::Held).await;
+        ensure!(
+            matches!(operation.outcome, Outcome::Ok { .. }),
+            "the first login of the returning device of {} failed: {detail}",
+            user.get_username()
+        );
+        Ok(user)
     }
 
     pub(super) async fn log_in(
@@ -101,10 +148,11 @@ impl Driver {
             nonce: Some(nonce),
             application_key: Some(self.application_key.get_public_key()),
         };
-        let client = &self.clients[stretching as usize];
+        let client = &self.select_client(stretching);
         let result = client
             .login(&username, &password, &request, LoginOptions { device: user.device.as_mut() })
             .await;
+        self.track_cleanup(client);
         let result = match result {
             Ok(session) => (self.verify_session(client, &session, &username, &nonce))
                 .map_err(|error| (Outcome::Invalid, error.to_string())),
@@ -125,7 +173,7 @@ impl Driver {
         let operation =
             user.begin_operation(clock, Action::Change { password: user.password, new_password });
         let [old_text, new_text] = [user.password, new_password].map(|it| user.build_password(it));
-        let (client, username) = (self.get_client(), user.get_username());
+        let (client, username) = (&self.select_client(Stretching::Held), user.get_username());
         let result = client
             .change_password(
                 &username,
@@ -134,6 +182,7 @@ impl Driver {
                 WriteOptions { device: user.device.as_mut() },
             )
             .await;
+        self.track_cleanup(client);
         clock
             .end_operation(operation, result.map(|receipt| receipt.version).map_err(describe_error))
     }
@@ -162,8 +211,38 @@ impl Driver {
 
     /// Waits for the requests that clients send after they have their result.
     pub(super) async fn wait_until_idle(&self) {
-        for client in &self.clients {
+        for (client, ..) in self.clients.as_flattened() {
             client.wait_until_idle().await;
+        }
+        self.cleanups.close();
+        self.cleanups.wait().await;
+    }
+
+    /// Sends one start to all five operators, and returns whether three evaluated it in time.
+    pub(super) async fn send_stuffing(&self, user: &User) -> bool {
+        let stuffer = self.stuffers.choose(&mut rand::rng()).expect("stuffers is not empty");
+        let mut guess = (stuffer.prepare_guess(&user.get_username(), "stuffed password"))
+            .expect("the username and the password are valid");
+        let replies = guess.request_evaluations(&OperatorIndex::ALL);
+        let replies = tokio::time::timeout(STUFFING_TIMEOUT, replies).await.unwrap_or_default();
+        replies.iter().flatten().count() >= THRESHOLD
+    }
+
+    fn select_client(&self, stretching: Stretching) -> Client {
+        let clients = self.clients.choose(&mut rand::rng()).expect("clients is not empty");
+        let (client, config, platform) = &clients[stretching as usize];
+        match self.connections {
+            Connections::Reused => client.clone(),
+            Connections::Fresh => {
+                Client::new(client.get_cluster(), Arc::clone(platform), config.clone())
+            }
+        }
+    }
+
+    fn track_cleanup(&self, client: &Client) {
+        if self.connections == Connections::Fresh {
+            let client = client.clone();
+            self.cleanups.spawn(async move { client.wait_until_idle().await });
         }
     }
 
@@ -202,7 +281,7 @@ impl User {
             index,
             device: None,
             password: 0,
-            last_drawn_password: 0,
+            last_allocated_password: 0,
         }
     }
 
@@ -217,9 +296,9 @@ impl User {
     }
 
     /// Returns a password that no earlier change has proposed.
-    pub(super) fn draw_password(&mut self) -> PasswordId {
-        self.last_drawn_password += 1;
-        self.last_drawn_password
+    pub(super) fn allocate_password(&mut self) -> PasswordId {
+        self.last_allocated_password += 1;
+        self.last_allocated_password
     }
 
     fn build_password(&self, password: PasswordId) -> String {

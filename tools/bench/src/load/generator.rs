@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ProcessTime;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use splitpass_history::History;
 use splitpass_protocol::OPERATOR_COUNT;
@@ -69,7 +70,7 @@ impl Generator {
         let change_count = schedule.count_arrivals(Kind::Change);
         let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
         let indices = 0..((change_count as f64 * fraction) as u64 + 2).min(change_count);
-        let (client, accounts) = (driver.get_client(), AccountSet::generate());
+        let (client, accounts) = (driver.get_long_lived_client(), AccountSet::generate());
         let concurrency = max_concurrency.min(REGISTRATION_CONCURRENCY * thread_count);
         runtime.block_on(register_accounts(
             client,
@@ -83,10 +84,20 @@ impl Generator {
             pool.add_idle(User::new(id, &accounts, index).with_device_key());
         }
 
+        let selector = AccountSelector::new(&workload, shard);
+        let preloaded_accounts = AccountSet::from_seed(workload.seed);
+        let returning_users = (0..shard.split_count(workload.returning.device_count)).map(|_| {
+            let index = selector.choose_uniform(&mut rand::rng());
+            driver.log_in_first(User::new(index, &preloaded_accounts, index).with_device_key())
+        });
+        let returning_users = stream::iter(returning_users).buffer_unordered(concurrency);
+        let returning_users = Mutex::new(runtime.block_on(returning_users.try_collect())?);
+
         let operations = Operations {
             driver,
-            selector: AccountSelector::new(&workload, shard),
-            preloaded_accounts: AccountSet::from_seed(workload.seed),
+            selector,
+            preloaded_accounts,
+            returning_users,
             unknown_accounts: AccountSet::generate(),
             pool: Mutex::new(pool),
             try_revoked_passwords: workload.mix.try_revoked_passwords,

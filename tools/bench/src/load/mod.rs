@@ -19,7 +19,9 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::generator::Generator;
 pub(crate) use self::platform::create_platform;
-pub use self::workload::{Botnet, Connections, Mix, Popularity, Step, Workload};
+pub use self::workload::{
+    Botnet, Connections, Mix, Popularity, Returning, Step, Transport, Workload,
+};
 use crate::report::Summary;
 use crate::{ClusterFile, Shard};
 
@@ -73,6 +75,15 @@ pub struct WorkloadArguments {
     #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
     #[arg(required_unless_present = "workload")]
     duration: Vec<u32>,
+    /// The rate of attempts with unregistered usernames, or a comma-separated rate for each step.
+    #[arg(long, value_name = "PER_S", value_delimiter = ',')]
+    stuffing_rate: Vec<f64>,
+    /// The only carrier for messages that fit it [default: the client's choice]
+    #[arg(long, value_name = "CARRIER")]
+    transport: Option<Transport>,
+    /// A relay, or comma-separated relays of which each operation tries a random one first.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    relay: Vec<String>,
     /// [default: fresh]
     #[arg(long)]
     connections: Option<Connections>,
@@ -121,32 +132,57 @@ impl WorkloadArguments {
             ensure!(factor > 0.0, "--scale is {factor}; it must be above 0");
             workload.apply_scale(factor);
         }
-        let (mut rates, mut durations): (Vec<_>, Vec<_>) =
-            workload.steps.iter().map(|step| (step.login_rate, step.duration_s)).unzip();
-        if !self.rate.is_empty() {
-            rates.clone_from(&self.rate);
+        let steps = &workload.steps;
+        let rates = select_values(&self.rate, steps.iter().map(|step| step.login_rate));
+        let durations = select_values(&self.duration, steps.iter().map(|step| step.duration_s));
+        let stuffing_rates = steps.iter().map(|step| step.stuffing_rate);
+        let mut stuffing_rates = select_values(&self.stuffing_rate, stuffing_rates);
+        if stuffing_rates.iter().all(|rate| *rate == 0.0) {
+            stuffing_rates = vec![0.0];
         }
-        if !self.duration.is_empty() {
-            durations.clone_from(&self.duration);
-        }
-        ensure!(
-            durations.len() == 1 || durations.len() == rates.len(),
-            "there are {} durations for {} rates; give one --duration, or one for each --rate",
-            durations.len(),
-            rates.len()
+        let steps = itertools::izip!(
+            &rates,
+            repeat_for_steps(&durations, rates.len(), "--duration")?,
+            repeat_for_steps(&stuffing_rates, rates.len(), "--stuffing-rate")?
         );
-        let steps = std::iter::zip(rates, durations.into_iter().cycle());
         Ok(Workload {
             account_count: self.accounts.unwrap_or(workload.account_count),
             seed: self.seed.unwrap_or(workload.seed),
             connections: self.connections.unwrap_or(workload.connections),
             timeout_ms: self.timeout_ms.unwrap_or(workload.timeout_ms),
             hold_ms: self.hold_ms.unwrap_or(workload.hold_ms),
-            steps: steps.map(|(login_rate, duration_s)| Step { duration_s, login_rate }).collect(),
+            steps: steps
+                .map(|(&login_rate, &duration_s, &stuffing_rate)| Step {
+                    duration_s,
+                    login_rate,
+                    stuffing_rate,
+                })
+                .collect(),
+            transport: self.transport.or(workload.transport),
+            relays: select_values(&self.relay, workload.relays.iter().cloned()),
             change_rate: self.change_rate.unwrap_or(workload.change_rate),
             ..workload
         })
     }
+}
+
+/// Returns the values of an option, or `defaults` if it has none.
+fn select_values<T: Clone>(values: &[T], defaults: impl Iterator<Item = T>) -> Vec<T> {
+    if values.is_empty() { defaults.collect() } else { values.to_vec() }
+}
+
+/// Returns one of the `values` of `option` for each of `step_count` steps.
+fn repeat_for_steps<'a, T>(
+    values: &'a [T],
+    step_count: usize,
+    option: &str,
+) -> Result<impl Iterator<Item = &'a T> + use<'a, T>> {
+    ensure!(
+        values.len() == 1 || values.len() == step_count,
+        "there are {} values of {option} for {step_count} rates; give one, or one for each --rate",
+        values.len()
+    );
+    Ok(values.iter().cycle())
 }
 
 fn create_file(path: &Path) -> Result<File> {

@@ -1,5 +1,6 @@
-//! Each kind of operation: its account, its password and the judgement of its result.
+//! Each kind of operation: its account, its password and the check of its result.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub(super) struct Operations {
     pub(super) preloaded_accounts: AccountSet,
     pub(super) unknown_accounts: AccountSet,
     pub(super) pool: Mutex<ChangePool>,
+    /// The returning devices that are not logging in, the least recently used first.
+    pub(super) returning_users: Mutex<VecDeque<User>>,
     pub(super) try_revoked_passwords: bool,
     /// One for each operation in progress.
     pub(super) permits: Semaphore,
@@ -63,24 +66,25 @@ impl Run {
         }
         let Operations { driver, selector, pool, unknown_accounts, .. } = &self.operations;
         let get_owner = |index| {
-            let user = self.get_stranger(index);
+            let user = self.create_keyless_user(index);
             if has_device_key(index) { user.with_device_key() } else { user }
         };
         let changed_user = (kind == Kind::Login).then(|| pool.lock().take_for_login()).flatten();
         let is_from_pool = changed_user.is_some();
         let mut user = match kind {
             Kind::Change => return Box::pin(self.run_change(timing)).await,
+            Kind::ReturningLogin => return Box::pin(self.run_returning_login(timing)).await,
             Kind::Login | Kind::DefaultProfileLogin => {
                 changed_user.unwrap_or_else(|| get_owner(selector.choose_popular(&mut rand::rng())))
             }
             Kind::AttackedOwnerLogin => get_owner(selector.choose_attacked(&mut rand::rng())),
-            Kind::Guess => self.get_stranger(selector.choose_attacked(&mut rand::rng())),
-            Kind::UnknownUsername => {
+            Kind::Guess => self.create_keyless_user(selector.choose_attacked(&mut rand::rng())),
+            Kind::UnknownUsername | Kind::Stuffing => {
                 let id = rand::rng().random_range(CHANGING_IDS.end..=u64::MAX);
                 User::new(id, unknown_accounts, id)
             }
             Kind::Typo | Kind::AbandonedLogin | Kind::RevokedPasswordLogin => {
-                self.get_stranger(selector.choose_uniform(&mut rand::rng()))
+                self.create_keyless_user(selector.choose_uniform(&mut rand::rng()))
             }
         };
         let (password, stretching) = match kind {
@@ -91,6 +95,11 @@ impl Run {
         };
         let completion = match kind {
             Kind::Guess => driver.guess_password(self.clock, &user).await,
+            Kind::Stuffing => {
+                let result =
+                    if driver.send_stuffing(&user).await { "evaluated" } else { "refused" };
+                return self.record_sample(kind, timing, Some(due.elapsed()), result);
+            }
             _ => driver.log_in(self.clock, &mut user, password, stretching).await,
         };
         self.record_completion(kind, timing, &user, completion);
@@ -99,12 +108,22 @@ impl Run {
         }
     }
 
+    async fn run_returning_login(&self, timing: Timing) {
+        let Operations { driver, returning_users, .. } = &self.operations;
+        let Some(mut user) = returning_users.lock().pop_front() else {
+            return self.record_sample(Kind::ReturningLogin, timing, None, "dropped");
+        };
+        let completion = driver.log_in(self.clock, &mut user, 0, Stretching::Held).await;
+        self.record_completion(Kind::ReturningLogin, timing, &user, completion);
+        returning_users.lock().push_back(user);
+    }
+
     async fn run_change(&self, timing: Timing) {
         let Operations { driver, pool, try_revoked_passwords, .. } = &self.operations;
         let Some(mut user) = pool.lock().take_for_change() else {
             return self.record_sample(Kind::Change, timing, None, "dropped");
         };
-        let (old_password, new_password) = (user.password, user.draw_password());
+        let (old_password, new_password) = (user.password, user.allocate_password());
         let completion = driver.change_password(self.clock, &mut user, new_password).await;
         match self.record_completion(Kind::Change, timing, &user, completion) {
             Outcome::Ok { .. } => {
@@ -139,7 +158,7 @@ impl Run {
     }
 
     /// Returns a client of preloaded account `index` that has no device key.
-    fn get_stranger(&self, index: u64) -> User {
+    fn create_keyless_user(&self, index: u64) -> User {
         User::new(index, &self.operations.preloaded_accounts, index)
     }
 
@@ -150,7 +169,7 @@ impl Run {
         user: &User,
         Completion { operation, detail }: Completion,
     ) -> Outcome {
-        let verdict = judge_outcome(kind, operation.outcome);
+        let verdict = classify_outcome(kind, operation.outcome);
         let latency = (verdict == Verdict::Expected).then(|| timing.due.elapsed());
         self.record_sample(kind, timing, latency, get_result_name(operation.outcome));
         self.history.lock().push(operation);
@@ -190,10 +209,14 @@ enum Verdict {
     Wrong,
 }
 
-fn judge_outcome(kind: Kind, outcome: Outcome) -> Verdict {
+fn classify_outcome(kind: Kind, outcome: Outcome) -> Verdict {
     let must_succeed = matches!(
         kind,
-        Kind::Login | Kind::DefaultProfileLogin | Kind::AttackedOwnerLogin | Kind::Change
+        Kind::Login
+            | Kind::DefaultProfileLogin
+            | Kind::AttackedOwnerLogin
+            | Kind::ReturningLogin
+            | Kind::Change
     );
     match outcome {
         Outcome::Ok { .. } if must_succeed => Verdict::Expected,

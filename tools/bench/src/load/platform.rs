@@ -4,11 +4,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use splitpass_client::{ConnectionMode, NativeOptions, NativePlatform};
-use splitpass_client_core::{Platform, PlatformFuture};
+use splitpass_client_core::{Carrier, Platform, PlatformFuture};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, stretch};
 use splitpass_sim::hooks::{PlatformHooks, StretchFuture};
 
-use super::Connections;
+use super::{Connections, Transport};
 
 /// The error with which [`Stretching::Abandoned`] ends a login.
 pub(super) const ABANDONMENT: CryptoError = CryptoError::InvalidArgon2Profile(Argon2Profile {
@@ -43,7 +43,27 @@ pub(crate) fn create_platform(
         Connections::Fresh => ConnectionMode::Fresh,
         Connections::Reused => ConnectionMode::Reused,
     };
-    Arc::new(NativePlatform::new(NativeOptions { connections, max_connections_per_operator }))
+    let options = NativeOptions { connections, max_connections_per_operator };
+    Arc::new(NativePlatform::new(options))
+}
+
+/// Returns a platform that sends from the address 127.1.0.0 plus `index`.
+pub(super) fn create_loopback_platform(index: u16) -> Arc<dyn Platform> {
+    let [high, low] = index.to_be_bytes();
+    Arc::new(
+        NativePlatform::new(NativeOptions::default())
+            .with_source_address([127, 1, high, low].into()),
+    )
+}
+
+impl From<Transport> for Carrier {
+    fn from(transport: Transport) -> Self {
+        match transport {
+            Transport::Datagram => Self::Datagram,
+            Transport::Relay => Self::Relay,
+            Transport::Https => Self::Https,
+        }
+    }
 }
 
 /// Runs on one thread of the lowest priority. By default Argon2id's lanes would take four cores from

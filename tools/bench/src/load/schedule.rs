@@ -79,8 +79,8 @@ impl Iterator for Schedule {
     }
 }
 
-fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 8] {
-    let Workload { change_rate, mix, botnet, .. } = workload;
+fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 10] {
+    let Workload { change_rate, mix, botnet, returning, .. } = workload;
     [
         (Kind::Login, step.login_rate),
         (Kind::Change, *change_rate),
@@ -90,6 +90,8 @@ fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 8] {
         (Kind::DefaultProfileLogin, step.login_rate * mix.default_profile_fraction),
         (Kind::Guess, botnet.guesses_per_hour / 3600.0),
         (Kind::AttackedOwnerLogin, botnet.owner_login_rate),
+        (Kind::ReturningLogin, returning.login_rate),
+        (Kind::Stuffing, step.stuffing_rate),
     ]
 }
 
@@ -99,8 +101,11 @@ mod tests {
 
     #[test]
     fn all_generators_together_keep_each_steps_rate() {
-        let steps = [(2, 5000.0), (1, 0.0), (2, 500.5)]
-            .map(|(duration_s, login_rate)| Step { duration_s, login_rate });
+        let steps = [(2, 5000.0), (1, 0.0), (2, 500.5)].map(|(duration_s, login_rate)| Step {
+            duration_s,
+            login_rate,
+            ..Step::default()
+        });
         let workload = Workload { steps: steps.to_vec(), change_rate: 7.0, ..Workload::default() };
         let (mut login_counts, mut change_count) = ([0_u64; 5], 0);
         for generator in Shard::iter_all(12) {

@@ -21,6 +21,10 @@ pub struct Workload {
     pub seed: u64,
     /// Whether each operation opens its own connections.
     pub connections: Connections,
+    /// The only carrier for messages that fit it, or `None` for the client's own choice.
+    pub transport: Option<Transport>,
+    /// Each operation tries a random one of these relays first.
+    pub relays: Vec<String>,
     /// The client's timeout for one operation.
     pub timeout_ms: u32,
     /// A delay between the two rounds of each handshake, as for an Argon2id run.
@@ -35,26 +39,55 @@ pub struct Workload {
     pub mix: Mix,
     /// Wrong guesses from rotating subsets of three operators.
     pub botnet: Botnet,
+    /// Devices that keep their state between logins.
+    pub returning: Returning,
+    /// The number of loopback addresses that stuffing attempts come from, or 0 for the default one.
+    pub stuffing_source_count: u16,
+}
+
+/// A value of `--transport`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// UDP to each node.
+    Datagram,
+    /// One connection to a relay.
+    Relay,
+    /// A connection to each node.
+    Https,
+}
+
+/// Devices that log in once before the run, and so hold a device key and a priority token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Returning {
+    /// The number of devices, each with an account of its own. They log in in turn.
+    pub device_count: u64,
+    /// Their logins per second.
+    pub login_rate: f64,
 }
 
 /// The lifetime of a client's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Connections {
-    /// New TCP and TLS connections for each operation, with no resumption.
+    /// A new client for each operation: no connection, cookie or measured round trip is kept.
     Fresh,
-    /// A pool of open connections.
+    /// Long-lived clients with a pool of open connections.
     Reused,
 }
 
 /// A period with a constant rate.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Step {
     /// The length of the period.
     pub duration_s: u32,
     /// Logins with the correct password per second.
     pub login_rate: f64,
+    /// Attempts with unregistered usernames per second.
+    #[serde(default)]
+    pub stuffing_rate: f64,
 }
 
 /// The distribution of logins over accounts. The default is uniform.
@@ -106,6 +139,10 @@ impl Default for Workload {
             account_count: 0,
             seed: 0,
             connections: Connections::Fresh,
+            transport: None,
+            relays: Vec::new(),
+            returning: Returning::default(),
+            stuffing_source_count: 0,
             timeout_ms: 10_000,
             hold_ms: 0,
             steps: Vec::new(),
@@ -131,19 +168,28 @@ impl Workload {
 
     /// Multiplies every rate and number of accounts by `factor`, for a smaller or larger cluster.
     pub fn apply_scale(&mut self, factor: f64) {
-        let Self { account_count, steps, change_rate, popularity, botnet, .. } = self;
-        for count in [account_count, &mut popularity.busy_account_count, &mut botnet.account_count]
-        {
+        let Self { account_count, steps, change_rate, popularity, botnet, returning, .. } = self;
+        for count in [
+            account_count,
+            &mut returning.device_count,
+            &mut popularity.busy_account_count,
+            &mut botnet.account_count,
+        ] {
             *count = (*count as f64 * factor).round().max((*count).min(1) as f64) as u64;
         }
-        (steps.iter_mut().map(|step| &mut step.login_rate))
-            .chain([change_rate, &mut botnet.guesses_per_hour, &mut botnet.owner_login_rate])
+        (steps.iter_mut().flat_map(|step| [&mut step.login_rate, &mut step.stuffing_rate]))
+            .chain([
+                &mut returning.login_rate,
+                change_rate,
+                &mut botnet.guesses_per_hour,
+                &mut botnet.owner_login_rate,
+            ])
             .for_each(|rate| *rate *= factor);
     }
 
     /// Checks that `generator_count` generators can run the workload.
     pub fn validate(&self, generator_count: u32) -> Result<()> {
-        let Self { account_count, popularity, mix, botnet, .. } = self;
+        let Self { account_count, popularity, mix, botnet, returning, .. } = self;
         let duration_s = self.compute_duration().as_secs();
         ensure!(
             duration_s <= MAX_DURATION_S
@@ -151,8 +197,14 @@ impl Workload {
             "the steps last {duration_s} s; each must last at least 1 s, and all at most \
              {MAX_DURATION_S} s"
         );
-        let login_rates = self.steps.iter().map(|step| ("login_rate", step.login_rate, MAX_RATE));
-        for (name, value, maximum) in login_rates.chain([
+        let step_rates = self.steps.iter().flat_map(|step| {
+            [
+                ("login_rate", step.login_rate, MAX_RATE),
+                ("stuffing_rate", step.stuffing_rate, MAX_RATE),
+            ]
+        });
+        for (name, value, maximum) in step_rates.chain([
+            ("returning.login_rate", returning.login_rate, MAX_RATE),
             ("change_rate", self.change_rate, MAX_RATE),
             ("popularity.zipf_exponent", popularity.zipf_exponent, 0.99),
             ("popularity.busy_fraction", popularity.busy_fraction, 1.0),
@@ -174,6 +226,15 @@ impl Workload {
             "popularity.busy_fraction is above 0, but popularity.busy_account_count is 0"
         );
         let generator_count = u64::from(generator_count);
+        ensure!(
+            returning.login_rate == 0.0 || returning.device_count >= generator_count,
+            "returning.device_count is {}; it must be at least the number of generators, {generator_count}",
+            returning.device_count
+        );
+        ensure!(
+            self.transport != Some(Transport::Relay) || !self.relays.is_empty(),
+            "transport is \"relay\", but relays is empty; give --relay"
+        );
         let has_botnet = botnet.guesses_per_hour + botnet.owner_login_rate > 0.0;
         ensure!(
             !has_botnet || botnet.account_count >= generator_count,

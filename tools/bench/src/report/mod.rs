@@ -74,6 +74,8 @@ pub enum Kind {
     DefaultProfileLogin,
     /// The same, with a device key, to an account that the botnet attacks.
     AttackedOwnerLogin,
+    /// The same, by a device that keeps its state from an earlier login.
+    ReturningLogin,
     /// A change to a new password.
     Change,
     /// A login with a wrong password.
@@ -84,6 +86,8 @@ pub enum Kind {
     AbandonedLogin,
     /// A wrong password from the botnet, sent to three operators.
     Guess,
+    /// A start for a username that is not registered, sent to all five operators.
+    Stuffing,
     /// A login with the old password, right after a change was acknowledged.
     RevokedPasswordLogin,
 }
