@@ -2,15 +2,15 @@
 
 use rand_core::CryptoRng;
 use splitpass_crypto::{
-    Argon2Profile, Dealer, SigningKey, StretchedOutput, SymmetricKey, seal_shares, stretch,
-    wrap_device_key,
+    Argon2Profile, CryptoError, Dealer, OprfOutput, SigningKey, StretchedOutput, SymmetricKey,
+    seal_shares, stretch, wrap_device_key,
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_share_context;
 use splitpass_protocol::{AccountId, OperatorIndex};
 
-use super::{Client, ClientError, Password, PlatformRng, RecoveryCode, Username};
+use super::{Client, ClientError, Password, PlatformFuture, PlatformRng, RecoveryCode, Username};
 
 /// A registration that has not been sent.
 #[derive(Clone, Debug)]
@@ -60,6 +60,20 @@ pub fn build_registration(
 }
 
 impl Client {
+    /// Runs the key stretching function, which is the identity for legacy accounts.
+    pub(crate) fn stretch(
+        &self,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> PlatformFuture<Result<StretchedOutput, CryptoError>> {
+        // The npm package replaces the platform's function instead, which costs its browsers nothing.
+        if cfg!(not(target_arch = "wasm32")) && self.is_legacy {
+            let output = StretchedOutput::from_bytes(oprf_output.expose_secret());
+            return Box::pin(std::future::ready(Ok(output)));
+        }
+        self.shared.platform.stretch(oprf_output, profile)
+    }
+
     /// As [`build_credential`], with Argon2id on the platform. Also returns the export key.
     pub(super) async fn deal_credential(
         &self,
@@ -72,7 +86,7 @@ impl Client {
         let rng = &mut PlatformRng(platform);
         let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
         let oprf_output = dealer.get_oprf_output().clone();
-        let stretched = platform.stretch(oprf_output, get_current_profile(cluster)).await?;
+        let stretched = self.stretch(oprf_output, get_current_profile(cluster)).await?;
         seal_credential(cluster, username, &dealer, &stretched, device_key, rng)
     }
 }

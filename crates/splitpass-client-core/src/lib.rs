@@ -57,6 +57,8 @@ pub struct Client {
     config: Arc<ClientConfig>,
     storage: Option<Arc<dyn Storage>>,
     password_check: Option<Arc<dyn PasswordCheck>>,
+    /// See `for_legacy_accounts`.
+    is_legacy: bool,
 }
 
 /// The options of a [`Client`].
@@ -158,6 +160,7 @@ impl Client {
             config: Arc::new(config),
             storage,
             password_check: None,
+            is_legacy: false,
         }
     }
 
@@ -170,6 +173,18 @@ impl Client {
     /// With `None`, a code is lost if the program ends during its write.
     pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
         Self { storage, ..self.clone() }
+    }
+
+    /// Returns the client that `splitpass-import` uses. **Its passwords must be random keys**,
+    /// because it runs no Argon2id, whatever profile a credential names.
+    ///
+    /// It stores nothing. Registering a name that was ever deleted gives [`ClientError::Conflict`].
+    #[doc(hidden)]
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn for_legacy_accounts(&self) -> Self {
+        let (password_policy, refresh_at_login) = (PasswordPolicy::UNRESTRICTED, false);
+        let config = ClientConfig { password_policy, refresh_at_login, ..(*self.config).clone() };
+        Self { storage: None, password_check: None, is_legacy: true, ..self.with_config(config) }
     }
 
     /// Returns the platform that the client was created with.

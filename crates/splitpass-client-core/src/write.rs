@@ -162,6 +162,12 @@ impl Write<'_> {
         let mut is_first_commit = true;
         loop {
             let authorization = self.authorize(operation, device.as_deref_mut()).await?;
+            if operation.client.is_legacy
+                && matches!(self.value, WriteValue::Register { .. })
+                && authorization.statement.instance.version > 1
+            {
+                return Err(ClientError::Conflict);
+            }
             if let Some(Credential { header, .. }) = self.value.get_credential() {
                 wait_for_cluster_update(operation).await?;
                 // Only now is `min_password_length` certainly current.

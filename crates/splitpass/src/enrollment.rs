@@ -1,11 +1,12 @@
 //! `splitpass grant` and `splitpass request-reset`: inputs to a registration and to a reset.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use splitpass_client::{Grant, RecoveryCode, Username};
+use splitpass_crypto::SigningKey;
 use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::parse_registrar_key;
 use splitpass_setup::files::{Access, parse_file};
@@ -42,18 +43,24 @@ pub struct RequestResetArguments {
 /// Prints a registration grant.
 pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
     let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
-    let key = parse_file(&arguments.registrar_key, Access::Private, parse_registrar_key)?;
-    ensure!(
-        cluster.get_settings().registrars.contains(&key.get_public_key()),
-        "{} does not list the registrar {}; `splitpass update-cluster` fetches new settings",
-        arguments.cluster.get_path().display(),
-        key.get_public_key()
-    );
+    let key = load_registrar_key(&arguments.registrar_key, &arguments.cluster)?;
     let now = Timestamp::from(SystemTime::now());
     let expiry = now + Duration::from_secs(arguments.lifetime.into());
     let grant = Grant::issue(cluster.get_id(), &username, &key, expiry, &mut rand::rng());
     println!("{}", *grant.expose_text());
     Ok(())
+}
+
+/// Reads a registrar's key, and checks that `cluster` lists it.
+pub fn load_registrar_key(path: &Path, cluster: &ClusterFile) -> Result<SigningKey> {
+    let key = parse_file(path, Access::Private, parse_registrar_key)?;
+    ensure!(
+        cluster.load()?.get_settings().registrars.contains(&key.get_public_key()),
+        "{} does not list the registrar {}; `splitpass update-cluster` fetches new settings",
+        cluster.get_path().display(),
+        key.get_public_key()
+    );
+    Ok(key)
 }
 
 /// Prints a temporary recovery code, and the public key that three operators must approve.

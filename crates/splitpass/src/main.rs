@@ -11,6 +11,7 @@ mod demo;
 #[cfg(feature = "development")]
 mod dev;
 mod enrollment;
+mod import;
 mod node;
 mod operator;
 mod probe;
@@ -46,6 +47,8 @@ enum Command {
     RequestReset(enrollment::RequestResetArguments),
     /// Sign a registration grant as a registrar
     Grant(enrollment::GrantArguments),
+    /// Move a provider's bcrypt, Argon2 and PBKDF2 hashes into the cluster
+    Import(import::ImportArguments),
     /// Show which operators are ready
     Status(status::StatusArguments),
     /// Add the operators' signed updates to cluster.json
@@ -77,6 +80,7 @@ fn run_command(command: Command) -> ExitCode {
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::RequestReset(arguments) => enrollment::request_reset(arguments),
         Command::Grant(arguments) => enrollment::issue_grant(arguments),
+        Command::Import(arguments) => import::run(arguments),
         Command::Status(arguments) => block_on(status::print_status(arguments)),
         Command::UpdateCluster(file) => block_on(status::update_cluster(file)),
         Command::Operator(arguments) => block_on(operator::run(arguments)),

@@ -6,6 +6,7 @@ export * from "../error.js";
 export type * from "../types.js";
 export type { ExpiringStore } from "./expiring-store.js";
 export { createFileStorage } from "./file-storage.js";
+export * from "./legacy.js";
 export * from "./verifier.js";
 
 export class Client extends BaseClient {

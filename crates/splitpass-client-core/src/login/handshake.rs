@@ -146,7 +146,7 @@ impl Handshake {
         if let Some((.., stretched)) = known {
             return Ok(stretched.clone());
         }
-        let task = exchange.operation.get_platform().stretch(output.clone(), profile);
+        let task = exchange.operation.client.stretch(output.clone(), profile);
         let stretched = exchange.run_concurrently(task).await?;
         if self.stretched.len() == MAX_STRETCHED_COUNT {
             self.stretched.remove(0);

@@ -46,6 +46,13 @@ struct RegistrarKeyFile {
     registrar_key: Seed,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MigrationKeyFile {
+    format_version: u32,
+    migration_key: Seed,
+}
+
 /// Returns the text of an application's private key file.
 pub fn encode_application_key(key: &ExchangeKey) -> Zeroizing<String> {
     let application_key = Seed::new(key.expose_seed());
@@ -66,6 +73,17 @@ pub fn encode_registrar_key(key: &SigningKey) -> Zeroizing<String> {
 /// Reverses [`encode_registrar_key`].
 pub fn parse_registrar_key(text: &str) -> Result<SigningKey, ClusterError> {
     Ok(SigningKey::from_seed(&parse_file::<RegistrarKeyFile>(text)?.registrar_key.0))
+}
+
+/// Returns the text of a provider's migration key file.
+pub fn encode_migration_key(key: &SymmetricKey) -> Zeroizing<String> {
+    let migration_key = Seed::new(key.expose_secret());
+    encode_file(&MigrationKeyFile { format_version: FORMAT_VERSION, migration_key })
+}
+
+/// Reverses [`encode_migration_key`].
+pub fn parse_migration_key(text: &str) -> Result<SymmetricKey, ClusterError> {
+    Ok(SymmetricKey::from_bytes(&parse_file::<MigrationKeyFile>(text)?.migration_key.0))
 }
 
 impl OperatorKeys {

@@ -7,7 +7,7 @@ use splitpass_client::MAX_PASSWORD_BYTES;
 use splitpass_crypto::Zeroizing;
 
 const MAX_TEXT_BYTES: usize = 64 << 10;
-const BYTE_ORDER_MARK: char = '\u{feff}';
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// Reads passwords and recovery codes.
 pub struct SecretReader {
@@ -30,16 +30,30 @@ impl SecretReader {
 
     /// Reads one secret. `name` appears in the prompt and in errors.
     pub fn read_secret(&mut self, name: &str) -> anyhow::Result<Zeroizing<String>> {
+        let bytes = self.read_bytes(name, MAX_PASSWORD_BYTES)?;
+        let text = decode_utf8(&bytes).with_context(|| self.describe_line(name))?;
+        Ok(Zeroizing::new(text.to_owned()))
+    }
+
+    /// As [`Self::read_secret`], for a secret in any encoding. It stops reading a line soon after
+    /// `max_byte_count` bytes.
+    pub fn read_bytes(
+        &mut self,
+        name: &str,
+        max_byte_count: usize,
+    ) -> anyhow::Result<Zeroizing<Vec<u8>>> {
         if self.is_stdin {
             self.line_count += 1;
-            let line_number = self.line_count;
-            return read_line(line_number == 1).with_context(|| {
-                format!("cannot read the {name} from line {line_number} of standard input")
-            });
+            return read_line(self.line_count == 1, max_byte_count)
+                .with_context(|| self.describe_line(name));
         }
         rpassword::prompt_password(format!("Enter the {name}: "))
-            .map(Zeroizing::new)
+            .map(|text| Zeroizing::new(text.into_bytes()))
             .with_context(|| format!("cannot prompt for the {name}; use --password-stdin"))
+    }
+
+    fn describe_line(&self, name: &str) -> String {
+        format!("cannot read the {name} from line {} of standard input", self.line_count)
     }
 
     /// Reads a secret that is being set: twice, if the user types it.
@@ -53,16 +67,15 @@ impl SecretReader {
     }
 }
 
-fn read_line(is_first: bool) -> anyhow::Result<Zeroizing<String>> {
-    let limit = BYTE_ORDER_MARK.len_utf8() + MAX_PASSWORD_BYTES + "\r\n".len() + 1;
+fn read_line(is_first: bool, max_byte_count: usize) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+    let limit = BYTE_ORDER_MARK.len() + max_byte_count + "\r\n".len() + 1;
     let mut bytes = Zeroizing::new(Vec::with_capacity(limit));
     std::io::stdin().lock().take(limit as u64).read_until(b'\n', &mut bytes)?;
     ensure!(!bytes.is_empty(), "the input has ended");
-    ensure!(bytes.len() < limit, "the line has more than {MAX_PASSWORD_BYTES} bytes");
-    let line = decode_utf8(&bytes)?;
-    let line = line.strip_suffix("\r\n").or(line.strip_suffix('\n')).unwrap_or(line);
-    let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(line);
-    Ok(Zeroizing::new(line.to_owned()))
+    ensure!(bytes.len() < limit, "the line has more than {max_byte_count} bytes");
+    let line = bytes.strip_suffix(b"\r\n").or(bytes.strip_suffix(b"\n")).unwrap_or(&bytes);
+    let line = line.strip_prefix(BYTE_ORDER_MARK.as_bytes()).filter(|_| is_first).unwrap_or(line);
+    Ok(Zeroizing::new(line.to_vec()))
 }
 
 fn decode_utf8(bytes: &[u8]) -> anyhow::Result<&str> {

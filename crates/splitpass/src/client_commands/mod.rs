@@ -2,6 +2,7 @@
 
 mod account;
 mod input;
+mod legacy;
 mod output;
 mod state;
 mod used_tokens;
@@ -19,6 +20,7 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
 pub use self::input::SecretReader;
+use self::legacy::CheckLegacyArguments;
 use self::output::{Output, Report};
 use self::state::StateDirectory;
 use self::verify::VerifyArguments;
@@ -43,6 +45,8 @@ pub enum ClientCommand {
     Delete(AccountArguments),
     /// Verify the output of `login --json` on standard input, as an application does
     Verify(VerifyArguments),
+    /// Check the password of an imported user, as the provider does
+    CheckLegacy(CheckLegacyArguments),
 }
 
 /// The options of every command in this module.
@@ -116,6 +120,7 @@ impl ClientCommand {
             | Self::Passwd(account)
             | Self::Reset(account)
             | Self::Delete(account) => &account.options,
+            Self::CheckLegacy(arguments) => &arguments.options,
             Self::Verify(arguments) => &arguments.options,
         }
     }
@@ -152,6 +157,7 @@ impl ClientCommand {
             Self::Delete(arguments) => {
                 account::delete_account(arguments, client, state, output).await
             }
+            Self::CheckLegacy(arguments) => legacy::check_password(arguments, client).await,
             Self::Verify(arguments) => verify::verify_login(arguments, client, state).await,
         }
     }

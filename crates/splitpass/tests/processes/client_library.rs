@@ -1,10 +1,5 @@
-//! The native client library: connections, crashes during writes, and the migration example.
+//! The native client library: connections, and crashes during writes.
 
-#[path = "../../../splitpass-client/examples/migrate_from_bcrypt.rs"]
-#[expect(dead_code, reason = "the example's `main` only parses arguments")]
-mod migrate_from_bcrypt;
-
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use splitpass_client::*;
@@ -240,39 +235,4 @@ async fn another_operators_certificate_is_refused_before_the_request_is_sent() {
     let is_refused =
         matches!(&result, Err(ChannelError::NotSent(text)) if text.contains("certificate"));
     assert!(is_refused, "{result:?}");
-}
-
-#[tokio::test]
-async fn example_migrates_users_from_bcrypt_at_their_next_login() {
-    let mut options = ClusterOptions::default();
-    options.settings.sign_up = SignUp::Grant;
-    let cluster = TestCluster::start_with(options);
-    cluster.kill_operator(3);
-    let client = create_client(cluster.read_cluster(), build_config());
-    let key = read_registrar_key(&cluster);
-    let path = std::path::PathBuf::from(cluster.build_path("htpasswd"));
-    let [alice_line, bob_line] = [("Alice", "weak"), ("bob", PASSWORD)]
-        .map(|(username, password)| format!("{username}:{}\n", bcrypt::hash(password, 4).unwrap()));
-    let restore_database = || std::fs::write(&path, format!("{alice_line}{bob_line}")).unwrap();
-    let is_code_shown = AtomicBool::new(false);
-    let log_in = async |password| {
-        let show_code = |_| assert!(!is_code_shown.swap(true, Ordering::Relaxed));
-        let result =
-            migrate_from_bcrypt::log_in(&client, &key, &path, "alice", password, show_code);
-        result.await.map(drop).map_err(|error| error.downcast::<ClientError>().unwrap())
-    };
-
-    restore_database();
-    assert_eq!(log_in("wrong").await, Err(ClientError::InvalidCredentials));
-    assert_eq!(log_in("weak").await, Ok(()));
-    assert!(is_code_shown.load(Ordering::Relaxed));
-    assert_eq!(std::fs::read_to_string(&path).unwrap(), bob_line);
-    assert_eq!(log_in("weak").await, Ok(()));
-
-    // A hash that a crash left behind does not revive the old password.
-    client.change_password("alice", "weak", PASSWORD, Default::default()).await.unwrap();
-    restore_database();
-    assert_eq!(log_in("weak").await, Err(ClientError::InvalidCredentials));
-    assert_eq!(log_in(PASSWORD).await, Ok(()));
-    assert_eq!(std::fs::read_to_string(&path).unwrap(), bob_line);
 }

@@ -10,6 +10,7 @@ mod crashes;
 mod dev;
 mod floods;
 mod https;
+mod import;
 mod maintenance;
 mod monitoring;
 mod node_check;

@@ -1,0 +1,137 @@
+//! The provider's calls at a user's first login.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use splitpass_client::{Client, ClientError, SessionRequest};
+use splitpass_crypto::{ExchangeKey, Zeroizing};
+
+use crate::key::RowKey;
+use crate::table::{Entry, Table};
+use crate::{DeletionKey, Error, MigrationKey};
+
+/// The longest password that [`LegacyAccounts::check_password`] hashes.
+pub const MAX_LEGACY_PASSWORD_BYTES: usize = 64 << 10;
+
+/// No application has this audience, so none accepts the token of a legacy account.
+const AUDIENCE: &str = "splitpass/legacy";
+
+/// The legacy accounts of one migration. Clones share their state, and calls need a Tokio runtime.
+///
+/// An id is any text. It is compared exactly, apart from the white space around it.
+#[derive(Clone)]
+pub struct LegacyAccounts {
+    pub(crate) client: Client,
+    pub(crate) key: Arc<MigrationKey>,
+    pub(crate) table: Arc<Mutex<Table>>,
+    decoy_fraction: f64,
+}
+
+impl LegacyAccounts {
+    /// Opens the table that an import has written with `key` for the cluster of `client`.
+    pub fn open(client: &Client, key: MigrationKey, table_path: &Path) -> Result<Self, Error> {
+        Self::open_table(client, key, table_path, false)
+    }
+
+    /// As [`Self::open`], but creates an empty table if there is none.
+    pub fn open_or_create(
+        client: &Client,
+        key: MigrationKey,
+        table_path: &Path,
+    ) -> Result<Self, Error> {
+        Self::open_table(client, key, table_path, true)
+    }
+
+    /// Sets the fraction of unknown ids that [`Self::is_pending`] reports as pending. Default: 0.5.
+    ///
+    /// Lowering it only changes answers from `true` to `false`, as users who move do.
+    pub fn with_decoy_fraction(self, decoy_fraction: f64) -> Self {
+        Self { decoy_fraction, ..self }
+    }
+
+    /// Returns whether `id` was imported and has not moved. For an id that the table does not have,
+    /// it returns a stable pseudorandom choice, so do not ask about a user with a Splitpass account.
+    pub fn is_pending(&self, id: &str) -> Result<bool, Error> {
+        let row_key = self.key.derive_row_key(id);
+        let is_decoy = self.key.derive_fraction(&row_key) < self.decoy_fraction;
+        let entry = self.table.lock().get_entry(&row_key)?;
+        Ok(entry.map_or(is_decoy, |entry| entry != Entry::Moved))
+    }
+
+    /// Hashes the exact bytes of `password`, and logs in to the legacy account of `id`.
+    ///
+    /// It fails as a login does, and a wrong password counts against the guess limit. An unknown or
+    /// moved id costs the same work, and gives [`ClientError::InvalidCredentials`].
+    pub async fn check_password(&self, id: &str, password: &[u8]) -> Result<DeletionKey, Error> {
+        if password.len() > MAX_LEGACY_PASSWORD_BYTES {
+            return Err(Error::PasswordTooLong);
+        }
+        let row_key = self.key.derive_row_key(id);
+        let (table, password) = (Arc::clone(&self.table), Zeroizing::new(password.to_vec()));
+        let digest = run_blocking(move || {
+            let row = table.lock().find_next_pending(&row_key)?;
+            let Some((next_key, parameters)) = row else { return Ok(None) };
+            let digest = parameters.compute_digest(&password)?;
+            Ok((next_key == row_key).then_some(digest))
+        });
+        // No imported digest is empty.
+        let deletion_key = self.key.derive_password(&row_key, &digest.await?.unwrap_or_default());
+        self.log_in(&row_key, &deletion_key).await?;
+        Ok(deletion_key)
+    }
+
+    /// Ends the legacy password of `id` for good. Call it after the user's first verified login to
+    /// the new account, and when the user is reset or removed. It can be repeated.
+    ///
+    /// It first records the move in the table and erases the salt, which needs no operator. With a
+    /// `deletion_key`, it then deletes the legacy account from the cluster.
+    pub async fn delete_account(
+        &self,
+        id: &str,
+        deletion_key: Option<&DeletionKey>,
+    ) -> Result<(), Error> {
+        let (table, row_key) = (Arc::clone(&self.table), self.key.derive_row_key(id));
+        run_blocking(move || table.lock().write_entries([&(row_key, Entry::Moved)])).await?;
+        let Some(password) = deletion_key.map(DeletionKey::expose_text) else { return Ok(()) };
+        let username = self.key.derive_username(&row_key);
+        match self.client.delete(&username, &password, Default::default()).await {
+            // Another call has deleted the account.
+            Ok(_) | Err(ClientError::InvalidCredentials | ClientError::Conflict) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub(crate) async fn log_in(
+        &self,
+        row_key: &RowKey,
+        password: &DeletionKey,
+    ) -> Result<(), ClientError> {
+        let application_key = Some(ExchangeKey::generate(&mut rand::rng()).get_public_key());
+        let request =
+            SessionRequest { audience: AUDIENCE.to_owned(), nonce: None, application_key };
+        let (username, password) = (self.key.derive_username(row_key), password.expose_text());
+        self.client.login(&username, &password, &request, Default::default()).await.map(drop)
+    }
+
+    fn open_table(
+        client: &Client,
+        key: MigrationKey,
+        table_path: &Path,
+        may_create: bool,
+    ) -> Result<Self, Error> {
+        let fingerprint = key.compute_fingerprint(client.get_cluster().get_id());
+        Ok(Self {
+            client: client.for_legacy_accounts(),
+            key: Arc::new(key),
+            table: Arc::new(Mutex::new(Table::open(table_path, &fingerprint, may_create)?)),
+            decoy_fraction: 0.5,
+        })
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(work).await.expect("the task neither panics nor is aborted")
+}

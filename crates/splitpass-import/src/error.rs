@@ -1,0 +1,72 @@
+//! The errors of a whole call, and of one input row.
+
+use splitpass_client::ClientError;
+
+use crate::MAX_LEGACY_PASSWORD_BYTES;
+use crate::rows::MAX_ROW_BYTES;
+
+/// Why a call failed. No variant contains a secret.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The cluster's verdict, as for a login or a deletion.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The table cannot be read or written.
+    #[error("cannot use the table: {0}")]
+    Table(String),
+    /// The import's input cannot be read, or is neither CSV with a header nor JSON Lines.
+    #[error("cannot read the input: {0}")]
+    Input(String),
+    /// The password is too long.
+    #[error("the password has more than {MAX_LEGACY_PASSWORD_BYTES} bytes")]
+    PasswordTooLong,
+    /// The hash function failed, for example because its memory is not available.
+    #[error("cannot compute the legacy hash: {0}")]
+    Hash(String),
+}
+
+/// Why a row was not imported. No variant quotes a field, because any field may be a hash.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message describes its variant")]
+pub enum RowError {
+    #[error("the row has more than {MAX_ROW_BYTES} bytes; a quotation mark may be unclosed")]
+    TooLong,
+    #[error("the row has {actual} fields, but the header has {expected}")]
+    FieldCount { expected: usize, actual: usize },
+    #[error("a field spans several lines and contains a hash; a quotation mark may be unclosed")]
+    UnclosedQuote,
+    #[error("the row is not one JSON object with unique members; the error is at column {0}")]
+    Json(usize),
+    #[error("`{0}` is missing or empty")]
+    Missing(&'static str),
+    #[error("`{0}` is not a string")]
+    NotString(&'static str),
+    #[error("`{0}` is not valid Unicode; save the file as UTF-8")]
+    Encoding(&'static str),
+    #[error("`id` is a number in scientific notation; export the column as text")]
+    RoundedId,
+    #[error("`hash` is not a bcrypt ($2a$, $2b$, $2y$), Argon2 or PBKDF2 hash")]
+    UnknownAlgorithm,
+    #[error("`hash` has a truncated or malformed {0}")]
+    MalformedHash(&'static str),
+    #[error("`hash` has {name} {value}; it must be from {minimum} to {maximum}")]
+    OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("`id` was already imported with another hash, which stays in effect")]
+    DifferentHash,
+    #[error("`id` was already imported, and its guess limit prevents a comparison of the hashes")]
+    Throttled,
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Table(error.to_string())
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Input(error.to_string())
+    }
+}

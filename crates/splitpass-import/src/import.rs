@@ -1,0 +1,282 @@
+//! The import: registers one legacy account per row, and only then adds the row to the table.
+//!
+//! The cluster decides every case that the table does not, so a crash needs no recovery step.
+
+use std::collections::HashMap;
+use std::io::Read;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use serde::Serialize;
+use splitpass_client::{ClientError, Grant, RegisterOptions, Username};
+use splitpass_crypto::SigningKey;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use crate::hash::LegacyHash;
+use crate::key::RowKey;
+use crate::rows::{Row, RowReader};
+use crate::table::{Entry, Origin};
+use crate::{DeletionKey, Error, LegacyAccounts, RowError};
+
+/// How often the table is written and progress is reported.
+const COMMIT_PERIOD: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const GRANT_LIFETIME: Duration = Duration::from_secs(300);
+
+/// The options of [`LegacyAccounts::import_rows`].
+#[derive(Clone, Copy, Debug)]
+pub struct ImportOptions {
+    /// The most registrations in progress. The client must allow as many requests. Default: 128.
+    pub concurrency: NonZeroUsize,
+    /// How long a row is retried while the cluster is unavailable. Default: 60 s.
+    pub retry_timeout: Duration,
+    /// Identifies the input's content, and must not be a function of its hashes. A row that the
+    /// table has from the same source and line is skipped. Any other row that it has is compared by
+    /// a login. Default: random.
+    pub source: u64,
+}
+
+/// The number of rows with each result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct ImportSummary {
+    /// Rows whose legacy account this import registered.
+    pub imported_count: u64,
+    /// Rows that were imported before, with the same hash.
+    pub existing_count: u64,
+    /// Rows of users who have moved. They are not imported again.
+    pub moved_count: u64,
+    /// Rows that were reported as [`ImportEvent::Rejected`].
+    pub rejected_count: u64,
+}
+
+/// What an import reports while it runs.
+#[derive(Debug)]
+pub enum ImportEvent {
+    /// A row was not imported.
+    Rejected {
+        /// The row's first and last line, counted from 1.
+        lines: [u64; 2],
+        /// The reason.
+        error: RowError,
+    },
+    /// The rows in this summary are durable.
+    Progress(ImportSummary),
+}
+
+enum Outcome {
+    Imported,
+    Existing,
+    Moved,
+    Rejected(RowError),
+}
+
+/// A row that needs the cluster.
+struct Job {
+    key: RowKey,
+    lines: [u64; 2],
+    entry: Entry,
+}
+
+struct Importer<'a, F> {
+    accounts: &'a LegacyAccounts,
+    registrar_key: Arc<SigningKey>,
+    options: ImportOptions,
+    report_event: F,
+    tasks: JoinSet<(Job, Result<Outcome, ClientError>)>,
+    /// The latest running job of each id, and a channel that closes when it ends. The next row with
+    /// that id waits for it, so that the first row wins.
+    latest_jobs: HashMap<RowKey, ([u64; 2], oneshot::Receiver<()>)>,
+    unwritten_entries: Vec<(RowKey, Entry)>,
+    commit_time: Instant,
+    summary: ImportSummary,
+}
+
+impl Default for ImportOptions {
+    fn default() -> Self {
+        Self {
+            concurrency: NonZeroUsize::new(128).expect("128 is not zero"),
+            retry_timeout: Duration::from_secs(60),
+            source: rand::random(),
+        }
+    }
+}
+
+impl LegacyAccounts {
+    /// Imports each valid row of `input`, which is CSV with the columns `id` and `hash`, or JSON
+    /// Lines with those members. After an error or a crash, repeat the call to resume.
+    ///
+    /// Its memory does not depend on the size of `input`. It blocks its thread while it reads and
+    /// writes files, so run it with `block_on` of a multi-threaded runtime.
+    pub async fn import_rows(
+        &self,
+        input: impl Read,
+        registrar_key: &SigningKey,
+        options: ImportOptions,
+        report_event: impl FnMut(ImportEvent),
+    ) -> Result<ImportSummary, Error> {
+        let mut importer = Importer {
+            accounts: self,
+            registrar_key: Arc::new(registrar_key.clone()),
+            options,
+            report_event,
+            tasks: JoinSet::new(),
+            latest_jobs: HashMap::new(),
+            unwritten_entries: Vec::new(),
+            commit_time: Instant::now(),
+            summary: ImportSummary::default(),
+        };
+        let result = importer.import_all(RowReader::new(input)?).await;
+        result.and(importer.commit_entries()).map(|()| importer.summary)
+    }
+
+    async fn register_with_retries(
+        &self,
+        key: &RowKey,
+        password: &DeletionKey,
+        registrar_key: &SigningKey,
+        retry_timeout: Duration,
+    ) -> Result<Outcome, ClientError> {
+        let start_time = Instant::now();
+        let mut may_be_registered = false;
+        loop {
+            match self.register_account(key, password, registrar_key).await {
+                Ok(Outcome::Existing) if may_be_registered => return Ok(Outcome::Imported),
+                result if start_time.elapsed() >= retry_timeout => return result,
+                Err(ClientError::OutcomeUnknown { .. }) => may_be_registered = true,
+                Err(ClientError::Unavailable(_)) => {}
+                result => return result,
+            }
+            tokio::time::sleep(RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    async fn register_account(
+        &self,
+        key: &RowKey,
+        password: &DeletionKey,
+        registrar_key: &SigningKey,
+    ) -> Result<Outcome, ClientError> {
+        let username = Username::parse(&self.key.derive_username(key))?;
+        let (cluster, expiry) = (self.client.get_cluster(), SystemTime::now() + GRANT_LIFETIME);
+        let grant = Grant::issue(
+            cluster.get_id(),
+            &username,
+            registrar_key,
+            expiry.into(),
+            &mut rand::rng(),
+        );
+        let password_text = password.expose_text();
+        let options = RegisterOptions { grant: Some(&grant), ..Default::default() };
+        match self.client.register(username.as_str(), &password_text, options).await {
+            Ok(_) => Ok(Outcome::Imported),
+            Err(ClientError::Conflict) => Ok(Outcome::Moved),
+            Err(ClientError::UsernameTaken) => match self.log_in(key, password).await {
+                Ok(()) => Ok(Outcome::Existing),
+                Err(ClientError::InvalidCredentials) => {
+                    Ok(Outcome::Rejected(RowError::DifferentHash))
+                }
+                Err(ClientError::Throttled { .. }) => Ok(Outcome::Rejected(RowError::Throttled)),
+                Err(error) => Err(error),
+            },
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl<F: FnMut(ImportEvent)> Importer<'_, F> {
+    async fn import_all(&mut self, mut reader: RowReader<impl Read>) -> Result<(), Error> {
+        while let Some(Row { lines, fields }) = reader.read_row()? {
+            match fields.and_then(|(id, hash)| Ok((id, LegacyHash::parse(&hash)?))) {
+                Ok((id, hash)) => self.start_row(lines, &id, hash)?,
+                Err(error) => self.count_outcome(lines, Outcome::Rejected(error)),
+            }
+            if self.tasks.len() >= self.options.concurrency.get() {
+                self.finish_job().await?;
+            }
+            if self.commit_time.elapsed() >= COMMIT_PERIOD {
+                self.commit_entries()?;
+            }
+        }
+        while !self.tasks.is_empty() {
+            self.finish_job().await?;
+        }
+        Ok(())
+    }
+
+    fn start_row(&mut self, lines: [u64; 2], id: &str, hash: LegacyHash) -> Result<(), Error> {
+        let key = self.accounts.key.derive_row_key(id);
+        let origin =
+            Origin { source: self.options.source.cast_signed(), line: lines[0].cast_signed() };
+        let entry = self.accounts.table.lock().get_entry(&key)?;
+        let outcome = match entry {
+            Some(Entry::Moved) => Outcome::Moved,
+            Some(Entry::Pending(parameters, _)) if parameters != hash.parameters => {
+                Outcome::Rejected(RowError::DifferentHash)
+            }
+            Some(Entry::Pending(_, other)) if other == origin => Outcome::Existing,
+            _ => {
+                let password = self.accounts.key.derive_password(&key, &hash.digest);
+                let entry = Entry::Pending(hash.parameters, origin);
+                self.spawn_job(Job { key, lines, entry }, password);
+                return Ok(());
+            }
+        };
+        self.count_outcome(lines, outcome);
+        Ok(())
+    }
+
+    fn spawn_job(&mut self, job: Job, password: DeletionKey) {
+        let (sender, receiver) = oneshot::channel();
+        let predecessor = self.latest_jobs.insert(job.key, (job.lines, receiver));
+        let (accounts, registrar_key) = (self.accounts.clone(), Arc::clone(&self.registrar_key));
+        let timeout = self.options.retry_timeout;
+        self.tasks.spawn(async move {
+            if let Some((_, receiver)) = predecessor {
+                receiver.await.ok();
+            }
+            let result =
+                accounts.register_with_retries(&job.key, &password, &registrar_key, timeout).await;
+            drop(sender);
+            (job, result)
+        });
+    }
+
+    async fn finish_job(&mut self) -> Result<(), Error> {
+        let Some(joined) = self.tasks.join_next().await else { return Ok(()) };
+        let (Job { key, lines, entry }, result) = joined.expect("a job does not panic");
+        if self.latest_jobs.get(&key).is_some_and(|latest| latest.0 == lines) {
+            self.latest_jobs.remove(&key);
+        }
+        let outcome = result?;
+        match outcome {
+            Outcome::Imported | Outcome::Existing => self.unwritten_entries.push((key, entry)),
+            Outcome::Moved => self.unwritten_entries.push((key, Entry::Moved)),
+            Outcome::Rejected(_) => {}
+        }
+        self.count_outcome(lines, outcome);
+        Ok(())
+    }
+
+    fn count_outcome(&mut self, lines: [u64; 2], outcome: Outcome) {
+        match outcome {
+            Outcome::Imported => self.summary.imported_count += 1,
+            Outcome::Existing => self.summary.existing_count += 1,
+            Outcome::Moved => self.summary.moved_count += 1,
+            Outcome::Rejected(error) => {
+                self.summary.rejected_count += 1;
+                (self.report_event)(ImportEvent::Rejected { lines, error });
+            }
+        }
+    }
+
+    fn commit_entries(&mut self) -> Result<(), Error> {
+        self.accounts.table.lock().write_entries(&self.unwritten_entries)?;
+        self.unwritten_entries.clear();
+        self.commit_time = Instant::now();
+        (self.report_event)(ImportEvent::Progress(self.summary));
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! CSV, as RFC 4180 defines it and as spreadsheets and databases export it.
+
+use std::io::{self, BufRead};
+
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+
+use super::{Fields, MAX_ROW_BYTES, Row, Source, build_fields, has_name};
+use crate::hash::LegacyHash;
+use crate::{Error, RowError};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header and the titles or comments above it.
+const MAX_HEADER_RECORD_COUNT: usize = 20;
+
+pub(super) struct CsvReader {
+    parser: Reader,
+    delimiter: u8,
+    header: Header,
+}
+
+struct Header {
+    line: u64,
+    names: Vec<String>,
+    id_index: usize,
+    hash_index: usize,
+}
+
+struct Record {
+    lines: [u64; 2],
+    /// `None` if the record is too long.
+    fields: Option<Vec<String>>,
+}
+
+impl CsvReader {
+    /// Finds the header, and with it the delimiter, in the `start` of the input.
+    pub fn from_header(start: &[u8]) -> Result<Option<Self>, Error> {
+        let mut readers = Vec::new();
+        for delimiter in DELIMITERS {
+            let (mut parser, mut source) = (create_parser(delimiter), Source::new(start));
+            for _ in 0..MAX_HEADER_RECORD_COUNT {
+                let Some(record) = read_record(&mut parser, &mut source)? else { break };
+                if let Some(header) = Header::parse(record)? {
+                    readers.push(Self { parser: create_parser(delimiter), delimiter, header });
+                    break;
+                }
+            }
+        }
+        Ok(readers.into_iter().min_by_key(|reader| reader.header.line))
+    }
+
+    pub fn read_row(&mut self, source: &mut Source<impl BufRead>) -> io::Result<Option<Row>> {
+        while let Some(Record { lines, fields }) = read_record(&mut self.parser, source)? {
+            let fields = match fields {
+                None => Err(RowError::TooLong),
+                Some(fields) if self.is_ignored(lines, &fields) => continue,
+                Some(fields) => self.select_fields(fields),
+            };
+            return Ok(Some(Row { lines, fields }));
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a record is blank, a title, the header or a repetition of the header.
+    fn is_ignored(&self, lines: [u64; 2], fields: &[String]) -> bool {
+        let names = fields.iter().map(|field| field.trim_start_matches('\u{feff}'));
+        fields.iter().all(|field| field.trim().is_empty())
+            || names.eq(&self.header.names)
+            || (lines[0] < self.header.line && !fields.iter().any(|it| LegacyHash::is_named_in(it)))
+    }
+
+    fn select_fields(&self, mut fields: Vec<String>) -> Fields {
+        let Header { ref names, id_index, hash_index, .. } = self.header;
+        // Such a field has probably absorbed the following rows. Reading them as rows instead would
+        // let a user's own text, such as a name, add a row.
+        let has_hash_line =
+            |text: &String| text.trim().contains(['\n', '\r']) && LegacyHash::is_named_in(text);
+        if fields.iter().any(has_hash_line) {
+            return Err(RowError::UnclosedQuote);
+        }
+        // Scripts often do not quote the commas in `m=65536,t=3,p=4` and `i=1000,l=32`.
+        let is_parameter =
+            |text: &String| ["m=", "t=", "p=", "l="].iter().any(|it| text.starts_with(it));
+        while self.delimiter == b','
+            && fields.len() > names.len()
+            && is_parameter(&fields[hash_index + 1])
+        {
+            let parameter = fields.remove(hash_index + 1);
+            fields[hash_index].extend([",", &parameter]);
+        }
+        // With another count, the field at `id_index` may be part of another column.
+        if fields.len() < names.len()
+            || fields[names.len()..].iter().any(|it| !it.trim().is_empty())
+        {
+            return Err(RowError::FieldCount { expected: names.len(), actual: fields.len() });
+        }
+        let (id, hash) = build_fields(unquote(&fields[id_index]), unquote(&fields[hash_index]))?;
+        if is_rounded_number(&id) { Err(RowError::RoundedId) } else { Ok((id, hash)) }
+    }
+}
+
+impl Header {
+    fn parse(Record { lines, fields }: Record) -> Result<Option<Self>, Error> {
+        let (line, names) = (lines[0], fields.unwrap_or_default());
+        let [id_indices, hash_indices] = ["id", "hash"].map(|expected| -> Vec<_> {
+            (0..names.len()).filter(|index| has_name(unquote(&names[*index]), expected)).collect()
+        });
+        match (&id_indices[..], &hash_indices[..]) {
+            ([], _) | (_, []) => Ok(None),
+            (&[id_index], &[hash_index]) => Ok(Some(Self { line, names, id_index, hash_index })),
+            _ => Err(Error::Input(format!("line {line} has two columns called `id` or `hash`"))),
+        }
+    }
+}
+
+fn create_parser(delimiter: u8) -> Reader {
+    ReaderBuilder::new().delimiter(delimiter).build()
+}
+
+fn read_record(
+    parser: &mut Reader,
+    source: &mut Source<impl BufRead>,
+) -> io::Result<Option<Record>> {
+    let Some(first_line) = source.find_next_line()? else { return Ok(None) };
+    let (mut fields, mut field, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    let mut output = [0; 256];
+    loop {
+        let (result, input_count, output_count) =
+            parser.read_field(source.input.fill_buf()?, &mut output);
+        source.consume(input_count)?;
+        byte_count += input_count;
+        let is_within_limit = byte_count <= MAX_ROW_BYTES;
+        if is_within_limit {
+            field.extend(&output[..output_count]);
+        }
+        match result {
+            ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
+            ReadFieldResult::Field { record_end } => {
+                if is_within_limit {
+                    fields.push(String::from_utf8_lossy(&field).into_owned());
+                }
+                field.clear();
+                if record_end {
+                    let fields = is_within_limit.then_some(fields);
+                    return Ok(Some(Record { lines: [first_line, source.line], fields }));
+                }
+            }
+            ReadFieldResult::End => return Ok(None),
+        }
+    }
+}
+
+/// The parser keeps the quotation marks of a field that follows a delimiter and a space.
+fn unquote(field: &str) -> &str {
+    let inner = field.trim().strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+    inner.filter(|_| field.starts_with(' ')).unwrap_or(field)
+}
+
+/// Returns whether `id` is like `1.23457E+11`, which a spreadsheet makes of a long number.
+fn is_rounded_number(id: &str) -> bool {
+    id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()
+}

@@ -1,0 +1,118 @@
+use proptest::prelude::*;
+
+use super::*;
+
+const HASH: &str = "$argon2id$v=19$m=8,t=1,p=1$salt$digest";
+
+/// `#` in `text` stands for [`HASH`].
+fn read_rows(text: &str) -> Vec<([u64; 2], Fields)> {
+    read_bytes(text.replace('#', HASH).as_bytes()).expect("the format is known")
+}
+
+fn read_bytes(bytes: &[u8]) -> Result<Vec<([u64; 2], Fields)>, Error> {
+    let mut reader = RowReader::new(bytes)?;
+    let rows = std::iter::from_fn(|| reader.read_row().expect("a slice is readable"));
+    Ok(rows.map(|row| (row.lines, row.fields)).collect())
+}
+
+fn build_row(line: u64, id: &str) -> ([u64; 2], Fields) {
+    ([line; 2], Ok((id.to_owned(), HASH.to_owned())))
+}
+
+#[test]
+fn exported_files_give_the_same_rows() {
+    let expected = [build_row(0, "007").1, build_row(0, "Zoë B").1];
+    for text in [
+        "id,hash\n007,\"#\"\nZoë B,\"#\"\n",
+        "\u{feff}ID,Hash\r\n007,#\r\n\r\n,\r\nZoë B,#",
+        "sep=;\rhash;name;id\r#;a,b;007\r#;\"two\rlines\";Zoë B\r",
+        "Users, exported today\n\nid\thash\t\n007\t#\t\nid\thash\t\nZoë B\t#\t\n",
+        " id | hash \n 007 | # \n Zoë B | # \n",
+        "\"hash\", \"id\"\n#, \"007\"\n\"#\", \"Zoë B\",\n",
+        "{\"id\":\"007\",\"hash\":\"#\",\"x\":[{}]}\r\n\n\u{feff}{\"HASH\":\"#\",\"Id\":\"Zo\\u00eb B\"}",
+    ] {
+        let fields: Vec<_> = read_rows(text).into_iter().map(|row| row.1).collect();
+        assert_eq!(fields, expected, "{text:?}");
+    }
+    let utf16 = format!("\u{feff}id\thash\r\nZoë B\t{HASH}\r\n");
+    let bytes: Vec<_> = utf16.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read_bytes(&bytes).expect("reads"), [build_row(2, "Zoë B")]);
+}
+
+#[test]
+fn each_bad_csv_row_is_named_and_the_next_is_read() {
+    let long = "x".repeat(MAX_ROW_BYTES);
+    let text = format!(
+        "id,hash,name\r\n\r\n,#,\r\n1,,\r\n2,#\r\n1.2E+11,#,\r\n3,#,{long}\r\n4,#,a,b\r\n5,#,\"a\r\nb\"\r\n6,#,"
+    );
+    let expected = [
+        ([3, 3], Err(RowError::Missing("id"))),
+        ([4, 4], Err(RowError::Missing("hash"))),
+        // The hash's own commas are counted, so it is cut short, and its parser rejects it.
+        ([5, 5], Ok(("2".to_owned(), "$argon2id$v=19$m=8,t=1".to_owned()))),
+        ([6, 6], Err(RowError::RoundedId)),
+        ([7, 7], Err(RowError::TooLong)),
+        ([8, 8], Err(RowError::FieldCount { expected: 3, actual: 4 })),
+        ([9, 10], build_row(0, "5").1),
+        build_row(11, "6"),
+    ];
+    assert_eq!(read_rows(&text), expected);
+    let rows = read_bytes(b"id,hash,name\nZo\xeb,x,\n1,x,Zo\xeb\n").expect("reads");
+    assert_eq!(rows[0].1, Err(RowError::Encoding("id")));
+    assert!(rows[1].1.is_ok());
+}
+
+#[test]
+fn a_quotation_mark_neither_hides_nor_adds_rows() {
+    let rows = read_rows("id;hash;name\n1;#;\"Al\n2;#;Bo\"\n3;#;Cy\n4;#;\"Di\n5;#;Ed\n");
+    let error = Err(RowError::UnclosedQuote);
+    assert_eq!(rows, [([2, 3], error.clone()), build_row(4, "3"), ([5, 6], error)]);
+}
+
+#[test]
+fn each_bad_json_row_is_named_and_the_next_is_read() {
+    let long = " ".repeat(MAX_ROW_BYTES + 1);
+    let text = format!(
+        "title\n{{\"id\":7,\"hash\":\"#\"}}\n{{\"id\":1.5,\"hash\":\"#\"}}\n{{\"id\":\"1\",\"hash\":null}}\n\
+         {{\"id\":1,\"id\":2,\"hash\":\"#\"}}\n{long}\n{{\"id\":\"8\",\"hash\":\"#\"}}\n"
+    );
+    let expected = [
+        ([1, 1], Err(RowError::Json(2))),
+        build_row(2, "7"),
+        ([3, 3], Err(RowError::NotString("id"))),
+        ([4, 4], Err(RowError::Missing("hash"))),
+        ([5, 5], Err(RowError::Json(14))),
+        ([6, 6], Err(RowError::TooLong)),
+        build_row(7, "8"),
+    ];
+    assert_eq!(read_rows(&text), expected);
+}
+
+#[test]
+fn an_unknown_format_is_refused_as_a_whole() {
+    for (text, expected) in [
+        ("\n", "empty"),
+        ("user,password\n1,x\n", "`id` and `hash`"),
+        ("[{\"id\":1,\"hash\":\"x\"}]", "one object per line"),
+        ("id,hash,ID\n", "two columns"),
+    ] {
+        let message = read_bytes(text.as_bytes()).expect_err(text).to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn an_endless_input_yields_rows() {
+    let input = b"id,hash\n1,x\n".chain(io::repeat(b'\n'));
+    let row = RowReader::new(input).expect("opens").read_row().expect("reads").expect("a row");
+    assert_eq!(row.lines, [2, 2]);
+}
+
+proptest! {
+    #[test]
+    fn lines_of_arbitrary_rows_ascend(body in "[,\"\r\n x{}é]{0,60}", is_csv: bool) {
+        let rows = read_rows(&format!("{}\n{body}", if is_csv { "id,hash" } else { "{}" }));
+        prop_assert!(rows.iter().all(|(lines, _)| lines[0] <= lines[1]));
+        prop_assert!(rows.windows(2).all(|pair| pair[0].0[1] < pair[1].0[0]));
+    }
+}

@@ -1,0 +1,158 @@
+//! `splitpass import`. `docs/guide/import.md` describes it.
+
+use std::fs::File;
+use std::io::Seek;
+use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use splitpass_client::{Client, ClientConfig, NativeOptions, NativePlatform};
+use splitpass_crypto::compute_digest;
+use splitpass_import::{ImportEvent, ImportOptions, ImportSummary, LegacyAccounts, MigrationKey};
+use splitpass_setup::files::{Access, create_file, parse_file};
+
+use crate::arguments::ClusterFile;
+use crate::enrollment::load_registrar_key;
+
+/// How often progress is printed if standard error is not a terminal.
+const LOG_PERIOD: Duration = Duration::from_secs(5);
+
+/// The options of `splitpass import`.
+#[derive(clap::Args)]
+pub struct ImportArguments {
+    /// CSV with the columns `id` and `hash`, or JSON Lines with those members. It may be a pipe
+    file: PathBuf,
+    #[command(flatten)]
+    migration: MigrationFiles,
+    /// The private key of a registrar that cluster.json lists
+    #[arg(long, value_name = "FILE")]
+    registrar_key: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The most registrations in progress
+    #[arg(long, value_name = "COUNT", default_value_t = ImportOptions::default().concurrency)]
+    concurrency: NonZeroUsize,
+    /// Print the counts as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// The provider's two files.
+#[derive(clap::Args)]
+pub struct MigrationFiles {
+    /// The key that names the legacy accounts. The first import creates it
+    #[arg(long, value_name = "FILE")]
+    migration_key: PathBuf,
+    /// The table of algorithms, costs and salts. The first import creates it
+    #[arg(long, value_name = "PATH")]
+    table: PathBuf,
+}
+
+/// Imports every valid row, and fails afterwards if it has rejected any.
+pub fn run(arguments: ImportArguments) -> Result<()> {
+    let input_name = arguments.file.display();
+    let input = File::open(&arguments.file).with_context(|| format!("cannot open {input_name}"))?;
+    let registrar_key = load_registrar_key(&arguments.registrar_key, &arguments.cluster)?;
+    let mut options = ImportOptions { concurrency: arguments.concurrency, ..Default::default() };
+    let (metadata, bar) = (input.metadata()?, ProgressBar::no_length());
+    if metadata.is_file() {
+        let identity = [metadata.ino(), metadata.size()].map(u64::to_le_bytes);
+        let time = [metadata.ctime(), metadata.ctime_nsec()].map(i64::to_le_bytes);
+        let parts = [identity.as_flattened(), time.as_flattened()];
+        let digest = compute_digest("splitpass/1/import-source", &parts);
+        options.source = u64::from_le_bytes(std::array::from_fn(|offset| digest.0[offset]));
+        bar.set_length(metadata.size());
+    }
+    bar.set_style(ProgressStyle::with_template("{wide_bar} {msg}")?);
+
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    // A request to a slower operator outlasts its registration.
+    let max_connections_per_operator = 2 * options.concurrency.get();
+    let platform =
+        NativePlatform::new(NativeOptions { max_connections_per_operator, ..Default::default() });
+    let cluster = Arc::new(arguments.cluster.load()?);
+    let client = Client::new(cluster, Arc::new(platform), ClientConfig::default());
+    let accounts = arguments.migration.open_or_create(&client)?;
+
+    let mut next_log_time = LOG_PERIOD;
+    let report_event = |event| match event {
+        ImportEvent::Rejected { lines: [first, last], error } => {
+            bar.suspend(|| match first == last {
+                true => eprintln!("{input_name}, line {first}: {error}"),
+                false => eprintln!("{input_name}, line {first} to line {last}: {error}"),
+            })
+        }
+        ImportEvent::Progress(summary) => {
+            bar.set_position((&input).stream_position().unwrap_or_default());
+            bar.set_message(describe_progress(&summary, &bar));
+            if bar.is_hidden() && bar.elapsed() >= next_log_time {
+                next_log_time = bar.elapsed() + LOG_PERIOD;
+                eprintln!("{}", bar.message());
+            }
+        }
+    };
+    let result =
+        runtime.block_on(accounts.import_rows(&input, &registrar_key, options, report_event));
+    bar.finish_and_clear();
+    let summary = result
+        .with_context(|| format!("the import of {input_name} stopped; it resumes if repeated"))?;
+    match arguments.json {
+        true => println!("{}", serde_json::to_string(&summary)?),
+        false => println!("{}", describe_summary(&summary)),
+    }
+    ensure!(
+        summary.rejected_count == 0,
+        "{} of the rows were not imported; keep their hashes",
+        summary.rejected_count
+    );
+    Ok(())
+}
+
+impl MigrationFiles {
+    /// Opens the files of an earlier import.
+    pub fn open(&self, client: &Client) -> Result<LegacyAccounts> {
+        LegacyAccounts::open(client, self.read_key()?, &self.table)
+            .with_context(|| self.table.display().to_string())
+    }
+
+    /// Creates the key only together with the table: a table is useless with any other key.
+    fn open_or_create(&self, client: &Client) -> Result<LegacyAccounts> {
+        if !self.table.try_exists()? {
+            if !self.migration_key.try_exists()? {
+                let text = MigrationKey::generate(&mut rand::rng()).expose_text();
+                create_file(&self.migration_key, Access::Private, &text)?;
+                eprintln!(
+                    "Created {}. Back it up with the table: no legacy password works without both.",
+                    self.migration_key.display()
+                );
+            }
+            create_file(&self.table, Access::Private, "")?;
+        }
+        LegacyAccounts::open_or_create(client, self.read_key()?, &self.table)
+            .with_context(|| self.table.display().to_string())
+    }
+
+    fn read_key(&self) -> Result<MigrationKey> {
+        parse_file(&self.migration_key, Access::Private, MigrationKey::parse)
+    }
+}
+
+fn describe_summary(summary: &ImportSummary) -> String {
+    format!(
+        "{} imported, {} imported before, {} moved, {} rejected",
+        HumanCount(summary.imported_count),
+        HumanCount(summary.existing_count),
+        HumanCount(summary.moved_count),
+        HumanCount(summary.rejected_count)
+    )
+}
+
+fn describe_progress(summary: &ImportSummary, bar: &ProgressBar) -> String {
+    let rate = summary.imported_count as f64 / bar.elapsed().as_secs_f64();
+    let estimate = bar.length().map(|_| format!(", {} s left", bar.eta().as_secs()));
+    format!("{}; {rate:.0} a second{}", describe_summary(summary), estimate.unwrap_or_default())
+}

@@ -1,0 +1,64 @@
+// Computes the digest of a legacy hash from a row of the import's table. The import has parsed and
+// bounded the parameters: see `crates/splitpass-import/src/hash`.
+
+import { createHash, pbkdf2 } from "node:crypto";
+import { promisify } from "node:util";
+
+import { SplitpassError } from "../error.js";
+
+export type HashParameters =
+  | { algorithm: "bcrypt"; cost: number; salt: string; is_prehashed?: boolean }
+  | {
+      algorithm: "argon2";
+      variant: "argon2d" | "argon2i" | "argon2id";
+      version: number;
+      memory_kib: number;
+      iterations: number;
+      parallelism: number;
+      salt: string;
+      length: number;
+    }
+  | {
+      algorithm: "pbkdf2";
+      function: string;
+      iterations: number;
+      salt: string;
+      length: number;
+    };
+
+const BCRYPT_DIGEST_LENGTH = 31;
+
+/** All three libraries run on the thread pool of Node.js. */
+export async function computeDigest(row: HashParameters, password: Buffer): Promise<Buffer> {
+  if (row.algorithm === "bcrypt") {
+    const bcrypt = await loadPeer<typeof import("bcrypt")>("bcrypt");
+    const input = row.is_prehashed ? createHash("sha256").update(password).digest("hex") : password;
+    const hash = await bcrypt.hash(input, `$2b$${String(row.cost).padStart(2, "0")}$${row.salt}`);
+    return Buffer.from(hash.slice(-BCRYPT_DIGEST_LENGTH));
+  }
+  const salt = Buffer.from(row.salt, "hex");
+  if (row.algorithm === "pbkdf2") {
+    return promisify(pbkdf2)(password, salt, row.iterations, row.length, row.function);
+  }
+  const argon2 = await loadPeer<typeof import("argon2")>("argon2");
+  return argon2.hash(password, {
+    raw: true,
+    type: argon2[row.variant],
+    version: row.version,
+    memoryCost: row.memory_kib,
+    timeCost: row.iterations,
+    parallelism: row.parallelism,
+    salt,
+    hashLength: row.length,
+  });
+}
+
+/** `name` is not a literal, so that a bundler does not require the package. */
+async function loadPeer<T>(name: string): Promise<T> {
+  try {
+    return (await import(/* @vite-ignore */ /* webpackIgnore: true */ name)) as T;
+  } catch (error) {
+    const message = `the table has ${name} hashes; run \`npm install ${name}\` (${String(error)})`;
+    throw new SplitpassError("unavailable", message);
+  }
+}

@@ -1,0 +1,209 @@
+// The provider's calls at an imported user's first login. `crates/splitpass-import` writes the
+// table and has the same calls; `docs/guide/import.md` specifies the table and the derivations.
+
+import { createHmac, randomBytes } from "node:crypto";
+
+import { checkText } from "../arguments.js";
+import { BaseClient } from "../client.js";
+import { SplitpassError } from "../error.js";
+import type { CommonOptions } from "../types.js";
+import { environment } from "./environment.js";
+import { computeDigest, type HashParameters } from "./legacy-hash.js";
+
+/** A `Database` of the package `better-sqlite3`, or a `DatabaseSync` of `node:sqlite`. */
+export interface SqliteConnection {
+  exec(sql: string): unknown;
+  prepare(sql: string): {
+    get(...values: Uint8Array[]): unknown;
+  };
+}
+
+export interface LegacyAccountsOptions extends CommonOptions {
+  /** The text of the key file that `splitpass import` created. */
+  migrationKey: string;
+  /** A writable connection to the table that `splitpass import` wrote. The caller closes it. */
+  table: SqliteConnection;
+  /**
+   * The fraction of unknown ids that `isPending` reports as pending. Lowering it only changes
+   * answers from `true` to `false`, as users who move do. Default: 0.5.
+   */
+  decoyFraction?: number;
+}
+
+export interface LegacyLogin {
+  /**
+   * The password of the legacy account. **Never store it**: with the table and the migration key, it
+   * is an offline test of the user's password. Give it to the page, and have it sent back.
+   */
+  deletionKey: string;
+}
+
+const FORMAT_VERSION = 1;
+const MAX_PASSWORD_BYTES = 64 << 10;
+/** No application has this audience, so none accepts the token of a legacy account. */
+const AUDIENCE = "splitpass/legacy";
+/** The generator of ristretto255. Nothing uses the session key of a legacy login. */
+const APPLICATION_KEY = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
+
+/** A client whose passwords are random keys. It runs no Argon2 and keeps no device key. */
+class LegacyClient extends BaseClient {
+  clusterId = "";
+
+  static create(options: CommonOptions): Promise<LegacyClient> {
+    const storage = { get: () => undefined, set: () => undefined };
+    return BaseClient.open(environment, { ...options, storage }, (runtime) => {
+      runtime.host.stretch = (bytes) => ({
+        result: Promise.resolve(bytes),
+        cancel() {},
+      });
+      const clusterId = runtime.core.getClusterId();
+      return Object.assign(new LegacyClient(runtime, storage), { clusterId });
+    });
+  }
+}
+
+/** The accounts that `splitpass import` made. Ids are exact, apart from white space around them. */
+export class LegacyAccounts {
+  readonly #client: LegacyClient;
+  readonly #key: Buffer;
+  readonly #table: SqliteConnection;
+  readonly #decoyFraction: number;
+
+  private constructor(client: LegacyClient, options: LegacyAccountsOptions) {
+    this.#client = client;
+    this.#key = parseMigrationKey(options.migrationKey);
+    this.#table = options.table;
+    this.#decoyFraction = options.decoyFraction ?? 0.5;
+    if (!(this.#decoyFraction >= 0 && this.#decoyFraction <= 1)) {
+      throw createInputError("decoyFraction must be a number from 0 to 1");
+    }
+  }
+
+  /** Checks that the table belongs to the key and the cluster. It contacts no operator. */
+  static async open(options: LegacyAccountsOptions): Promise<LegacyAccounts> {
+    const accounts = new LegacyAccounts(await LegacyClient.create(options), options);
+    accounts.#checkTable();
+    options.table.exec(
+      "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA busy_timeout = 5000",
+    );
+    return accounts;
+  }
+
+  /**
+   * Returns whether `id` was imported and has not moved. For an id that the table does not have, it
+   * returns a stable pseudorandom choice, so do not ask about a user with a Splitpass account.
+   */
+  // eslint-disable-next-line @typescript-eslint/require-await -- every failure is a rejection
+  async isPending(id: string): Promise<boolean> {
+    const rowKey = this.#deriveRowKey(id);
+    const isDecoy = this.#computeMac("decoy", rowKey).readUint16BE() / 65536 < this.#decoyFraction;
+    const query = `SELECT 1 AS isPending FROM pending WHERE key = ?
+      UNION ALL SELECT 0 FROM moved WHERE key = ?`;
+    const row = this.#readRow<{ isPending: number }>(query, rowKey, rowKey);
+    return row ? Boolean(row.isPending) : isDecoy;
+  }
+
+  /**
+   * Hashes the exact bytes of `password`, and logs in to the legacy account of `id`. It rejects as a
+   * login does, and a wrong password counts against the guess limit. An unknown or moved id costs
+   * the same work, and gives `invalid_credentials`.
+   */
+  async checkPassword(id: string, password: string | Uint8Array): Promise<LegacyLogin> {
+    const rowKey = this.#deriveRowKey(id);
+    const bytes = Buffer.from(
+      password instanceof Uint8Array ? password : checkText("password", password),
+    );
+    if (bytes.length > MAX_PASSWORD_BYTES) {
+      throw createInputError(`the password has more than ${MAX_PASSWORD_BYTES} bytes`);
+    }
+    type Row = { key: Uint8Array; parameters: string };
+    const query = "SELECT key, parameters FROM pending WHERE key >= ? ORDER BY key LIMIT 1";
+    const row = this.#readRow<Row>(query, rowKey) ?? this.#readRow<Row>(query, Buffer.alloc(1));
+    const digest =
+      row && (await computeDigest(JSON.parse(row.parameters) as HashParameters, bytes));
+    // No imported digest is empty.
+    const ownDigest = digest && rowKey.equals(row.key) ? digest : Buffer.alloc(0);
+    const deletionKey = this.#computeMac("password", rowKey, ownDigest).toString("hex");
+    const nonce = randomBytes(32).toString("hex");
+    await this.#client.login(this.#deriveUsername(rowKey), deletionKey, {
+      audience: AUDIENCE,
+      challenge: { audience: AUDIENCE, nonce, publicKey: APPLICATION_KEY },
+    });
+    return { deletionKey };
+  }
+
+  /**
+   * Ends the legacy password of `id` for good. Call it after the user's first verified login to the
+   * new account, and when the user is reset or removed. It can be repeated.
+   *
+   * It first records the move in the table and erases the salt, which needs no operator. With a
+   * `deletionKey`, it then deletes the legacy account from the cluster.
+   */
+  async deleteAccount(id: string, deletionKey?: string): Promise<void> {
+    const rowKey = this.#deriveRowKey(id);
+    const key = `x'${rowKey.toString("hex")}'`;
+    this.#table.exec("BEGIN IMMEDIATE");
+    try {
+      this.#table.exec(`INSERT OR IGNORE INTO moved VALUES (${key});
+        DELETE FROM pending WHERE key = ${key}; COMMIT`);
+    } catch (error) {
+      this.#table.exec("ROLLBACK");
+      throw error;
+    }
+    if (deletionKey === undefined) return;
+    try {
+      await this.#client.delete(this.#deriveUsername(rowKey), deletionKey);
+    } catch (error) {
+      // Another call has deleted the account.
+      const code = error instanceof SplitpassError && error.code;
+      if (code !== "invalid_credentials" && code !== "conflict") throw error;
+    }
+  }
+
+  #checkTable(): void {
+    let row;
+    try {
+      const query = "SELECT format_version AS version, fingerprint FROM migration";
+      row = this.#readRow<{ version: number; fingerprint: Uint8Array }>(query);
+    } catch (error) {
+      throw createInputError(`table must be a connection to an import's table: ${String(error)}`);
+    }
+    if (row?.version !== FORMAT_VERSION) {
+      throw createInputError(`the table's format_version is ${row?.version}; expected 1`);
+    }
+    const clusterId = Buffer.from(this.#client.clusterId, "hex");
+    if (!this.#computeMac("table", clusterId).equals(row.fingerprint)) {
+      throw createInputError("the table belongs to another migration key or cluster");
+    }
+  }
+
+  #readRow<T>(query: string, ...values: Uint8Array[]): T | undefined {
+    return this.#table.prepare(query).get(...values) as T | undefined;
+  }
+
+  /** `String.trim` has another definition of white space than Unicode and the import have. */
+  #deriveRowKey(id: string): Buffer {
+    const text = /\P{White_Space}(?:.*\P{White_Space})?/su.exec(checkText("id", id))?.[0] ?? "";
+    return this.#computeMac("row", Buffer.from(text)).subarray(0, 16);
+  }
+
+  #deriveUsername(rowKey: Buffer): string {
+    return this.#computeMac("username", rowKey).toString("hex");
+  }
+
+  #computeMac(name: string, ...parts: Buffer[]): Buffer {
+    const hmac = createHmac("sha512", this.#key).update(`splitpass/1/legacy-${name}\0`);
+    return hmac.update(Buffer.concat(parts)).digest().subarray(0, 32);
+  }
+}
+
+/** An error of `JSON.parse` would quote the key. */
+function parseMigrationKey(text: string): Buffer {
+  const hex = /"migration_key"\s*:\s*"([0-9a-f]{64})"/i.exec(checkText("migrationKey", text))?.[1];
+  if (!hex) throw createInputError("migrationKey must be the text of a migration key file");
+  return Buffer.from(hex, "hex");
+}
+
+function createInputError(message: string): SplitpassError {
+  return new SplitpassError("invalid_input", message);
+}

@@ -1,0 +1,113 @@
+// Legacy accounts in Node.js, on a table that `splitpass import` wrote.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+// The module `node:sqlite`, for the versions of Node.js that lack it.
+import { DatabaseSync } from "@photostructure/sqlite";
+import { LegacyAccounts } from "splitpass";
+
+import {
+  BINARY,
+  createTemporaryDirectory,
+  runCommand,
+  SDK_DIRECTORY,
+  TestCluster,
+  TIMEOUT_MS,
+} from "./support/processes.js";
+
+const VECTORS_PATH = join(SDK_DIRECTORY, "../crates/splitpass-import/tests/data/hashes.jsonl");
+const VECTORS = readFileSync(VECTORS_PATH, "utf8").trim().split("\n").map(JSON.parse);
+const INVALID_CREDENTIALS = { code: "invalid_credentials" };
+
+let cluster, options, legacy, importRows;
+
+before(async () => {
+  // The default Argon2 profile shows that both languages omit it.
+  cluster = await TestCluster.start("--argon2=default", "--sign-up=grant");
+  const directory = createTemporaryDirectory();
+  const [keyPath, tablePath] = ["migration.key", "table"].map((name) => join(directory, name));
+  const args = ["import", VECTORS_PATH, "--json", "--cluster", cluster.clusterPath];
+  args.push("--migration-key", keyPath, "--table", tablePath);
+  args.push("--registrar-key", join(cluster.directory, "registrar.key"));
+  importRows = () => JSON.parse(runCommand(BINARY, args));
+  importRows();
+  options = {
+    cluster: cluster.document,
+    timeoutMs: TIMEOUT_MS,
+    migrationKey: readFileSync(keyPath, "utf8"),
+    table: new DatabaseSync(tablePath),
+  };
+  legacy = await LegacyAccounts.open(options);
+});
+after(() => cluster.stop());
+
+test("the hashes of other implementations accept their password and no other", async () => {
+  for (const { id, password } of VECTORS) {
+    assert.equal(await legacy.isPending(id), true, id);
+    await assert.doesNotReject(legacy.checkPassword(id, password), id);
+    await assert.rejects(legacy.checkPassword(id, `!${password}`), INVALID_CREDENTIALS, id);
+  }
+});
+
+test("bcrypt reads exactly 72 bytes, and an id may be padded", async () => {
+  const { id, password } = VECTORS.find(({ id }) => id.endsWith("300 bytes"));
+  await legacy.checkPassword(`\u0085 ${id}\t`, Buffer.from(password).subarray(0, 72));
+  await assert.rejects(legacy.checkPassword(id, password.slice(0, 71)), INVALID_CREDENTIALS);
+});
+
+test("a user who has moved stays so, with or without the deletion key", async () => {
+  const [deleted, interrupted] = VECTORS;
+  const savedRows = options.table.prepare("SELECT key, parameters FROM pending").all();
+  const { deletionKey } = await legacy.checkPassword(deleted.id, deleted.password);
+  await legacy.deleteAccount(deleted.id, deletionKey);
+  await legacy.deleteAccount(deleted.id, deletionKey);
+  await legacy.deleteAccount(interrupted.id);
+  assert.equal(importRows().moved_count, 2);
+  for (const { id, password } of [deleted, interrupted]) {
+    assert.equal(await legacy.isPending(id), false);
+    await assert.rejects(legacy.checkPassword(id, password), INVALID_CREDENTIALS);
+  }
+
+  // With the salts of a backup, only the account that the cluster still has is usable.
+  const insert = options.table.prepare("INSERT OR IGNORE INTO pending VALUES (?, ?, 0, 0)");
+  for (const { key, parameters } of savedRows) insert.run(key, parameters);
+  await assert.rejects(legacy.checkPassword(deleted.id, deleted.password), INVALID_CREDENTIALS);
+  await legacy.checkPassword(interrupted.id, interrupted.password);
+});
+
+test("an unknown id has a stable report, and is throttled as a known one is", async () => {
+  const listReports = async () => {
+    const accounts = await LegacyAccounts.open(options);
+    return Promise.all(Array.from({ length: 2000 }, (_, index) => accounts.isPending(`${index}`)));
+  };
+  const reports = await listReports();
+  assert.deepEqual(await listReports(), reports);
+  assert.ok(Math.abs(reports.filter(Boolean).length - 1000) < 150);
+
+  const codes = [];
+  while (codes.at(-1) !== "throttled" && codes.length <= 20) {
+    codes.push(await legacy.checkPassword("nobody", VECTORS[0].password).catch(({ code }) => code));
+  }
+  assert.deepEqual([...new Set(codes)], ["invalid_credentials", "throttled"]);
+});
+
+test("wrong files and arguments are invalid input", async () => {
+  const otherKey = options.migrationKey.replace(/[0-9a-f]{64}/, "0".repeat(64));
+  for (const [change, message] of [
+    [{ migrationKey: otherKey }, /another migration key or cluster/],
+    [{ migrationKey: cluster.readFile("registrar.key") }, /migrationKey/],
+    [{ table: "legacy.table" }, /table must be a connection/],
+    [{ table: new DatabaseSync(":memory:") }, /table must be a connection/],
+    [{ decoyFraction: 50 }, /decoyFraction/],
+  ]) {
+    const expected = { code: "invalid_input", message };
+    await assert.rejects(LegacyAccounts.open({ ...options, ...change }), expected);
+  }
+  await assert.rejects(legacy.isPending(7), { code: "invalid_input" });
+  await assert.rejects(legacy.checkPassword("a", "x".repeat(65537)), {
+    code: "invalid_input",
+  });
+});
