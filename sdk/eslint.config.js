@@ -6,7 +6,7 @@ import typescript from "typescript-eslint";
 export default typescript.config(
   { ignores: ["sdk/src/generated"] },
   javascript.configs.recommended,
-  { files: ["crates/**"], languageOptions: { globals: globals.browser } },
+  { files: ["crates/**", "examples/**"], languageOptions: { globals: globals.browser } },
   { files: ["sdk/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
   {
     files: ["**/*.ts"],

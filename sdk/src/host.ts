@@ -25,6 +25,29 @@ export type Transport = (
   signal: AbortSignal,
 ) => Promise<Uint8Array>;
 
+/** The network access of a browser or of Node.js. Nothing that it returns is trusted. */
+export interface Carriers {
+  /** Posts `body`, and returns the body of the response, whatever its status. */
+  post(
+    url: string,
+    body: Uint8Array<ArrayBuffer>,
+    signal: AbortSignal,
+  ): Promise<AsyncIterable<Uint8Array>>;
+  preconnect?(url: string): void;
+  openSocket?(): DatagramSocket;
+}
+
+/** One operation's access to UDP. */
+export interface DatagramSocket {
+  /** `address` is `HOST:PORT`. An error is a loss. */
+  send(address: string, datagram: Uint8Array): void;
+  /** Removes the oldest received datagram from the queue. */
+  takeDatagram(): Uint8Array | undefined;
+  /** Resolves when the next datagram is queued or the socket is closed. */
+  waitForDatagram(): Promise<void>;
+  close(): void;
+}
+
 /** A transport's failure before any byte of the request was sent. */
 export class ConnectError extends Error {}
 
@@ -40,6 +63,7 @@ const MAX_DELAY_MS = 2 ** 31 - 1;
 export class Host {
   constructor(
     private readonly transport: Transport,
+    private readonly carriers: Carriers,
     private readonly workers: WorkerPool,
     private readonly onReply?: (reply: OperatorReply) => void,
   ) {}
@@ -81,6 +105,31 @@ export class Host {
         throw Object.assign(new Error(message), { isNotSent: error instanceof ConnectError });
       }
     });
+  }
+
+  /** Rejects with a string. */
+  post(url: string, body: Uint8Array<ArrayBuffer>, maxReplyBytes: number): Task<Uint8Array> {
+    return startTask(async (signal) => {
+      try {
+        return await readReply(await this.carriers.post(url, body, signal), maxReplyBytes);
+      } catch (error) {
+        // eslint-disable-next-line @typescript-eslint/only-throw-error
+        throw `${url}: ${error instanceof Error ? error.message : "failed"}`;
+      }
+    });
+  }
+
+  preconnect(url: string): void {
+    this.carriers.preconnect?.(url);
+  }
+
+  openSocket(): DatagramSocket | undefined {
+    return this.carriers.openSocket?.();
+  }
+
+  reportReply(operator: number, durationMs: number, error?: string): void {
+    // The listener may throw or call the client, so it must not run inside the core.
+    queueMicrotask(() => this.onReply?.({ operator, durationMs, error }));
   }
 
   passwordCheck: PasswordCheck | undefined;

@@ -1,10 +1,10 @@
 // Loads the WebAssembly module once, and creates cores on it.
 
-import { checkInteger } from "./arguments.js";
+import { checkInteger, checkOptionalText } from "./arguments.js";
 import { SplitpassError } from "./error.js";
 import { createFetchTransport } from "./fetch-transport.js";
 import instantiate, { Core } from "./generated/splitpass.js";
-import { Host, type Transport } from "./host.js";
+import { type Carriers, Host, type Transport } from "./host.js";
 import type { ClientOptions, DeviceStorage } from "./types.js";
 import { type Setup, type StretchWorker, WorkerPool } from "./worker-pool.js";
 
@@ -15,6 +15,7 @@ export interface Environment {
   startWorker(setup: Setup): StretchWorker;
   maxWorkerCount: number;
   transport: Transport;
+  carriers: Carriers;
   createStorage(): DeviceStorage;
 }
 
@@ -47,7 +48,7 @@ export async function createRuntime(
       throw error;
     },
   ));
-  const host = new Host(transport, workers, options.onReply);
+  const host = new Host(transport, environment.carriers, workers, options.onReply);
   host.passwordCheck = passwordPolicy?.check;
   const core = new Core(
     host,
@@ -57,8 +58,38 @@ export async function createRuntime(
     checkInteger("passwordPolicy.minimumLength", passwordPolicy?.minimumLength, 1, 1024),
     passwordPolicy?.rejectCommon,
     passwordPolicy?.migration === true,
+    ...selectRoutes(environment.carriers, options),
   );
   return { core, host, workers };
+}
+
+/** Returns the relay's absolute URL and the only carrier to use. */
+function selectRoutes(carriers: Carriers, options: ClientOptions): [string?, string?] {
+  const { relay = options.developmentRelay } = options;
+  const isDevelopment = relay !== undefined && relay === options.developmentRelay;
+  const { transport = isDevelopment ? "relay" : undefined } = options;
+  if (transport === "relay" && relay === undefined) {
+    throw new SplitpassError("invalid_input", 'transport "relay" needs the relay option');
+  }
+  if (transport === "datagram" && !carriers.openSocket) {
+    throw new SplitpassError("invalid_input", 'transport "datagram" works only in Node.js');
+  }
+  return [
+    relay === undefined ? undefined : resolveRelayUrl(relay),
+    checkOptionalText("transport", transport),
+  ];
+}
+
+function resolveRelayUrl(relay: string | URL): string {
+  const base = typeof location === "undefined" ? undefined : location.href;
+  try {
+    const { origin, pathname, protocol } = new URL(relay, base);
+    if (/^https?:$/.test(protocol)) return origin + pathname.replace(/\/$/, "");
+  } catch {
+    // `URL.canParse` is missing before Safari 17.
+  }
+  const message = `relay must be an HTTP or HTTPS URL, not "${String(relay)}"`;
+  throw new SplitpassError("invalid_input", message);
 }
 
 async function loadModule(environment: Environment, { wasm }: ClientOptions): Promise<WorkerPool> {

@@ -12,6 +12,13 @@ export interface CommonOptions {
   /** Replaces the package's own `splitpass/splitpass.wasm`. The first `create` call decides. */
   wasm?: WasmSource;
   /**
+   * The URL of a `splitpass relay`, which a page may give relative to itself. It is tried first, and
+   * then the operators are contacted directly. It is trusted for nothing.
+   */
+  relay?: string | URL;
+  /** The only carrier to use, for diagnosis. `"datagram"` needs Node.js. Default: all. */
+  transport?: "datagram" | "relay" | "https";
+  /**
    * The loopback URL that `splitpass dev` prints for browsers, which do not trust a development
    * cluster's certificates. Node.js does not need it.
    */

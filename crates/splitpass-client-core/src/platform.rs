@@ -79,6 +79,15 @@ pub trait Platform: ThreadSafe + 'static {
         unimplemented!("the platform has no carriers")
     }
 
+    /// Returns whether the operation that is being polled may send its write. If not, it waits
+    /// forever. A driver that offers cancellation decides here between that and the write.
+    fn admit_write(&self) -> bool {
+        true
+    }
+
+    /// Reports an operator's sealed reply, or with `error` a failed request, after `duration`.
+    fn report_reply(&self, _operator: OperatorIndex, _duration: Duration, _error: Option<&str>) {}
+
     /// Returns the storage for backups of new recovery codes, if the platform has one.
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {
         None

@@ -201,6 +201,9 @@ impl Write<'_> {
         authorization: Certified<Authorization>,
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
+        if !operation.get_platform().admit_write() {
+            return std::future::pending().await;
+        }
         if let Some(device) = device.as_deref_mut() {
             device.pending_device_key.clone_from(&self.device_key);
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::select;
 use js_sys::Array;
 use splitpass_client_core::{
-    Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng, RecoveryCode,
-    RegisterOptions, SessionRequest, Username, WriteOptions, WriteReceipt,
+    Carrier, Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng,
+    RecoveryCode, RegisterOptions, SessionRequest, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::OperatorIndex;
@@ -33,6 +33,7 @@ pub struct Core {
 impl Core {
     /// Verifies `cluster_json`. An absent option takes the default of [`ClientConfig`].
     #[wasm_bindgen(constructor)]
+    #[expect(clippy::too_many_arguments, reason = "only the package's `createRuntime` calls it")]
     pub fn new(
         host: Host,
         cluster_json: &str,
@@ -41,10 +42,13 @@ impl Core {
         minimum_length: Option<usize>,
         reject_common: Option<bool>,
         is_migration: bool,
+        relay: Option<String>,
+        transport: Option<String>,
     ) -> Result<Self, Error> {
         let cluster = Cluster::from_json(cluster_json)
             .map_err(|error| Error::from_argument("cluster", error))?;
-        let mut config = ClientConfig::default();
+        let transport = transport.as_deref().map(parse_carrier).transpose()?;
+        let mut config = ClientConfig { relay, transport, ..ClientConfig::default() };
         config.timeout = timeout_ms.map_or(config.timeout, |ms| Duration::from_millis(ms.into()));
         if let Some(operators) = operators {
             config.operators = (operators.into_iter().map(OperatorIndex::try_from))
@@ -258,6 +262,15 @@ impl Core {
                 client.delete(&username, &password, WriteOptions { device: Some(device) }).await?,
             ))
         })
+    }
+}
+
+fn parse_carrier(name: &str) -> Result<Carrier, Error> {
+    match name {
+        "datagram" => Ok(Carrier::Datagram),
+        "relay" => Ok(Carrier::Relay),
+        "https" => Ok(Carrier::Https),
+        _ => Err(Error::from_input(r#"transport must be "datagram", "relay" or "https""#)),
     }
 }
 

@@ -7,6 +7,7 @@
 #![expect(clippy::arc_with_non_send_sync, reason = "the client's interface takes an `Arc`")]
 
 mod application;
+mod carriers;
 mod client;
 mod operation;
 mod platform;

@@ -21,10 +21,6 @@ use crate::values::{Error, build_object};
 /// was dropped halfway would count against the guess limit.
 const CANCELLATION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-/// The byte after the format version in an encoded `Request::Write`. Decoding the request instead
-/// would add its decoder to the package.
-const WRITE_REQUEST_TAG: u8 = 5;
-
 /// A registration, login, change, reset or deletion that has started.
 #[wasm_bindgen]
 pub struct Operation {
@@ -86,11 +82,8 @@ impl Operation {
 }
 
 impl Cancellation {
-    /// Returns whether the operation may send the encoded `request`.
-    pub fn admit_request(&self, request: &[u8]) -> bool {
-        if request.get(1) != Some(&WRITE_REQUEST_TAG) {
-            return true;
-        }
+    /// Returns whether the operation may send its write, after which it cannot be cancelled.
+    pub fn admit_write(&self) -> bool {
         self.has_sent_write.set(self.sender.borrow().is_some());
         self.has_sent_write.get()
     }

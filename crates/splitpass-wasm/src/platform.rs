@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use js_sys::{Promise, Uint8Array};
 use splitpass_client_core::{
-    Channel, ChannelError, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture, Storage,
-    StorageError, Username,
+    Carriers, Channel, ChannelError, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture,
+    Storage, StorageError, Username,
 };
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
@@ -17,6 +17,7 @@ use splitpass_protocol::{OperatorIndex, Timestamp};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::{JsFuture, spawn_local};
 
+use crate::carriers::WebCarriers;
 use crate::operation::Cancellation;
 use crate::values::{build_object, read_secret};
 
@@ -30,6 +31,8 @@ extern "C" {
     fn sleep(this: &Host, duration_ms: f64) -> Task;
     #[wasm_bindgen(method, js_name = postRequest)]
     fn post_request(this: &Host, target: &JsValue, body: Uint8Array) -> Task;
+    #[wasm_bindgen(method, js_name = reportReply)]
+    fn report_reply(this: &Host, operator: u8, duration_ms: f64, error: Option<&str>);
     #[wasm_bindgen(method)]
     fn stretch(this: &Host, bytes: Uint8Array, memory_kib: u32, passes: u32, lanes: u32) -> Task;
     #[wasm_bindgen(method, js_name = loadItem)]
@@ -41,7 +44,7 @@ extern "C" {
     #[wasm_bindgen(method, js_name = checkPassword)]
     fn check(this: &Host, password: &str, username: &str) -> Promise;
 
-    type Task;
+    pub type Task;
     #[wasm_bindgen(method, getter)]
     fn result(this: &Task) -> Promise;
     #[wasm_bindgen(method)]
@@ -54,7 +57,7 @@ extern "C" {
     fn is_not_sent(this: &TransportError) -> bool;
 
     #[wasm_bindgen(js_name = String)]
-    fn describe_exception(error: &JsValue) -> String;
+    pub fn describe_exception(error: &JsValue) -> String;
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn get_monotonic_ms() -> f64;
     #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
@@ -147,6 +150,18 @@ impl Platform for WebPlatform {
         Box::new(WebChannel { platform: self.clone(), target })
     }
 
+    fn open_carriers(&self) -> Box<dyn Carriers> {
+        Box::new(WebCarriers::new(&self.host))
+    }
+
+    fn admit_write(&self) -> bool {
+        self.current_operation.borrow().as_ref().is_none_or(|operation| operation.admit_write())
+    }
+
+    fn report_reply(&self, operator: OperatorIndex, duration: Duration, error: Option<&str>) {
+        self.host.report_reply(operator.into(), duration.as_secs_f64() * 1e3, error);
+    }
+
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {
         Some(Arc::new(self.host.clone()))
     }
@@ -184,10 +199,6 @@ impl Storage for Host {
 
 impl Channel for WebChannel {
     fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
-        let operation = self.platform.current_operation.borrow().clone();
-        if operation.is_some_and(|operation| !operation.admit_request(&request)) {
-            return Box::pin(std::future::pending());
-        }
         let task = run_task(self.platform.host.post_request(&self.target, request[..].into()));
         Box::pin(async {
             match task.await.map_err(JsValue::unchecked_into::<TransportError>) {
@@ -215,7 +226,7 @@ fn wait_for_storage<T: 'static>(
     })
 }
 
-fn run_task(task: Task) -> impl Future<Output = Result<JsValue, JsValue>> {
+pub fn run_task(task: Task) -> impl Future<Output = Result<JsValue, JsValue>> {
     let (result, guard) = (JsFuture::from(task.result()), CancelOnDrop(task));
     async move {
         let _guard = guard;

@@ -2,6 +2,7 @@ import { BaseClient } from "../client.js";
 import { createFetchTransport } from "../fetch-transport.js";
 import type { Environment } from "../runtime.js";
 import type { ClientOptions } from "../types.js";
+import { carriers } from "./carriers.js";
 import { createBrowserStorage } from "./storage.js";
 
 export * from "../error.js";
@@ -40,6 +41,7 @@ const environment: Environment = {
 
   transport: createFetchTransport(({ address, path }) => new URL(`https://${address}${path}`)),
 
+  carriers,
   createStorage: createBrowserStorage,
 };
 

@@ -4,6 +4,7 @@ import { availableParallelism } from "node:os";
 import { Worker } from "node:worker_threads";
 
 import type { Environment } from "../runtime.js";
+import { carriers } from "./carriers.js";
 import { createFileStorage } from "./file-storage.js";
 import { postOverPinnedTls } from "./transport.js";
 
@@ -34,5 +35,6 @@ export const environment: Environment = {
 
   maxWorkerCount: Math.min(availableParallelism(), 8),
   transport: postOverPinnedTls,
+  carriers,
   createStorage: createFileStorage,
 };

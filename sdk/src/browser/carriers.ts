@@ -1,0 +1,33 @@
+import type { Carriers } from "../host.js";
+
+export const carriers: Carriers = {
+  async post(url, body, signal) {
+    // Without a Content-Type header there is no CORS preflight request.
+    const response = await fetch(url, {
+      method: "POST",
+      body,
+      signal,
+      credentials: "omit",
+      redirect: "error",
+      referrerPolicy: "origin",
+    });
+    return iterateChunks(response);
+  },
+
+  preconnect(url) {
+    if (typeof document === "undefined") return;
+    // `crossOrigin` selects the connection pool of requests without credentials.
+    const attributes = { rel: "preconnect", href: url, crossOrigin: "anonymous" };
+    document.head.appendChild(Object.assign(document.createElement("link"), attributes)).remove();
+  },
+};
+
+/** Safari's `ReadableStream` is not async iterable. */
+async function* iterateChunks({ body }: Response): AsyncGenerator<Uint8Array> {
+  const reader = body?.getReader();
+  try {
+    for (let chunk; (chunk = await reader?.read()) && !chunk.done;) yield chunk.value;
+  } finally {
+    await reader?.cancel();
+  }
+}
