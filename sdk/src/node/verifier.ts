@@ -49,6 +49,8 @@ export interface Claims {
   jti: string;
   nonce: string;
   acc: string;
+  /** The version of the account that set the password. */
+  gen: number;
 }
 
 export interface VerifiedSession {
