@@ -22,6 +22,9 @@ pub struct SealingKey {
     seed: Zeroizing<[u8; 32]>,
     pub(crate) private_key: <X25519HkdfSha256 as Kem>::PrivateKey,
     public_key: PublicSealingKey,
+    /// Computed when a SIMD back end first gets a batch that is too small for its lanes.
+    #[cfg(all(feature = "aws-lc", target_arch = "x86_64"))]
+    pub(crate) library_key: std::sync::Arc<std::sync::OnceLock<crate::x25519::LibraryKey>>,
 }
 
 redact_debug!(SealingKey);
@@ -76,7 +79,13 @@ impl SealingKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let (private_key, public_key) = X25519HkdfSha256::derive_keypair(seed);
         let public_key = PublicSealingKey(public_key.to_bytes().into());
-        Self { seed: Zeroizing::new(*seed), private_key, public_key }
+        Self {
+            seed: Zeroizing::new(*seed),
+            private_key,
+            public_key,
+            #[cfg(all(feature = "aws-lc", target_arch = "x86_64"))]
+            library_key: Default::default(),
+        }
     }
 
     /// Returns the seed from which [`Self::from_seed`] recreates the key.

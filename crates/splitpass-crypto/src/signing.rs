@@ -21,13 +21,13 @@ pub struct SigningKey {
     key_pair: OnceLock<aws_lc_rs::signature::Ed25519KeyPair>,
 }
 
-/// A validated Ed25519 public key. Parse a long-lived key once and keep it: on the SIMD back end its
+/// A validated Ed25519 public key. Parse a long-lived key once and keep it: on a SIMD back end its
 /// first [`verify_batch`] builds an 80 KiB table, which later calls and clones reuse.
 #[derive(Clone)]
 pub struct VerifyingKey {
     dalek_key: ed25519_dalek::VerifyingKey,
     #[cfg(target_arch = "x86_64")]
-    pub(crate) table: Arc<OnceLock<Box<backend::FixedBaseTable>>>,
+    pub(crate) tables: Arc<backend::KeyTables>,
 }
 
 /// One message for [`sign_batch`].
@@ -132,7 +132,7 @@ impl VerifyingKey {
             .map(|dalek_key| Self {
                 dalek_key,
                 #[cfg(target_arch = "x86_64")]
-                table: Arc::default(),
+                tables: Arc::default(),
             })
             .ok_or(CryptoError::InvalidPublicSigningKey)
     }

@@ -1,6 +1,7 @@
 //! Times Splitpass's login cryptography against `opaque-ke`, side by side on one thread.
 //!
 //! Every timed login is complete and verified. Argon2id, the network and the disk are excluded.
+//! An operator's login includes the HPKE decapsulation of its sealed channel; `opaque-ke`'s includes no TLS.
 
 pub mod node;
 mod peer;
@@ -78,6 +79,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let Measurement { case, implementation, median_us, .. } = row;
         println!("{case:<42}{implementation:<14}{median_us:>10.1}{range:>18}{speedup:>9}");
     }
+    println!(
+        "An operator login includes one HPKE X25519 decapsulation. opaque-ke's includes no TLS."
+    );
     Ok(())
 }
 

@@ -13,9 +13,10 @@ use crate::{PASSWORD, add_elapsed};
 
 const CLUSTER_ID: [u8; 32] = [1; 32];
 const ACCOUNT_ID: [u8; 32] = [2; 32];
-// These have about the lengths of the protocol's contexts, a token's signing input and a vote.
+// These have about the lengths of the protocol's contexts, a channel's `info`, a token's signing input and a vote.
 const OPRF_CONTEXT: [u8; 160] = [3; 160];
 const OPAQUE_CONTEXT: [u8; 200] = [4; 200];
+const CHANNEL_INFO: [u8; 64] = [7; 64];
 const STATEMENT: [u8; 500] = [5; 500];
 const VOTE: [u8; 200] = [6; 200];
 
@@ -23,7 +24,8 @@ struct Operator {
     exchange_key: Arc<ExchangeKey>,
     signing_key: Arc<SigningKey>,
     verifying_key: VerifyingKey,
-    sealing_key: SealingKey,
+    /// Serves as the transport key too.
+    sealing_key: Arc<SealingKey>,
     /// Serves as both the enumeration key and the key of the stored share.
     symmetric_key: SymmetricKey,
     stored_share: Vec<u8>,
@@ -49,7 +51,7 @@ impl Cluster {
                 exchange_key: Arc::new(ExchangeKey::generate(&mut rng)),
                 verifying_key: VerifyingKey::parse(&signing_key.get_public_key())?,
                 signing_key: Arc::new(signing_key),
-                sealing_key: SealingKey::generate(&mut rng),
+                sealing_key: Arc::new(SealingKey::generate(&mut rng)),
                 stored_share: symmetric_key.encrypt(&ACCOUNT_ID, &*share.to_bytes(), &mut rng),
                 symmetric_key,
             });
@@ -81,6 +83,10 @@ impl Cluster {
                 Ok(ClientLogin::start(PASSWORD, &CLUSTER_ID, &keys, rng)?)
             })
         })?;
+        // `opaque-ke`'s clients open no channel, so only the operators' halves are timed.
+        for operator in operators.iter() {
+            operator.open_channels(batch_size, rng, server)?;
+        }
         let outputs = add_elapsed(server, || {
             collect_results(OPERATOR_COUNT, |offset| operators[offset].start(&logins, record, rng))
         })?;
@@ -146,6 +152,33 @@ impl Cluster {
 }
 
 impl Operator {
+    /// Runs the key exchange of one sealed channel per login, and adds the time of the decapsulations.
+    fn open_channels(
+        &self,
+        batch_size: usize,
+        rng: &mut ChaCha20Rng,
+        server: &mut Duration,
+    ) -> Result<()> {
+        let recipients =
+            vec![(self.sealing_key.get_public_key(), CHANNEL_INFO.to_vec()); batch_size];
+        let (encapsulated_keys, expected_keys): (Vec<_>, Vec<_>) =
+            encapsulate_batch(&recipients, rng)
+                .into_iter()
+                .flatten()
+                .map(|(key, keys)| (key, Some(keys)))
+                .unzip();
+        let keys = add_elapsed(server, || {
+            let jobs = encapsulated_keys.iter().map(|&encapsulated_key| DecapsulationJob {
+                key: Arc::clone(&self.sealing_key),
+                info: CHANNEL_INFO.to_vec(),
+                encapsulated_key,
+            });
+            Ok(decapsulate_batch(&jobs.collect::<Vec<_>>()))
+        })?;
+        ensure!(keys.len() == batch_size && keys == expected_keys, "the channel keys differ");
+        Ok(())
+    }
+
     fn start(
         &self,
         logins: &[ClientLogin],

@@ -1,4 +1,4 @@
-//! Checks that the timing, branches and addresses of the fastest back end do not depend on secrets.
+//! Checks that the timing, branches and addresses of the active back end do not depend on secrets.
 //!
 //! Each check also runs workloads that leak on purpose, and fails if it does not detect them.
 
@@ -42,7 +42,7 @@ struct Finding {
 
 fn main() -> Result<()> {
     let workloads = Workload::value_variants().iter().copied();
-    Backend::get_fastest().run_with(|| match Command::parse() {
+    match Command::parse() {
         Command::Timing { sample_count } => {
             // A read from the first-level cache takes the same time at every address.
             let workloads = workloads.filter(|workload| *workload != Workload::AddressControl);
@@ -57,7 +57,7 @@ fn main() -> Result<()> {
         }),
         #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
         Command::Tracee { workload, secret_index } => trace::run_tracee(workload, secret_index),
-    })
+    }
 }
 
 fn report(findings: impl Iterator<Item = Result<(Workload, Finding)>>) -> Result<()> {

@@ -24,6 +24,8 @@ pub(crate) enum Workload {
     Sign,
     Deal,
     OpenShare,
+    /// The key exchanges of a full batch of sealed channels.
+    Decapsulate,
     ClientLogin,
     /// `EvaluateOne`, and a loop over the set bits of the secret that adds a few percent to its duration.
     BranchControl,
@@ -64,6 +66,14 @@ impl Workload {
                     (array::from_fn(|_| build_share(secret)), [key.get_public_key(); _]);
                 let sealed_shares = seal_shares(&shares, &recipients, &[[]; _], &mut create_rng());
                 wrap_operation(move || key.open_share(&[], &sealed_shares?[0]))
+            }
+            Self::Decapsulate => {
+                let key = Arc::new(SealingKey::from_seed(&secret));
+                let encapsulated_key = EncapsulatedKey(SEALING_KEY.0);
+                let jobs = vec![DecapsulationJob { key, info: vec![5; 64], encapsulated_key }; 8];
+                wrap_operation(move || {
+                    decapsulate_batch(&jobs).remove(0).ok_or(CryptoError::DecryptionFailed)
+                })
             }
             Self::ClientLogin => prepare_client_login(secret).expect("the inputs are valid"),
             Self::BranchControl => {

@@ -20,6 +20,16 @@ pub fn requires_ifma(_: TokenStream, test: TokenStream) -> TokenStream {
     skip_unless(is_supported, "the processor does not support AVX-512 IFMA", test)
 }
 
+/// Skips the test unless the processor supports AVX2 and FMA.
+#[proc_macro_attribute]
+pub fn requires_avx2(_: TokenStream, test: TokenStream) -> TokenStream {
+    #[cfg(target_arch = "x86_64")]
+    let is_supported = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
+    #[cfg(not(target_arch = "x86_64"))]
+    let is_supported = false;
+    skip_unless(is_supported, "the processor does not support AVX2 and FMA", test)
+}
+
 /// Skips the test unless the directory of the RFC vectors is configured or the default one exists.
 #[proc_macro_attribute]
 pub fn requires_vectors(_: TokenStream, test: TokenStream) -> TokenStream {

@@ -1,4 +1,4 @@
-//! Compares the fastest back end with the portable one, on inputs that favor edge cases.
+//! Compares every supported SIMD back end with the portable one, on inputs that favor edge cases.
 
 use std::array;
 use std::fmt::Debug;
@@ -22,7 +22,7 @@ use crate::{
 /// Exceeds three vectors of eight lanes, the longest interleaving.
 const MAX_ITEM_COUNT: usize = 28;
 
-/// Runs the batch that `data` describes on both back ends.
+/// Runs the batch that `data` describes on every supported back end.
 ///
 /// # Panics
 ///
@@ -45,7 +45,10 @@ pub fn compare_backends(data: &[u8]) {
 
 #[track_caller]
 fn assert_backends_agree<T: PartialEq + Debug>(compute: impl Fn() -> T) {
-    assert_eq!(Backend::get_fastest().run_with(&compute), Backend::PORTABLE.run_with(&compute));
+    let expected = Backend::PORTABLE.run_with(&compute);
+    for backend in Backend::list_supported().into_iter().filter(|it| *it != Backend::PORTABLE) {
+        assert_eq!(backend.run_with(&compute), expected, "back end {}", backend.get_name());
+    }
 }
 
 fn compare_sums(input: &mut Unstructured<'_>) -> Result<()> {
@@ -268,12 +271,12 @@ mod tests {
     use proptest::prelude::*;
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng as _;
-    use splitpass_prerequisites::requires_ifma;
+    use splitpass_prerequisites::requires_avx2;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(1500))]
 
-        #[requires_ifma]
+        #[requires_avx2]
         #[test]
         fn backends_agree_on_random_batches(seed: u64) {
             let mut data = [0; 8192];
@@ -283,7 +286,7 @@ mod tests {
     }
 
     /// Random batches rarely contain any one of these, such as p - 1, which decodes to `y = 0`.
-    #[requires_ifma]
+    #[requires_avx2]
     #[test]
     fn backends_agree_on_every_encoding_near_a_multiple_of_p() {
         let mut batch = super::GroupBatch::default();
@@ -298,7 +301,7 @@ mod tests {
         super::assert_backends_agree(|| batch.compute().to_vec());
     }
 
-    #[requires_ifma]
+    #[requires_avx2]
     #[test]
     fn backends_agree_on_constant_and_truncated_inputs() {
         for byte in 0..=u8::MAX {

@@ -1,5 +1,7 @@
 //! Batched group, signature and hash operations. The protocol code is written once on top of them.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod batch;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod differential;
@@ -11,8 +13,6 @@ use std::cell::Cell;
 use std::sync::LazyLock;
 
 pub(crate) use batch::{Base, EncapsulationJob, GroupBatch, Hash, Messages, OpenJob, SealJob};
-#[cfg(target_arch = "x86_64")]
-pub(crate) use ifma::FixedBaseTable;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -21,10 +21,16 @@ use crate::{
     X25519Job, X25519Output,
 };
 
+const IFMA_NAME: &str = "avx512-ifma";
+
 static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
-    let is_forced = std::env::var_os("SPLITPASS_FORCE_PORTABLE")
-        .is_some_and(|value| !value.is_empty() && value != "0");
-    if is_forced { Backend::PORTABLE } else { Backend::get_fastest() }
+    let is_set =
+        |name| std::env::var_os(name).is_some_and(|value| !value.is_empty() && value != "0");
+    let mut backends = Backend::list_supported();
+    if is_set("SPLITPASS_DISABLE_IFMA") {
+        backends.retain(|backend| backend.get_name() != IFMA_NAME);
+    }
+    backends.pop().filter(|_| !is_set("SPLITPASS_FORCE_PORTABLE")).unwrap_or(Backend::PORTABLE)
 });
 
 thread_local! {
@@ -39,7 +45,17 @@ pub struct Backend(Kind);
 enum Kind {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Ifma(ifma::Ifma),
+    Avx2(avx2::Simd),
+    #[cfg(target_arch = "x86_64")]
+    Ifma(ifma::Simd),
+}
+
+/// A verifying key's fixed-base table for each SIMD back end, built on first use.
+#[cfg(target_arch = "x86_64")]
+#[derive(Default)]
+pub(crate) struct KeyTables {
+    avx2: std::sync::OnceLock<Box<avx2::FixedBaseTable>>,
+    ifma: std::sync::OnceLock<Box<ifma::FixedBaseTable>>,
 }
 
 /// Calls the function of that name in the given back end.
@@ -47,6 +63,8 @@ macro_rules! dispatch {
     ($backend:expr, $function:ident($($argument:expr),+)) => {
         match $backend.0 {
             Kind::Portable => portable::$function($($argument),+),
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2(avx2) => avx2.$function($($argument),+),
             #[cfg(target_arch = "x86_64")]
             Kind::Ifma(ifma) => ifma.$function($($argument),+),
         }
@@ -59,33 +77,37 @@ impl Backend {
 
     /// Returns the back ends that this processor supports, the fastest last.
     pub fn list_supported() -> Vec<Self> {
-        let mut backends = vec![Self::PORTABLE, Self::get_fastest()];
-        backends.dedup();
-        backends
+        let kinds = [
+            Some(Kind::Portable),
+            #[cfg(target_arch = "x86_64")]
+            avx2::Simd::detect().map(Kind::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            ifma::Simd::detect().map(Kind::Ifma),
+        ];
+        kinds.into_iter().flatten().map(Self).collect()
     }
 
     /// Returns the fastest back end that this processor supports.
     pub fn get_fastest() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = ifma::Ifma::detect() {
-            return Self(Kind::Ifma(ifma));
-        }
-        Self::PORTABLE
+        Self::list_supported().pop().unwrap_or(Self::PORTABLE)
     }
 
     /// Returns the back end that the calling thread uses.
     ///
-    /// The environment variable `SPLITPASS_FORCE_PORTABLE=1` makes [`Self::PORTABLE`] the default.
+    /// The environment variable `SPLITPASS_FORCE_PORTABLE=1` makes [`Self::PORTABLE`] the default,
+    /// and `SPLITPASS_DISABLE_IFMA=1` the back end of a processor without IFMA.
     pub fn get_active() -> Self {
         OVERRIDE.get().unwrap_or_else(|| *DEFAULT)
     }
 
-    /// Returns `"portable"` or `"avx512-ifma"`.
+    /// Returns `"portable"`, `"avx2"` or `"avx512-ifma"`.
     pub fn get_name(self) -> &'static str {
         match self.0 {
             Kind::Portable => "portable",
             #[cfg(target_arch = "x86_64")]
-            Kind::Ifma(_) => "avx512-ifma",
+            Kind::Avx2(_) => "avx2",
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(_) => IFMA_NAME,
         }
     }
 

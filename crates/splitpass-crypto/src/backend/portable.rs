@@ -1,9 +1,9 @@
-//! The portable back end: library calls only. It is also the oracle for the SIMD back end.
+//! The portable back end: library calls only. It is also the oracle for the SIMD back ends.
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::MultiscalarMul;
-use curve25519_dalek::{MontgomeryPoint, RistrettoPoint, Scalar};
+use curve25519_dalek::{RistrettoPoint, Scalar};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
@@ -106,7 +106,21 @@ pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zer
     jobs.iter().map(open_job).collect()
 }
 
+#[cfg(feature = "aws-lc")]
 pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
+    let exchange_keys = |job: &X25519Job| {
+        let key = crate::x25519::LibraryKey::new(&job.private_key);
+        X25519Output {
+            public_key: key.get_public_key(),
+            shared_secret: key.compute_shared_secret(&job.peer_key),
+        }
+    };
+    jobs.iter().map(exchange_keys).collect()
+}
+
+#[cfg(not(feature = "aws-lc"))]
+pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
+    use curve25519_dalek::MontgomeryPoint;
     let exchange_keys = |job: &X25519Job| X25519Output {
         public_key: MontgomeryPoint::mul_base_clamped(*job.private_key).0,
         shared_secret: Zeroizing::new(

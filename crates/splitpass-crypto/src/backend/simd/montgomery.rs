@@ -1,12 +1,13 @@
-//! X25519 (RFC 7748 section 5) on eight independent inputs.
+//! X25519 (RFC 7748 section 5) on one input per lane.
 
+use macro_rules_attribute::apply;
 use zeroize::DefaultIsZeroes;
 
 use super::edwards::{Point, swap_if};
 use super::field::{Field, Words};
 use super::vector::Vector;
 
-/// Eight `u` coordinates, each `numerator / denominator`.
+/// One `u` coordinate per lane: `numerator / denominator`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Projective {
     numerator: Field,
@@ -18,16 +19,16 @@ impl DefaultIsZeroes for Projective {}
 impl Projective {
     /// Applies the birational map `u = (1 + y) / (1 - y)`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn from_edwards(point: &Point) -> Self {
         Self { numerator: (point.z + point.y).reduce(), denominator: (point.z - point.y).reduce() }
     }
 
     /// Runs the Montgomery ladder. The scalars are clamped, so that no final swap is needed.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn multiply(scalars: &Words, coordinates: &Words) -> Self {
-        const A24: Field = Field::splat([121_665, 0, 0, 0, 0]);
+        const A24: u64 = 121_665;
         let x1 = Field::from_words(coordinates);
         let (mut x2, mut z2) = (Field::ONE.widen(), Field::ZERO.widen());
         let (mut x3, mut z3) = (x1.widen(), Field::ONE.widen());
@@ -44,15 +45,15 @@ impl Projective {
             x3 = (da + cb).reduce().square_unreduced();
             z3 = x1.multiply_unreduced((da - cb).reduce().square());
             x2 = aa.reduce().multiply_unreduced(bb.reduce());
-            z2 = e.multiply_unreduced((aa + A24.multiply_unreduced(e)).reduce());
+            z2 = e.multiply_unreduced((aa + e.scale_unreduced(A24)).reduce());
         }
         Self { numerator: x2.reduce(), denominator: z2.reduce() }
     }
 
-    /// Returns the encoding, given `power` from `raise_to_p58(denominator)`.
+    /// Returns the encoding, given the inverse of `denominator`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn finish_encoding(&self, power: &Field) -> Words {
-        (self.numerator * self.denominator.finish_inversion(*power)).to_words()
+    #[apply(enable_features)]
+    pub(super) fn finish_encoding(&self, inverse: &Field) -> Words {
+        (self.numerator * *inverse).to_words()
     }
 }

@@ -1,6 +1,9 @@
-//! The SHA-512 compression function (FIPS 180-4 section 6.4) on eight independent states.
+//! The SHA-512 compression function (FIPS 180-4 section 6.4) on one state per lane.
 
-use super::vector::{LANE_COUNT, Vector, transpose};
+use macro_rules_attribute::apply;
+
+use super::instructions::transpose;
+use super::vector::{LANE_COUNT, Vector};
 
 /// Eight words of each lane: a chaining value, a hash, or half a block.
 pub(super) type State = [Vector; 8];
@@ -35,11 +38,6 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
-// Truth tables for `Vector::apply_logic`.
-const XOR: i32 = 0x96;
-const CHOICE: i32 = 0xca;
-const MAJORITY: i32 = 0xe8;
-
 pub(super) const INITIAL_STATE: State = {
     let mut state = [Vector::ZERO; 8];
     let mut index = 0;
@@ -52,27 +50,32 @@ pub(super) const INITIAL_STATE: State = {
 
 /// Reads 64 bytes per lane as big-endian words.
 #[inline(never)]
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 pub(super) fn load_words(rows: &[&[u8; 64]; LANE_COUNT]) -> State {
-    let mut vectors = [Vector::ZERO; LANE_COUNT];
-    for (vector, row) in vectors.iter_mut().zip(rows) {
-        *vector = Vector::from_bytes(row).swap_bytes();
+    let mut words = [Vector::ZERO; 8];
+    for (index, square) in words.as_chunks_mut().0.iter_mut().enumerate() {
+        for (vector, row) in square.iter_mut().zip(rows) {
+            *vector = Vector::from_bytes(&row.as_chunks().0[index]).swap_bytes();
+        }
+        *square = transpose(*square);
     }
-    transpose(vectors)
+    words
 }
 
 /// Reverses [`load_words`].
 #[inline(never)]
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 pub(super) fn store_words(words: &State, rows: &mut [[u8; 64]]) {
-    for (row, vector) in rows.iter_mut().zip(&transpose(*words)) {
-        *row = vector.swap_bytes().to_bytes();
+    for (index, square) in words.as_chunks().0.iter().enumerate() {
+        for (row, vector) in rows.iter_mut().zip(&transpose(*square)) {
+            row.as_chunks_mut().0[index] = vector.swap_bytes().to_bytes();
+        }
     }
 }
 
 /// Returns the chaining value after the block `first_half || second_half`.
 #[inline(never)]
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 pub(super) fn compress(state: &State, first_half: &State, second_half: &State) -> State {
     let mut schedule = [Vector::ZERO; 16];
     for index in 0..8 {
@@ -105,21 +108,17 @@ pub(super) fn compress(state: &State, first_half: &State, second_half: &State) -
 #[inline(always)]
 fn run_round(working: &State, input: Vector) -> State {
     let [a, b, c, d, e, f, g, h] = *working;
-    let sigma_1 =
-        e.rotate_right::<14>().apply_logic::<XOR>(e.rotate_right::<18>(), e.rotate_right::<41>());
-    let sigma_0 =
-        a.rotate_right::<28>().apply_logic::<XOR>(a.rotate_right::<34>(), a.rotate_right::<39>());
-    let first = h + input + e.apply_logic::<CHOICE>(f, g) + sigma_1;
-    [first + (sigma_0 + a.apply_logic::<MAJORITY>(b, c)), a, b, c, d + first, e, f, g]
+    let sigma_1 = e.rotate_right::<14>().xor_both(e.rotate_right::<18>(), e.rotate_right::<41>());
+    let sigma_0 = a.rotate_right::<28>().xor_both(a.rotate_right::<34>(), a.rotate_right::<39>());
+    let first = h + input + e.choose_bits(f, g) + sigma_1;
+    [first + (sigma_0 + a.compute_majority(b, c)), a, b, c, d + first, e, f, g]
 }
 
 /// Returns the word that replaces `schedule[index]` sixteen rounds later.
 #[inline(always)]
 fn extend_schedule(schedule: &[Vector; 16], index: usize) -> Vector {
     let (x, y) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
-    let sigma_0 =
-        x.rotate_right::<1>().apply_logic::<XOR>(x.rotate_right::<8>(), x.shift_right::<7>());
-    let sigma_1 =
-        y.rotate_right::<19>().apply_logic::<XOR>(y.rotate_right::<61>(), y.shift_right::<6>());
+    let sigma_0 = x.rotate_right::<1>().xor_both(x.rotate_right::<8>(), x.shift_right::<7>());
+    let sigma_1 = y.rotate_right::<19>().xor_both(y.rotate_right::<61>(), y.shift_right::<6>());
     schedule[index] + sigma_0 + schedule[(index + 9) % 16] + sigma_1
 }

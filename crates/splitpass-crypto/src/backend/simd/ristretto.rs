@@ -1,8 +1,9 @@
 //! Decoding, encoding and element derivation of RFC 9496, sections 4.3.1, 4.3.2 and 4.3.4.
 //!
-//! Each operation is split around its one exponentiation: `start` returns the state, whose `ratio`
-//! supplies the input of `raise_to_p58`, and `finish` takes the power. Names follow the RFC.
+//! Each operation is split around its one exponentiation: `start` returns the state, which supplies
+//! the input of `raise_to_p58` or `invert_values`, and `finish` takes the result. Names follow the RFC.
 
+use macro_rules_attribute::apply;
 use zeroize::DefaultIsZeroes;
 
 use super::constants::*;
@@ -19,11 +20,18 @@ pub(super) struct Decoding {
     is_canonical: Mask,
 }
 
+/// The double of a point, `x = e / f` and `y = g / h`, whose encoding needs an inversion in place of
+/// a square root. The formulas are those of curve25519-dalek's `double_and_compress_batch`.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Encoding {
-    pub(super) ratio: Ratio,
-    u1: Field,
-    u2: Field,
+pub(super) struct DoubledEncoding {
+    /// `efgh`, which is zero only for the identity element.
+    pub(super) denominator: Field,
+    e: Field,
+    f: Field,
+    g: Field,
+    h: Field,
+    eg: Field,
+    fh: Field,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,12 +41,12 @@ pub(super) struct Mapping {
     r: Field,
 }
 
-impl DefaultIsZeroes for Encoding {}
+impl DefaultIsZeroes for DoubledEncoding {}
 impl DefaultIsZeroes for Mapping {}
 
 impl Decoding {
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn start(encoding: &Words) -> Self {
         let s = Field::from_words(encoding);
         let words = s.to_words();
@@ -56,7 +64,7 @@ impl Decoding {
 
     /// Returns which lanes hold a valid element other than the identity, and the points.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn finish(&self, power: &Field) -> (Mask, Point) {
         let (was_square, inverse_root) = self.ratio.finish_root(power);
         let denominator_x = inverse_root * self.u2;
@@ -69,33 +77,36 @@ impl Decoding {
     }
 }
 
-impl Encoding {
+impl DoubledEncoding {
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn start(point: &Point) -> Self {
-        let u1 = (point.z + point.y).reduce() * (point.z - point.y).reduce();
-        let u2 = point.x.reduce() * point.y.reduce();
-        Self { ratio: Ratio { u: Field::ONE, v: u1 * u2.square() }, u1, u2 }
+        let (x, y, z, t) = (point.x.reduce(), point.y.reduce(), point.z.reduce(), point.t.reduce());
+        let (z_squared, d_t_squared) = (z.square(), D * t.square());
+        let (e, g) = (x * (y + y), y.square() + x.square());
+        let (f, h) = (z_squared + d_t_squared, z_squared - d_t_squared);
+        let (eg, fh) = (e * g, f * h);
+        Self { denominator: eg * fh, e, f, g, h, eg, fh }
     }
 
+    /// Returns the encoding, given the inverse of `denominator`, or zero for zero.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn finish(&self, point: &Point, power: &Field) -> Words {
-        let (x, y, z, t) = (point.x.reduce(), point.y.reduce(), point.z.reduce(), point.t.reduce());
-        let (_, inverse_root) = self.ratio.finish_root(power);
-        let (denominator_1, denominator_2) = (inverse_root * self.u1, inverse_root * self.u2);
-        let z_inverse = denominator_1 * denominator_2 * t;
-        let rotate = (t * z_inverse).is_negative();
-        let (x, y) = (Field::select(rotate, y * SQRT_M1, x), Field::select(rotate, x * SQRT_M1, y));
-        let denominator = Field::select(rotate, denominator_1 * INVSQRT_A_MINUS_D, denominator_2);
-        let y = y.negate_if((x * z_inverse).is_negative());
-        (denominator * (z - y)).get_absolute().to_words()
+    #[apply(enable_features)]
+    pub(super) fn finish(&self, inverse: &Field) -> Words {
+        let (z_inverse, t_inverse) = (self.eg * *inverse, self.fh * *inverse);
+        let rotate = (self.eg * z_inverse).is_negative();
+        let (e, g) =
+            (Field::select(rotate, self.g, self.e), Field::select(rotate, -self.e, self.g));
+        let h = Field::select(rotate, self.f * SQRT_M1, self.h);
+        let factor = Field::select(rotate, SQRT_M1, INVSQRT_A_MINUS_D);
+        let g = g.negate_if((h * e * z_inverse).is_negative());
+        ((h - g) * factor * g * t_inverse).get_absolute().to_words()
     }
 }
 
 impl Mapping {
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn start(uniform_bytes: &Words) -> Self {
         let t = Field::from_words(uniform_bytes);
         let r = SQRT_M1 * t.square();
@@ -104,7 +115,7 @@ impl Mapping {
     }
 
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn finish(&self, power: &Field) -> Point {
         let (was_square, s) = self.ratio.finish_root(power);
         let s = Field::select(was_square, s, -(s * self.t).get_absolute());

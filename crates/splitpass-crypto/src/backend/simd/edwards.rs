@@ -1,15 +1,16 @@
-//! Constant-time multiplication of eight independent edwards25519 points.
+//! Constant-time multiplication of one edwards25519 point per lane.
 //!
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008) for `a = -1`. They are complete,
 //! so no input needs a special case.
 
+use macro_rules_attribute::apply;
 use zeroize::DefaultIsZeroes;
 
 use super::constants::{D, TWO_D};
 use super::field::{Field, Ratio, Unreduced, Words};
 use super::vector::{EVEN_LANES, LANE_COUNT, Mask, ODD_LANES, Vector};
 
-/// Eight points in extended coordinates. Every limb is below `PRODUCT_BOUND`.
+/// One point per lane, in extended coordinates. Every limb is below `PRODUCT_BOUND`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Point {
     pub(super) x: Unreduced,
@@ -18,7 +19,7 @@ pub(super) struct Point {
     pub(super) t: Unreduced,
 }
 
-/// Eight points prepared as the second operand of an addition.
+/// One point per lane, prepared as the second operand of an addition.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Addend {
     pub(super) y_plus_x: Field,
@@ -27,12 +28,15 @@ pub(super) struct Addend {
     pub(super) two_d_t: Field,
 }
 
-/// The multiples 1 to 8 of eight points.
+/// The multiples 1 to 8 of each lane's point.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Table([Addend; 8]);
 
-/// Multiples of one point `P`: lane `j` of table `i` holds those of `16^(8j + i) * P`.
-pub(crate) struct FixedBaseTable([Table; 8]);
+/// How many of a scalar's 64 digits each lane multiplies in a fixed-base product.
+pub(super) const DIGITS_PER_LANE: usize = 64 / LANE_COUNT;
+
+/// Multiples of one point `P`: lane `j` of table `i` holds those of `16^(DIGITS_PER_LANE * j + i) * P`.
+pub(crate) struct FixedBaseTable([Table; DIGITS_PER_LANE]);
 
 impl DefaultIsZeroes for Point {}
 
@@ -62,7 +66,7 @@ impl Point {
 
     /// Applies [`Vector::permute`] to every limb.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn permute(&self, indices: &Vector, other: &Self) -> Self {
         Self {
             x: self.x.permute(*indices, &other.x),
@@ -73,21 +77,21 @@ impl Point {
     }
 
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn add(&self, other: &Self) -> Self {
         self.add_signed(&other.to_addend(), None)
     }
 
-    /// Returns the sums of adjacent lanes: those of `self` in lanes 0 to 3, `other` in 4 to 7.
+    /// Returns the sums of adjacent lanes: first those of `self`, then those of `other`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn add_adjacent_lanes(&self, other: &Self) -> Self {
         self.permute(&EVEN_LANES, other).add(&self.permute(&ODD_LANES, other))
     }
 
     /// Multiplies by `2^count`, where `count` is at least 1.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn double_repeatedly(&mut self, count: u32) {
         let mut point = *self;
         for _ in 1..count {
@@ -99,7 +103,7 @@ impl Point {
 
     /// Returns `u / v = x^2` for the `y` coordinate in an RFC 8032 encoding.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn start_decoding(encoding: &Words) -> Ratio {
         let y_squared = Field::from_words(encoding).square();
         Ratio { u: y_squared - Field::ONE, v: D * y_squared + Field::ONE }
@@ -107,18 +111,17 @@ impl Point {
 
     /// Returns the negation of the point with a valid RFC 8032 `encoding`, given `|x|`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn finish_decoding_negated(encoding: &Words, root: &Field) -> Self {
         Self::from_affine(root.negate_if(!encoding[3].is_negative()), Field::from_words(encoding))
     }
 
-    /// Returns the RFC 8032 encoding, given `power` from `raise_to_p58(z)`.
+    /// Returns the RFC 8032 encoding, given the inverse of `z`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn finish_encoding(&self, power: &Field) -> Words {
-        let inverse = self.z.reduce().finish_inversion(*power);
-        let mut words = (self.y.reduce() * inverse).to_words();
-        words[3] = words[3] | (self.x.reduce() * inverse).to_words()[0].shift_left::<63>();
+    #[apply(enable_features)]
+    pub(super) fn finish_encoding(&self, inverse: &Field) -> Words {
+        let mut words = (self.y.reduce() * *inverse).to_words();
+        words[3] = words[3] | (self.x.reduce() * *inverse).to_words()[0].shift_left::<63>();
         words
     }
 
@@ -159,7 +162,7 @@ impl Point {
 
     /// Adds `digit * P` from the table of `P`, where `digit + 8` is in bits 0 to 3 of `nibbles`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     fn add_multiple(&mut self, table: &Table, nibbles: &Vector) {
         let (addend, is_negative) = table.select_entry(nibbles);
         *self = self.add_signed(&addend, Some(is_negative));
@@ -185,7 +188,7 @@ impl Addend {
 
 impl Table {
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn new(point: &Point) -> Self {
         let (first, mut multiple) = (point.to_addend(), *point);
         let mut table = Self([first; 8]);
@@ -201,10 +204,10 @@ impl Table {
     pub(super) fn select_entry(&self, nibbles: &Vector) -> (Addend, Mask) {
         let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
         let mut addend = Addend::IDENTITY;
-        let mut distance = digit.get_magnitude();
+        let (magnitude, mut multiplier) = (digit.get_magnitude(), Vector::ZERO);
         for entry in &self.0 {
-            distance = distance - Vector::splat(1);
-            let mask = distance.get_magnitude().is_zero();
+            multiplier = multiplier + Vector::splat(1);
+            let mask = (magnitude ^ multiplier).is_zero();
             addend.y_plus_x = Field::select(mask, entry.y_plus_x, addend.y_plus_x);
             addend.y_minus_x = Field::select(mask, entry.y_minus_x, addend.y_minus_x);
             addend.two_z = Field::select(mask, entry.two_z, addend.two_z);
@@ -218,7 +221,7 @@ impl Table {
 ///
 /// Each nibble of a word is a digit plus 8. The terms share their doublings (Straus's method).
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn sum_products<const WORD_COUNT: usize>(
     terms: &[(&Table, &[Vector; WORD_COUNT])],
 ) -> Point {
@@ -237,7 +240,7 @@ pub(super) fn sum_products<const WORD_COUNT: usize>(
 
 /// Multiplies `point` by two scalars, sharing the tables and three quarters of the doublings.
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn multiply_twice(point: &Point, first: &Words, second: &Words) -> [Point; 2] {
     let mut point = *point;
     let mut build_table = |is_last: bool| {
@@ -259,14 +262,14 @@ pub(super) fn multiply_twice(point: &Point, first: &Words, second: &Words) -> [P
 impl FixedBaseTable {
     /// Builds the table of the point that is in every lane of `point`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn new(point: &Point) -> Self {
         let (mut lanes, mut power) = (*point, *point);
         for _ in 1..LANE_COUNT {
-            power.double_repeatedly(32);
-            lanes = lanes.permute(&Vector::from_lanes([1, 2, 3, 4, 5, 6, 7, 8]), &power);
+            power.double_repeatedly(4 * DIGITS_PER_LANE as u32);
+            lanes = lanes.permute(&const { Vector::from_progression(1, 1) }, &power);
         }
-        let mut tables = [Table::default(); 8];
+        let mut tables = [Table::default(); DIGITS_PER_LANE];
         for table in &mut tables {
             *table = Table::new(&lanes);
             lanes.double_repeatedly(4);
@@ -274,10 +277,10 @@ impl FixedBaseTable {
         Self(tables)
     }
 
-    /// Adds one product, spread over all lanes of `sum`. Lane `j` of `digits` holds 32 bits: the
-    /// digits `8j` to `8j + 7`, each plus 8.
+    /// Adds one product, spread over all lanes of `sum`. Lane `j` of `digits` holds the
+    /// [`DIGITS_PER_LANE`] digits from `DIGITS_PER_LANE * j` on, each plus 8.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn add_product(&self, digits: &Vector, sum: &mut Point) {
         let mut nibbles = *digits;
         for table in &self.0 {

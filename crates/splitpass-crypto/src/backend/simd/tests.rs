@@ -4,9 +4,9 @@ use std::array;
 
 use num_bigint::BigUint;
 use proptest::prelude::*;
-use splitpass_prerequisites::requires_ifma;
 
-use super::Ifma;
+use super::super::requires_features;
+use super::Simd;
 use super::edwards::Point;
 use super::field::{Field, PRODUCT_BOUND, REDUCED_BOUND, SUBTRAHEND_BOUND, Unreduced};
 use super::lanes::store_strings;
@@ -22,6 +22,8 @@ fn generate_limbs(maximum: u64) -> impl Strategy<Value = Limbs> {
         3 => Just((1 << 51) - 1),
         1 => (1u64 << 51) - 20..(1 << 51) + 2,
         1 => 0..2u64,
+        // Products of these are ties when they are rounded to a multiple of 2^51.
+        1 => (0..1u64 << 25).prop_map(|factor| (2 * factor + 1) << 25),
         2 => 0..=maximum,
     ];
     prop::collection::vec(limb, 5 * LANE_COUNT)
@@ -47,11 +49,11 @@ fn assert_result(result: [Vector; 5], bound: u64, expected: impl Fn(usize) -> Bi
 }
 
 fn assert_supported() {
-    assert!(Ifma::detect().is_some(), "the processor does not support AVX-512 IFMA");
+    assert!(Simd::detect().is_some(), "the processor lacks the back end's target features");
 }
 
 proptest! {
-    #[requires_ifma]
+    #[requires_features]
     #[test]
     fn products_stay_below_their_bound(
         left in generate_limbs(REDUCED_BOUND - 1),
@@ -62,9 +64,10 @@ proptest! {
         let (x, y) = (get_values(left.0), get_values(right.0));
         assert_result(left.multiply_unreduced(right).0, PRODUCT_BOUND, |lane| &x[lane] * &y[lane]);
         assert_result(left.square_unreduced().0, PRODUCT_BOUND, |lane| &x[lane] * &x[lane]);
+        assert_result(left.scale_unreduced(1 << 51).0, PRODUCT_BOUND, |lane| &x[lane] << 51);
     }
 
-    #[requires_ifma]
+    #[requires_features]
     #[test]
     fn reduction_accepts_every_limb(limbs in generate_limbs(u64::MAX)) {
         assert_supported();
@@ -73,7 +76,7 @@ proptest! {
         assert_result(input.reduce().0, REDUCED_BOUND, |lane| values[lane].clone());
     }
 
-    #[requires_ifma]
+    #[requires_features]
     #[test]
     fn subtraction_does_not_underflow(
         left in generate_limbs(SUBTRAHEND_BOUND - 1),
@@ -86,7 +89,7 @@ proptest! {
         assert_result((left - right).0, bound, |lane| &x[lane] + get_modulus() - &y[lane]);
     }
 
-    #[requires_ifma]
+    #[requires_features]
     #[test]
     fn encoding_is_canonical(limbs in generate_limbs(REDUCED_BOUND - 1)) {
         assert_supported();
@@ -99,7 +102,7 @@ proptest! {
     }
 
     /// The formulas are polynomials, so coordinates that are off the curve test them as well.
-    #[requires_ifma]
+    #[requires_features]
     #[test]
     #[allow(unsafe_code)]
     fn point_formulas_accept_the_largest_limbs(

@@ -7,6 +7,7 @@ use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use hmac::{Hmac, Mac};
 use hpke::Serializable;
+use macro_rules_attribute::apply;
 use rand_core::CryptoRng;
 use sha2::Sha256;
 use zeroize::Zeroizing;
@@ -28,7 +29,7 @@ struct KeySchedule {
     context: [u8; 65],
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn seal_all<const N: usize>(
     jobs: &[SealJob<'_>; N],
     rng: &mut dyn CryptoRng,
@@ -44,7 +45,7 @@ pub(super) fn seal_all<const N: usize>(
     })
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
     let schedules = set_up_receivers(jobs.iter().map(|job| (key, job.encapsulated_key, job.info)));
     let plaintexts = jobs.iter().zip(&schedules).map(|(job, schedule)| {
@@ -55,7 +56,7 @@ pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zer
     plaintexts.collect()
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn encapsulate_all(
     jobs: &[EncapsulationJob<'_>],
     rng: &mut dyn CryptoRng,
@@ -64,14 +65,14 @@ pub(super) fn encapsulate_all(
     senders.iter().map(|it| it.as_ref().map(|(key, it)| (*key, it.export_keys()))).collect()
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn decapsulate_all(jobs: &[DecapsulationJob]) -> Vec<Option<ChannelKeys>> {
     let jobs = jobs.iter().map(|job| (&*job.key, &job.encapsulated_key.0, &job.info[..]));
     set_up_receivers(jobs).iter().map(|it| it.as_ref().map(KeySchedule::export_keys)).collect()
 }
 
 /// The RFC's `SetupBaseS` for each job.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn set_up_senders(
     jobs: &[EncapsulationJob<'_>],
     rng: &mut dyn CryptoRng,
@@ -94,20 +95,37 @@ fn set_up_senders(
 }
 
 /// The RFC's `SetupBaseR` for each private key, encapsulated key and `info`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn set_up_receivers<'a>(
     jobs: impl Iterator<Item = (&'a SealingKey, &'a [u8; 32], &'a [u8])> + Clone,
 ) -> Vec<Option<KeySchedule>> {
-    let exchanges = jobs.clone().map(|(key, encapsulated_key, _)| X25519Job {
-        private_key: Zeroizing::new(key.private_key.to_bytes().into()),
-        peer_key: *encapsulated_key,
-    });
-    let shared_values = compute_shared_secrets(&exchanges.collect::<Vec<_>>());
+    let shared_values = compute_shared_values(
+        &jobs.clone().map(|(key, peer_key, _)| (key, peer_key)).collect::<Vec<_>>(),
+    );
     let schedules =
         jobs.zip(&*shared_values).map(|((key, encapsulated_key, info), shared_value)| {
             KeySchedule::new(shared_value, &[*encapsulated_key, key.get_public_key().0], info)
         });
     schedules.collect()
+}
+
+/// Returns at least one X25519 result per pair of private key and encapsulated key.
+#[apply(enable_features)]
+fn compute_shared_values(jobs: &[(&SealingKey, &[u8; 32])]) -> Zeroizing<Vec<[u8; 32]>> {
+    let get_private_key = |key: &SealingKey| Zeroizing::new(key.private_key.to_bytes().into());
+    #[cfg(feature = "aws-lc")]
+    if jobs.len() < super::super::MIN_DECAPSULATION_COUNT {
+        let values = jobs.iter().map(|(key, peer_key)| {
+            let create_key = || crate::x25519::LibraryKey::new(&get_private_key(key));
+            *key.library_key.get_or_init(create_key).compute_shared_secret(peer_key)
+        });
+        return Zeroizing::new(values.collect());
+    }
+    let exchanges = jobs.iter().map(|(key, peer_key)| X25519Job {
+        private_key: get_private_key(key),
+        peer_key: **peer_key,
+    });
+    compute_shared_secrets(&exchanges.collect::<Vec<_>>())
 }
 
 impl KeySchedule {

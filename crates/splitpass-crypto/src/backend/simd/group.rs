@@ -1,13 +1,14 @@
 //! Executes a [`GroupBatch`]: decodes the bases, multiplies, adds and encodes.
 
 use curve25519_dalek::Scalar;
+use macro_rules_attribute::apply;
 use zeroize::Zeroizing;
 
 use super::edwards::{Point, Table, multiply_twice, sum_products};
 use super::field::raise_to_p58;
 use super::lanes::*;
 use super::paired::{PAIR_COUNT, sum_adjacent_products};
-use super::ristretto::{Decoding, Encoding, Mapping};
+use super::ristretto::{Decoding, DoubledEncoding, Mapping};
 use super::schedule::{Lane, Schedule};
 use super::vector::LANE_COUNT;
 use crate::backend::{Base, GroupBatch};
@@ -19,17 +20,16 @@ struct Lanes {
     numbers: Vec<Option<usize>>,
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
     let bases = decode_bases(&batch.bases);
     let sums = add_products(batch, &multiply_terms(batch, &bases));
 
-    let encodings = Zeroizing::new(sums.iter().map(|sum| Encoding::start(sum)).collect::<Vec<_>>());
-    let radicands = encodings.iter().map(|encoding| encoding.ratio.compute_radicand());
-    let mut powers = Zeroizing::new(radicands.collect::<Vec<_>>());
-    raise_to_p58(&mut powers);
-    let strings = (0..sums.len())
-        .flat_map(|index| store_strings(&encodings[index].finish(&sums[index], &powers[index])));
+    let encodings = sums.iter().map(|sum| DoubledEncoding::start(sum));
+    let encodings = Zeroizing::new(encodings.collect::<Vec<_>>());
+    let inverses = compute_inverses(encodings.iter().map(|encoding| encoding.denominator));
+    let strings =
+        (0..sums.len()).flat_map(|index| store_strings(&encodings[index].finish(&inverses[index])));
 
     let mut outputs = Vec::with_capacity(batch.sums.len());
     outputs.extend(batch.sums.iter().zip(strings).map(|(sum, string)| {
@@ -40,7 +40,7 @@ pub(super) fn compute_sums(batch: &GroupBatch) -> Vec<Option<[u8; 32]>> {
 }
 
 /// An invalid base gets no lane, so that it is multiplied as the identity.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn decode_bases(bases: &[Base]) -> Lanes {
     let (mut encoded, mut uniform) = (Vec::new(), Vec::new());
     for (index, base) in bases.iter().enumerate() {
@@ -86,15 +86,24 @@ fn decode_bases(bases: &[Base]) -> Lanes {
     Lanes { points, numbers }
 }
 
+/// Computes half of each product, because the encoding doubles it.
+///
 /// A term that was added to another term of its sum gets no lane.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn multiply_terms(batch: &GroupBatch, bases: &Lanes) -> Lanes {
     let schedule = Schedule::new(batch);
+    let scalars =
+        Zeroizing::new(batch.terms.iter().map(|term| term.scalar.div_by_2()).collect::<Vec<_>>());
     let load_operands = |terms: [Option<usize>; LANE_COUNT]| {
-        let terms = terms.map(|term| term.map(|term| &batch.terms[term]));
         let get_digits = |scalar: Option<&Scalar>| recode_scalar(scalar.unwrap_or(&Scalar::ZERO));
-        let digits = load_strings(terms.map(|term| get_digits(term.map(|term| &term.scalar))));
-        (gather_points(&bases.points, terms.map(|term| bases.numbers[term?.base.0?])), digits)
+        let digits = load_strings(terms.map(|term| get_digits(term.map(|term| &scalars[term]))));
+        (
+            gather_points(
+                &bases.points,
+                terms.map(|term| bases.numbers[batch.terms[term?].base.0?]),
+            ),
+            digits,
+        )
     };
     let mut products = Lanes {
         points: Zeroizing::new(Vec::with_capacity(batch.terms.len() / LANE_COUNT + 6)),
@@ -126,7 +135,7 @@ fn multiply_terms(batch: &GroupBatch, bases: &Lanes) -> Lanes {
         let sums = sum_adjacent_products(&Table::new(&point), &digits, has_odd_terms);
         products.push(&sums, interleave([None; LANE_COUNT]));
     }
-    let get_item = |term: &usize| [(get_generator_table(), &batch.terms[*term].scalar)];
+    let get_item = |term: &usize| [(get_generator_table(), &scalars[*term])];
     let fixed_products =
         sum_fixed_products(&schedule.fixed.iter().map(get_item).collect::<Vec<_>>());
     for (product, terms) in fixed_products.iter().zip(schedule.fixed.chunks(LANE_COUNT)) {
@@ -136,7 +145,7 @@ fn multiply_terms(batch: &GroupBatch, bases: &Lanes) -> Lanes {
 }
 
 /// Returns the sums in consecutive lanes.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn add_products(batch: &GroupBatch, products: &Lanes) -> Zeroizing<Vec<Point>> {
     let add_chunk = |sums: &[std::ops::Range<usize>]| {
         let list_lanes = |index: usize| products.numbers[sums[index].clone()].iter().flatten();
@@ -150,7 +159,7 @@ fn add_products(batch: &GroupBatch, products: &Lanes) -> Zeroizing<Vec<Point>> {
     Zeroizing::new(batch.sums.chunks(LANE_COUNT).map(add_chunk).collect())
 }
 
-/// Returns the first and the second term of each of eight lanes.
+/// Returns the first and the second term of each lane.
 fn split_lanes(lanes: &[Lane]) -> ([Option<usize>; LANE_COUNT], [Option<usize>; LANE_COUNT]) {
     (
         std::array::from_fn(|index| Some(lanes.get(index)?.first)),

@@ -2,16 +2,23 @@
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::scalar::clamp_integer;
+use macro_rules_attribute::apply;
 use zeroize::Zeroizing;
 
-use super::field::raise_to_p58;
-use super::lanes::{get_generator_table, load_strings, store_strings, sum_fixed_products};
+use super::MIN_EXCHANGE_COUNT;
+use super::lanes::{
+    compute_inverses, get_generator_table, load_strings, store_strings, sum_fixed_products,
+};
 use super::montgomery::Projective;
 use super::vector::LANE_COUNT;
+use crate::backend::portable;
 use crate::{X25519Job, X25519Output};
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
+    if cfg!(feature = "aws-lc") && jobs.len() < MIN_EXCHANGE_COUNT {
+        return portable::exchange_all(jobs);
+    }
     let scalars =
         jobs.iter().map(|job| Scalar::from_bytes_mod_order(clamp_integer(*job.private_key)));
     let scalars = Zeroizing::new(scalars.collect::<Vec<_>>());
@@ -29,24 +36,25 @@ pub(super) fn exchange_all(jobs: &[X25519Job]) -> Vec<X25519Output> {
 }
 
 /// Returns each job's shared secret, followed by the contents of the idle lanes.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn compute_shared_secrets(jobs: &[X25519Job]) -> Zeroizing<Vec<[u8; 32]>> {
     encode_all(jobs.chunks(LANE_COUNT).map(|chunk| multiply_chunk(chunk)))
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn multiply_chunk(jobs: &[X25519Job]) -> Projective {
     let scalars =
         Zeroizing::new(load_strings(jobs.iter().map(|job| clamp_integer(*job.private_key))));
     Projective::multiply(&scalars, &load_strings(jobs.iter().map(|job| job.peer_key)))
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn encode_all(points: impl Iterator<Item = Projective>) -> Zeroizing<Vec<[u8; 32]>> {
     let points = Zeroizing::new(points.collect::<Vec<_>>());
-    let mut powers = Zeroizing::new(points.iter().map(|it| it.denominator).collect::<Vec<_>>());
-    raise_to_p58(&mut powers);
-    let strings =
-        points.iter().zip(&*powers).map(|(it, power)| store_strings(&it.finish_encoding(power)));
+    let inverses = compute_inverses(points.iter().map(|it| it.denominator));
+    let strings = points
+        .iter()
+        .zip(&*inverses)
+        .map(|(it, inverse)| store_strings(&it.finish_encoding(inverse)));
     Zeroizing::new(strings.collect::<Vec<_>>().into_flattened())
 }

@@ -1,10 +1,10 @@
-//! Arithmetic modulo p = 2^255 - 19 on eight independent elements, in five limbs of radix 2^51.
+//! Arithmetic modulo p = 2^255 - 19 on one element per lane, in five limbs of radix 2^51.
 //!
 //! # Limb bounds
 //!
 //! | Value | Every limb is below |
 //! |---|---|
-//! | [`Field`] | [`REDUCED_BOUND`] = 2^51 + 2^18, so IFMA's 52-bit operands lose nothing |
+//! | [`Field`] | [`REDUCED_BOUND`] = 2^51 + 2^18, so it fits an IFMA operand and the mantissa of an `f64` |
 //! | A product or square | [`PRODUCT_BOUND`] = 2^59 |
 //! | The subtrahend of an [`Unreduced`] difference | [`SUBTRAHEND_BOUND`] = 2^60 |
 //! | An [`Unreduced`] difference | The minuend's bound + 2^61 |
@@ -14,13 +14,15 @@
 
 use std::ops::{Add, Mul, Neg, Sub};
 
+use macro_rules_attribute::apply;
 use zeroize::DefaultIsZeroes;
 
 use super::constants::SQRT_M1;
-use super::vector::{Mask, Vector};
+use super::product::{multiply_limbs, square_limbs};
+use super::vector::{Mask, Vector, map_limbs};
 
-pub(super) const REDUCED_BOUND: u64 = (1 << 51) + (1 << 18);
-pub(super) const PRODUCT_BOUND: u64 = 1 << 59;
+pub(crate) const REDUCED_BOUND: u64 = (1 << 51) + (1 << 18);
+pub(crate) const PRODUCT_BOUND: u64 = 1 << 59;
 pub(super) const SUBTRAHEND_BOUND: u64 = 1 << 60;
 
 const LIMB_MASK: u64 = (1 << 51) - 1;
@@ -28,44 +30,24 @@ const LIMB_MASK: u64 = (1 << 51) - 1;
 const BIAS: [u64; 5] =
     [(LIMB_MASK - 18) << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10];
 
-// The bounds, proved at compile time.
+// The bounds, proved at compile time. The back end's `product` module proves `PRODUCT_BOUND`.
 const _: () = {
     assert!(LIMB_MASK + 19 * (u64::MAX >> 51) < REDUCED_BOUND && REDUCED_BOUND <= 1 << 52);
     assert!(SUBTRAHEND_BOUND <= BIAS[0] && BIAS[1] < 1 << 61);
-    let low = 1 << 52;
-    let high = ((REDUCED_BOUND as u128).pow(2) >> 52) as u64;
-    // Column `k` has `k + 1` low and `k` high halves; column `k + 5` has `4 - k` and `5 - k`.
-    let mut k = 0;
-    while k < 5 {
-        let folded = 19 * ((4 - k) * low + 2 * (5 - k) * high);
-        assert!((k + 1) * low + 2 * k * high + folded < PRODUCT_BOUND);
-        k += 1;
-    }
 };
 
-/// Eight 256-bit strings as little-endian 64-bit words.
+/// One 256-bit string per lane, as little-endian 64-bit words.
 pub(super) type Words = [Vector; 4];
 
-/// Eight field elements that can be multiplied.
+/// One field element per lane that can be multiplied.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Field(pub(super) [Vector; 5]);
 
-/// Eight field elements whose carries have not been propagated.
+/// One field element per lane whose carries have not been propagated.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Unreduced(pub(super) [Vector; 5]);
 
 impl DefaultIsZeroes for Field {}
-
-/// Builds five limbs from an expression of the limb index. Unlike `array::from_fn` it involves no
-/// closure, which would be compiled without the AVX-512 features.
-macro_rules! map_limbs {
-    ($index:ident => $limb:expr) => {
-        map_limbs!($index => $limb; 0 1 2 3 4)
-    };
-    ($index:ident => $limb:expr; $($value:literal)+) => {
-        [$({ let $index: usize = $value; $limb }),+]
-    };
-}
 
 impl Field {
     pub(super) const ZERO: Self = Self::splat([0; 5]);
@@ -107,30 +89,18 @@ impl Field {
 
     #[inline(always)]
     pub(super) fn multiply_unreduced(self, other: Self) -> Unreduced {
-        // A high half has weight 2^52, which is twice the next column's weight.
-        let columns = map_limbs!(column => {
-            let high = add_column::<true>(Vector::ZERO, &self, &other, column, 5);
-            add_column::<false>(high + high, &self, &other, column, 5)
-        }; 0 1 2 3 4 5 6 7 8 9);
-        fold_columns(&columns)
+        Unreduced(multiply_limbs(&self.0, &other.0))
+    }
+
+    /// Multiplies by a `factor` of at most 2^51, for a fifth of the products.
+    #[inline(always)]
+    pub(super) fn scale_unreduced(self, factor: u64) -> Unreduced {
+        Unreduced(multiply_limbs(&[Vector::splat(factor)], &self.0))
     }
 
     #[inline(always)]
     pub(super) fn square_unreduced(self) -> Unreduced {
-        // Products of different limbs occur twice, so Horner's rule in 2 sums four groups:
-        // 4 * high(different) + 2 * (high(equal) + low(different)) + low(equal).
-        let columns = map_limbs!(column => {
-            let (half, limb) = (column / 2, self.0[column / 2]);
-            let mut sum = add_column::<true>(Vector::ZERO, &self, &self, column, half);
-            sum = add_column::<false>(sum + sum, &self, &self, column, column.div_ceil(2));
-            if column % 2 == 1 {
-                sum = sum.add_high_product(limb, limb);
-                sum + sum
-            } else {
-                (sum + sum).add_low_product(limb, limb)
-            }
-        }; 0 1 2 3 4 5 6 7 8 9);
-        fold_columns(&columns)
+        Unreduced(square_limbs(&self.0))
     }
 
     #[inline(always)]
@@ -165,13 +135,6 @@ impl Field {
         self.negate_if(self.is_negative())
     }
 
-    /// Returns `1 / self`, or zero for zero, given `power` from [`raise_to_p58`].
-    #[inline(always)]
-    pub(super) fn finish_inversion(self, power: Self) -> Self {
-        // p - 2 = 8 * (p - 5) / 8 + 3.
-        (power.square().square() * self).square() * self
-    }
-
     #[inline(always)]
     fn get_canonical_limbs(self) -> [Vector; 5] {
         // The value is below 2p, so the carry out of `value + 19` tells whether it is at least p.
@@ -180,41 +143,13 @@ impl Field {
         for limb in &limbs {
             carry = (*limb + carry).shift_right::<51>();
         }
-        carry = Vector::ZERO.add_low_product(carry, Vector::splat(19));
+        carry = Vector::ZERO.add_small_product(carry, Vector::splat(19));
         for limb in &mut limbs {
             let sum = *limb + carry;
             (*limb, carry) = (sum & Vector::splat(LIMB_MASK), sum.shift_right::<51>());
         }
         limbs
     }
-}
-
-/// Adds to `sum` the low or high halves in `column` from the first `row_count` limbs of `left`.
-#[inline(always)]
-fn add_column<const HIGH: bool>(
-    mut sum: Vector,
-    left: &Field,
-    right: &Field,
-    column: usize,
-    row_count: usize,
-) -> Vector {
-    map_limbs!(row => {
-        let index = column.wrapping_sub(row + HIGH as usize);
-        if row < row_count && index < 5 {
-            sum = match HIGH {
-                true => sum.add_high_product(left.0[row], right.0[index]),
-                false => sum.add_low_product(left.0[row], right.0[index]),
-            };
-        }
-    });
-    sum
-}
-
-/// Applies 2^255 = 19.
-#[inline(always)]
-fn fold_columns(columns: &[Vector; 10]) -> Unreduced {
-    let factor = Vector::splat(19);
-    Unreduced(map_limbs!(index => columns[index] + columns[index + 5].multiply_wrapping(factor)))
 }
 
 impl Unreduced {
@@ -225,7 +160,7 @@ impl Unreduced {
             let low_bits = self.0[index] & Vector::splat(LIMB_MASK);
             let carry = self.0[(index + 4) % 5].shift_right::<51>();
             match index {
-                0 => low_bits.add_low_product(carry, Vector::splat(19)),
+                0 => low_bits.add_small_product(carry, Vector::splat(19)),
                 _ => low_bits + carry,
             }
         }))
@@ -321,14 +256,14 @@ pub(super) struct Ratio {
 impl Ratio {
     /// Returns the input of [`raise_to_p58`].
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn compute_radicand(&self) -> Field {
         self.u * (self.v.square() * self.v).square() * self.v
     }
 
     /// Returns whether `u / v` is a square, and the nonnegative root of it or of `sqrt(-1) * u / v`.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn finish_root(&self, power: &Field) -> (Mask, Field) {
         let Self { u, v } = *self;
         let root = u * v.square() * v * *power;
@@ -345,7 +280,7 @@ const INTERLEAVED_COUNT: usize = 3;
 
 /// Raises every value to the power (p - 5) / 8 = 2^252 - 3.
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn raise_to_p58(values: &mut [Field]) {
     let (chunks, remainder) = values.as_chunks_mut::<INTERLEAVED_COUNT>();
     for chunk in chunks {
@@ -361,7 +296,7 @@ pub(super) fn raise_to_p58(values: &mut [Field]) {
 }
 
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn raise_interleaved<const N: usize>(values: &mut [Field; N]) {
     // `ones_k` is the power whose exponent is k one bits.
     let ones_2 = square_and_multiply(values, 1, values);
@@ -378,7 +313,7 @@ fn raise_interleaved<const N: usize>(values: &mut [Field; N]) {
 }
 
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn square_and_multiply<const N: usize>(
     values: &[Field; N],
     squaring_count: u32,
@@ -394,4 +329,27 @@ fn square_and_multiply<const N: usize>(
         *result = *result * *factor;
     }
     results
+}
+
+/// Replaces every value by its inverse, or zero by zero, with one exponentiation (Montgomery's trick).
+///
+/// `prefixes` is scratch space of the same length.
+#[inline(never)]
+#[apply(enable_features)]
+pub(super) fn invert_values(values: &mut [Field], prefixes: &mut [Field]) {
+    let mut product = Field::ONE;
+    for (value, prefix) in values.iter().zip(prefixes.iter_mut()) {
+        // A zero is skipped, so that it does not affect the other values.
+        *prefix = product;
+        product = Field::select(value.is_zero(), product, product * *value);
+    }
+    let mut power = [product];
+    raise_interleaved(&mut power);
+    // p - 2 = 8 * (p - 5) / 8 + 3.
+    let mut inverse = (power[0].square().square() * product).square() * product;
+    for (value, prefix) in values.iter_mut().zip(prefixes.iter()).rev() {
+        let (is_zero, next_inverse) = (value.is_zero(), inverse * *value);
+        *value = Field::select(is_zero, Field::ZERO, inverse * *prefix);
+        inverse = Field::select(is_zero, inverse, next_inverse);
+    }
 }

@@ -5,13 +5,14 @@ use std::sync::OnceLock;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use macro_rules_attribute::apply;
 use zeroize::Zeroizing;
 
-use super::edwards::{FixedBaseTable, Point};
-use super::field::{Words, raise_to_p58};
+use super::edwards::{DIGITS_PER_LANE, FixedBaseTable, Point};
+use super::field::{Field, Words, invert_values, raise_to_p58};
 use super::vector::{LANE_COUNT, Vector};
 
-/// Transposes up to eight strings into words. Idle lanes are zero.
+/// Transposes up to one string per lane into words. Idle lanes are zero.
 pub(super) fn load_strings(strings: impl IntoIterator<Item = [u8; 32]>) -> Words {
     let mut words = [[0; LANE_COUNT]; 4];
     for (lane, string) in strings.into_iter().enumerate() {
@@ -47,8 +48,8 @@ pub(super) fn recode_scalar(scalar: &Scalar) -> [u8; 32] {
     digits
 }
 
-/// Collects up to eight lanes, numbered across `points`. `None` and idle lanes give the identity.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+/// Collects up to [`LANE_COUNT`] lanes, numbered across `points`. `None` and idle lanes give the identity.
+#[apply(enable_features)]
 pub(super) fn gather_points(
     points: &[Point],
     lane_numbers: impl IntoIterator<Item = Option<usize>>,
@@ -68,8 +69,19 @@ pub(super) fn gather_points(
     result
 }
 
+/// Returns the inverse of each value, or zero for zero.
+#[apply(enable_features)]
+pub(super) fn compute_inverses(values: impl Iterator<Item = Field>) -> Zeroizing<Vec<Field>> {
+    let mut values = Zeroizing::new(values.collect::<Vec<_>>());
+    if !values.is_empty() {
+        let mut prefixes = values.clone();
+        invert_values(&mut values, &mut prefixes);
+    }
+    values
+}
+
 /// Builds the table of the negation of a valid Ed25519 point.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn build_negated_table(point: &CompressedEdwardsY) -> Box<FixedBaseTable> {
     let encoding = load_strings([point.0; LANE_COUNT]);
     let ratio = Point::start_decoding(&encoding);
@@ -80,14 +92,14 @@ pub(super) fn build_negated_table(point: &CompressedEdwardsY) -> Box<FixedBaseTa
 }
 
 /// Returns the table of the generator, which Ed25519, X25519 and ristretto255 share.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn get_generator_table() -> &'static FixedBaseTable {
     static TABLE: OnceLock<Box<FixedBaseTable>> = OnceLock::new();
     TABLE.get_or_init(|| build_negated_table(&(-ED25519_BASEPOINT_POINT).compress()))
 }
 
 /// Computes one sum of fixed-base products per item, and returns them in consecutive lanes.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn sum_fixed_products<const TERM_COUNT: usize>(
     items: &[[(&FixedBaseTable, &Scalar); TERM_COUNT]],
 ) -> Zeroizing<Vec<Point>> {
@@ -96,13 +108,16 @@ pub(super) fn sum_fixed_products<const TERM_COUNT: usize>(
         for (sum, terms) in sums.iter_mut().zip(chunk) {
             for (table, scalar) in terms {
                 let digits = recode_scalar(scalar);
-                let get_lane = |lane: usize| u32::from_le_bytes(digits.as_chunks().0[lane]).into();
+                let get_lane = |lane: usize| {
+                    let bytes = digits.as_chunks::<{ DIGITS_PER_LANE / 2 }>().0[lane];
+                    bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte))
+                };
                 table.add_product(&Vector::from_lanes(std::array::from_fn(get_lane)), sum);
             }
         }
-        // Each round halves the number of lanes per item, from eight to one.
+        // Each round halves the number of lanes per item, until one is left.
         let mut count = chunk.len();
-        for _ in 0..3 {
+        for _ in 0..LANE_COUNT.ilog2() {
             count = count.div_ceil(2);
             for index in 0..count {
                 sums[index] = sums[2 * index].add_adjacent_lanes(&sums[2 * index + 1]);

@@ -1,8 +1,10 @@
-//! Constant-time multiplication of four independent points, each in two adjacent lanes.
+//! Constant-time multiplication of one point per pair of adjacent lanes.
 //!
 //! A pass of `edwards` costs the same however many lanes are idle. Here a doubling or an addition
 //! takes half as many field multiplications, so a single login finishes sooner. The formulas and the
 //! limb bounds are those of `edwards`. `(a | b)` has `a` in the even and `b` in the odd lanes.
+
+use macro_rules_attribute::apply;
 
 use super::edwards::{Point, Table, swap_if};
 use super::field::{Field, Unreduced, Words};
@@ -10,7 +12,7 @@ use super::vector::{LANE_COUNT, Vector};
 
 pub(super) const PAIR_COUNT: usize = LANE_COUNT / 2;
 
-/// Four points in extended coordinates. Every limb is below `PRODUCT_BOUND`.
+/// One point per pair of lanes, in extended coordinates. Every limb is below `PRODUCT_BOUND`.
 #[derive(Clone, Copy)]
 pub(super) struct PairedPoint {
     /// `(x | y)`
@@ -19,7 +21,7 @@ pub(super) struct PairedPoint {
     pub(super) zt: Unreduced,
 }
 
-/// Four points prepared as the second operand of an addition.
+/// One point per pair of lanes, prepared as the second operand of an addition.
 #[derive(Clone, Copy)]
 pub(super) struct PairedAddend {
     /// `(y - x | y + x)`
@@ -32,7 +34,7 @@ pub(super) struct PairedAddend {
 ///
 /// The digits are those of `sum_products`. Without `has_odd_terms`, the odd lanes are ignored.
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn sum_adjacent_products(table: &Table, words: &Words, has_odd_terms: bool) -> Point {
     let Point { x, y, z, t } = Point::IDENTITY;
     let mut sum = PairedPoint { xy: x.zip_even(y), zt: z.zip_even(t) };
@@ -53,7 +55,7 @@ pub(super) fn sum_adjacent_products(table: &Table, words: &Words, has_odd_terms:
 
 /// Returns the signed multiples for the even lanes of `table`, and those for the odd lanes.
 #[inline(never)]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn select_addends(table: &Table, nibbles: &Vector) -> [PairedAddend; 2] {
     let (addend, is_negative) = table.select_entry(nibbles);
     let (y_plus_x, y_minus_x) = swap_if(Some(is_negative), addend.y_plus_x, addend.y_minus_x);
@@ -67,7 +69,7 @@ fn select_addends(table: &Table, nibbles: &Vector) -> [PairedAddend; 2] {
 // In these formulas, a name of one letter is valid only in the even lanes.
 impl PairedPoint {
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn add(&mut self, addend: &PairedAddend) {
         let (x, y) = (self.xy, self.xy.zip_odd(self.xy));
         let a = (y - x).zip_even(y + x).reduce().multiply_unreduced(addend.xy);
@@ -77,7 +79,7 @@ impl PairedPoint {
     }
 
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(enable_features)]
     pub(super) fn double_repeatedly(&mut self, count: u32) {
         let mut point = *self;
         for _ in 0..count {

@@ -1,6 +1,8 @@
-//! SHA-512 and HMAC-SHA-512 of independent messages, eight at a time.
+//! SHA-512 and HMAC-SHA-512 of independent messages, one per lane.
 
 use std::array;
+
+use macro_rules_attribute::apply;
 
 use super::sha512::{INITIAL_STATE, State, compress, load_words, store_words};
 use super::vector::{LANE_COUNT, Vector};
@@ -9,7 +11,7 @@ use crate::wire::get_array;
 
 const BLOCK_LENGTH: usize = 128;
 
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 pub(super) fn compute_hashes(messages: &Messages) -> Vec<Hash> {
     let mut hashes = vec![[0; 64]; messages.len()];
     for (chunk_index, outputs) in hashes.chunks_mut(LANE_COUNT).enumerate() {
@@ -19,7 +21,7 @@ pub(super) fn compute_hashes(messages: &Messages) -> Vec<Hash> {
     hashes
 }
 
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 pub(super) fn compute_macs<'a>(
     messages: &Messages,
     get_key: &dyn Fn(usize) -> &'a Hash,
@@ -33,7 +35,7 @@ pub(super) fn compute_macs<'a>(
         let indices = get_message_indices(chunk_index, messages);
         let keys = load_words(&indices.map(get_key));
         let absorb_key = |byte: u8| {
-            let pad = Vector::from_bytes(&[byte; 64]);
+            let pad = Vector::splat(u64::from_le_bytes([byte; 8]));
             let mut padded_keys = keys;
             for word in &mut padded_keys {
                 *word = *word ^ pad;
@@ -53,7 +55,7 @@ fn get_message_indices(chunk_index: usize, messages: &Messages) -> [usize; LANE_
 }
 
 /// Hashes one padded message per lane into `state`, which has absorbed `prefix_length` bytes.
-#[target_feature(enable = "avx512bw")]
+#[apply(enable_features)]
 fn absorb(mut state: State, prefix_length: usize, messages: [&[u8]; LANE_COUNT]) -> State {
     // Each message's last one or two blocks: its incomplete block, 0x80, zeros and the bit length.
     let mut tails = [[[0; BLOCK_LENGTH]; 2]; LANE_COUNT];

@@ -5,20 +5,26 @@ use std::sync::LazyLock;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use macro_rules_attribute::apply;
 use zeroize::Zeroizing;
 
 use super::edwards::Point;
-use super::field::raise_to_p58;
-use super::lanes::{build_negated_table, get_generator_table, store_strings, sum_fixed_products};
-use crate::backend::Messages;
+use super::lanes::{
+    build_negated_table, compute_inverses, get_generator_table, store_strings, sum_fixed_products,
+};
+use super::{MIN_SIGNATURE_COUNT, get_table_cell};
+use crate::backend::{Messages, portable};
 use crate::wire::{concatenate, get_array};
 use crate::{Signature, SigningKey, VerifyJob};
 
 static SMALL_ORDER_ENCODINGS: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
+    if cfg!(feature = "aws-lc") && jobs.len() < MIN_SIGNATURE_COUNT {
+        return portable::sign_all(jobs);
+    }
     let nonces = hash_to_scalars(&Messages::build(jobs, |(key, message), add_message| {
         add_message(&[&key.expanded.hash_prefix, message]);
     }));
@@ -37,7 +43,7 @@ pub(super) fn sign_all(jobs: &[(&SigningKey, &[u8])]) -> Vec<Signature> {
 
 /// Checks each equation separately, with no random linear combination, so that the verdicts equal
 /// the portable back end's on every input.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 pub(super) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
     let challenges = hash_to_scalars(&Messages::build(jobs, |job, add_message| {
         add_message(&[&job.signature.0[..32], &job.key.get_public_key().0, job.message]);
@@ -49,7 +55,7 @@ pub(super) fn verify_all(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
     let items = jobs.iter().enumerate().map(|(index, job)| {
         let build_table = || build_negated_table(&CompressedEdwardsY(job.key.get_public_key().0));
         let response = responses[index].as_ref().unwrap_or(&Scalar::ZERO);
-        let key_table = &**job.key.table.get_or_init(build_table);
+        let key_table = &**get_table_cell(&job.key.tables).get_or_init(build_table);
         [(get_generator_table(), response), (key_table, &challenges[index])]
     });
     let commitments = encode_points(&sum_fixed_products(&items.collect::<Vec<_>>()));
@@ -66,11 +72,10 @@ fn hash_to_scalars(messages: &Messages) -> Zeroizing<Vec<Scalar>> {
     Zeroizing::new(hashes.iter().map(Scalar::from_bytes_mod_order_wide).collect())
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(enable_features)]
 fn encode_points(points: &[Point]) -> Vec<[u8; 32]> {
-    let mut powers =
-        Zeroizing::new(points.iter().map(|point| point.z.reduce()).collect::<Vec<_>>());
-    raise_to_p58(&mut powers);
-    let words = points.iter().zip(&*powers).map(|(point, power)| point.finish_encoding(power));
+    let inverses = compute_inverses(points.iter().map(|point| point.z.reduce()));
+    let words =
+        points.iter().zip(&*inverses).map(|(point, inverse)| point.finish_encoding(inverse));
     words.flat_map(|words| store_strings(&words)).collect()
 }

@@ -4,11 +4,11 @@ use super::paired::PAIR_COUNT;
 use super::vector::LANE_COUNT;
 use crate::backend::GroupBatch;
 
-// Measured cost of one pass over eight lanes, relative to each other.
+// Measured cost of one pass over all lanes, relative to each other.
 const SINGLE_COST: usize = 100;
 const SUMMED_COST: usize = 133;
 const SHARED_COST: usize = 158;
-// The same for a pass over four pairs of lanes.
+// The same for a pass over pairs of lanes.
 const PAIRED_SINGLE_COST: usize = 65;
 const PAIRED_SUMMED_COST: usize = 78;
 
