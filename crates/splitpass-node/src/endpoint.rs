@@ -3,14 +3,15 @@
 //! Channels are a cache. A node that has forgotten one repeats the key exchange, and treats the
 //! request as a client's retry: it makes a new handshake for a start, and refuses a finish.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use splitpass_crypto::{DecapsulationJob, EncapsulatedKey};
+use splitpass_crypto::{DecapsulationJob, Element, EncapsulatedKey};
+use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
-use splitpass_protocol::message::{Reply, Request};
+use splitpass_protocol::message::{Reply, Request, StartRequest};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, NodeChannel, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
     SealedRequest, build_channel_info,
@@ -28,6 +29,10 @@ const CHANNEL_LIFETIME: Duration = Duration::from_secs(60);
 const REPLY_WINDOW: usize = 4;
 /// The most duplicates that wait for one reply. The oldest gets none.
 const MAX_WAITER_COUNT: usize = 4;
+/// A channel's later requests that cost cryptography no longer precede new operations.
+const MAX_CONTINUATION_COUNT: u32 = 16;
+/// The same for a start that is repeated without a reservation.
+const MAX_RESTART_COUNT: u32 = 4;
 
 pub(crate) struct State {
     channels: ExpiringMap<EncapsulatedKey, Arc<Channel>>,
@@ -36,6 +41,8 @@ pub(crate) struct State {
 struct Channel {
     key_epoch: u32,
     keys: NodeChannel,
+    /// The account and the blinded element.
+    first_start: OnceLock<(AccountId, Element)>,
     /// In ascending order of counter.
     slots: Mutex<Vec<(u32, Slot)>>,
 }
@@ -65,8 +72,8 @@ impl Node {
     /// Answers `packet`, or returns `None` for silence.
     ///
     /// `serve` gets each request once. It applies the driver's limits and calls
-    /// [`Self::handle_request`].
-    pub async fn handle_packet<F: Future<Output = Reply>>(
+    /// [`Self::handle_request`]. After it has returned a hint, it gets the next duplicate too.
+    pub async fn handle_packet<F: Future<Output = Result<Reply, Hint>>>(
         &self,
         packet: &RequestPacket,
         serve: impl FnOnce(Request) -> F,
@@ -85,7 +92,27 @@ impl Node {
         self.endpoint.find_channel(request).is_some()
     }
 
-    async fn answer_sealed_request<F: Future<Output = Reply>>(
+    /// Returns whether `request`, which `sealed` holds, continues the operation for which its channel
+    /// was admitted. Under overload it is then served before new operations.
+    pub fn is_continuation(&self, sealed: &SealedRequest, request: &Request) -> bool {
+        let is_first_start = |start: &StartRequest| {
+            let attempt = (start.account, start.ke1.get_blinded_element());
+            self.endpoint
+                .find_channel(sealed)
+                .is_some_and(|it| it.first_start.get() == Some(&attempt))
+        };
+        match request {
+            Request::Start(start) if start.claim_reservation => {
+                sealed.counter < MAX_CONTINUATION_COUNT && is_first_start(start)
+            }
+            Request::Start(start) => sealed.counter < MAX_RESTART_COUNT && is_first_start(start),
+            Request::Finish(_) | Request::Release { .. } => true,
+            Request::Confirm(_) | Request::Write(_) => sealed.counter < MAX_CONTINUATION_COUNT,
+            _ => false,
+        }
+    }
+
+    async fn answer_sealed_request<F: Future<Output = Result<Reply, Hint>>>(
         &self,
         sealed: &SealedRequest,
         serve: impl FnOnce(Request) -> F,
@@ -100,7 +127,17 @@ impl Node {
             Occurrence::OutsideWindow => return None,
         };
         let reply = match request {
-            Ok(request) => serve(request).await,
+            Ok(request) => {
+                if let Request::Start(start) = &request {
+                    channel
+                        .first_start
+                        .get_or_init(|| (start.account, start.ke1.get_blinded_element()));
+                }
+                match serve(request).await {
+                    Ok(reply) => reply,
+                    Err(hint) => return Some(ReplyBody::Hint(hint)),
+                }
+            }
             Err(error) => self.build_reply(Err(error.into())),
         };
         let nonce = self.environment.generate_bytes();
@@ -133,7 +170,12 @@ impl Node {
         if let Some(channel) = shard.get(&sealed.encapsulated_key) {
             return (channel.key_epoch == key_epoch).then(|| (Arc::clone(channel), request));
         }
-        let channel = Arc::new(Channel { key_epoch, keys, slots: Mutex::default() });
+        let channel = Arc::new(Channel {
+            key_epoch,
+            keys,
+            first_start: OnceLock::new(),
+            slots: Mutex::default(),
+        });
         let now = self.environment.get_monotonic_time();
         shard.insert(sealed.encapsulated_key, Arc::clone(&channel), now);
         Some((channel, request))

@@ -123,7 +123,7 @@ impl Node {
 
     /// Serves a client's request, or forwards it to the node that owns its account.
     ///
-    /// The driver drops the future when the client disconnects, which may happen at any point.
+    /// The future may be dropped at any point.
     pub async fn handle_request(self: &Arc<Self>, request: Request) -> Reply {
         let result = self.route_request(request, Hop::Client).await;
         self.build_reply(result)

@@ -68,7 +68,7 @@ pub struct FileConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ListenConfig {
-    /// HTTPS for clients.
+    /// UDP and HTTPS for clients.
     pub client: SocketAddr,
     /// Mutual TLS for other nodes and for this operator's administrators.
     pub peer: SocketAddr,
@@ -76,7 +76,7 @@ pub struct ListenConfig {
     pub metrics: Option<SocketAddr>,
 }
 
-/// The certificate for clients that do not pin the TLS roots in `cluster.json`.
+/// The certificate for browsers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicCertificateConfig {
@@ -96,7 +96,7 @@ pub struct LimitConfig {
     pub request_timeout_ms: NonZeroU32,
     /// Time that a connection may stay open without a request.
     pub idle_timeout_ms: NonZeroU32,
-    /// The sustained queueing delay above which the node sheds load.
+    /// How long a new request may wait during an overload before the node sheds it.
     pub target_queueing_delay_ms: NonZeroU32,
     /// The least time between two wake-ups of a worker that is over half busy.
     pub busy_poll_interval_us: u16,
@@ -122,8 +122,10 @@ pub struct RateLimitConfig {
     pub burst_seconds: NonZeroU32,
     /// Connections open at the same time.
     pub max_open_connections: NonZeroU32,
-    /// Networks of the reverse proxies whose `X-Forwarded-For` header names the source.
+    /// Networks of the proxies that terminate TLS and append the source to `X-Forwarded-For`.
     pub trusted_proxies: Vec<IpNet>,
+    /// Networks of the proxies that pass TCP, and begin each connection with a PROXY header.
+    pub proxy_protocol_sources: Vec<IpNet>,
     /// Networks of the applications' back ends, whose session checks are not limited.
     pub back_ends: Vec<IpNet>,
 }
@@ -311,6 +313,7 @@ impl Default for RateLimitConfig {
             burst_seconds: require_nonzero::<10>(),
             max_open_connections: require_nonzero::<512>(),
             trusted_proxies: Vec::new(),
+            proxy_protocol_sources: Vec::new(),
             back_ends: Vec::new(),
         }
     }

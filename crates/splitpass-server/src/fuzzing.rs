@@ -1,19 +1,30 @@
 //! Entry points for fuzzing the private parsers. Each panics if it finds a bug.
 
-use splitpass_protocol::message::MAX_REQUEST_BYTES;
+use futures::FutureExt;
+use http::{HeaderMap, HeaderValue};
 
-use crate::https::request::{Headers, MAX_HEAD_BYTES, parse_head};
+use crate::https::proxy::{identify_source, read_proxy_header};
 use crate::peer::frame::FrameReader;
 
-/// Parses an HTTP request head. A complete one must be the same without the bytes after it.
-pub fn read_head(bytes: &[u8]) {
-    let mut headers = Headers::new();
-    let result = parse_head(bytes, &mut headers);
-    headers.iter_forwarded_addresses().for_each(drop);
-    if let Ok(Some(head)) = result {
-        assert!(head.head_length <= MAX_HEAD_BYTES && head.body_length <= MAX_REQUEST_BYTES);
-        let reparsed = parse_head(&bytes[..head.head_length], &mut Headers::new());
-        assert_eq!(reparsed.ok().flatten(), Some(head));
+/// Reads a PROXY header. A valid one must be the same without the bytes after it.
+pub fn read_proxy_protocol(bytes: &[u8]) {
+    let read = |stream: &mut &[u8]| read_proxy_header(stream).now_or_never()?.ok();
+    let mut rest = bytes;
+    if let Some(address) = read(&mut rest) {
+        assert_eq!(read(&mut &bytes[..bytes.len() - rest.len()]), Some(address));
+    }
+}
+
+/// Takes `bytes` for a client's `X-Forwarded-For`, which must not hide the entry that a proxy adds.
+pub fn read_forwarded_addresses(bytes: &[u8]) {
+    let trusted_proxies = ["10.0.0.0/8".parse().expect("the network is valid")];
+    let identify = |value: &[u8]| {
+        let value = HeaderValue::from_bytes(value).ok()?;
+        let headers = HeaderMap::from_iter([("x-forwarded-for".parse().ok()?, value)]);
+        Some(identify_source(&trusted_proxies, [10, 0, 0, 1].into(), &headers))
+    };
+    if identify(bytes).is_some() {
+        assert_eq!(identify(&[bytes, b", 192.0.2.1"].concat()), Some([192, 0, 2, 1].into()));
     }
 }
 

@@ -10,12 +10,14 @@ mod audit_log;
 mod batch;
 mod check;
 mod config;
+mod datagrams;
 mod environment;
 mod error;
 mod files;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod https;
+mod ingress;
 mod logging;
 mod memory;
 mod moderation;

@@ -12,9 +12,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::audit_log::AuditLog;
+use crate::datagrams::{DatagramSocket, serve_datagrams};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::serve_clients;
+use crate::ingress::{Cookies, MAX_NEW_REQUEST_COUNT};
 use crate::monitoring::{Metrics, serve_monitoring};
 use crate::overload::OverloadControl;
 use crate::peer::serve_peers;
@@ -22,7 +24,8 @@ use crate::rate_limit::RateLimiter;
 use crate::runtimes::{Executors, Runtimes};
 use crate::shutdown::Shutdown;
 use crate::sockets::{
-    ConnectionLimit, bind_listener, bind_listeners, register_listener, reserve_client_descriptors,
+    ConnectionLimit, bind_datagram_sockets, bind_listener, bind_listeners, register_listener,
+    reserve_client_descriptors,
 };
 use crate::tls::TlsContext;
 use crate::{NodeConfig, PeerClient, ServerError, memory};
@@ -38,6 +41,8 @@ pub(crate) struct Server {
     pub(crate) store: Arc<DiskStore>,
     pub(crate) tls: watch::Sender<Arc<TlsContext>>,
     pub(crate) client_connections: Arc<ConnectionLimit>,
+    pub(crate) new_requests: Arc<ConnectionLimit>,
+    pub(crate) cookies: Arc<Cookies>,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
     pub(crate) overload: Arc<OverloadControl>,
     pub(crate) shutdown: Shutdown,
@@ -116,6 +121,7 @@ impl Server {
         // Until here connections are refused, which clients and peers handle faster than silence.
         let worker_count = executors.workers.len();
         let client_listeners = bind_listeners(config.listen.client, worker_count)?;
+        let datagram_sockets = bind_datagram_sockets(config.listen.client, worker_count)?;
         let peer_listener = bind_listener(config.listen.peer)?;
         let metrics_listener = config.listen.metrics.map(bind_listener).transpose()?;
 
@@ -138,8 +144,13 @@ impl Server {
 
         let server = Arc::new(Self {
             client_connections: ConnectionLimit::new(max_connections),
+            new_requests: ConnectionLimit::new(MAX_NEW_REQUEST_COUNT),
+            cookies: Arc::new(Cookies::new()),
             rate_limiter: RateLimiter::new(&config.rate_limit),
-            overload: OverloadControl::new(worker_count, config.limits.get_target_queueing_delay()),
+            overload: OverloadControl::new(
+                node.get_keys().get_enumeration_key(),
+                config.limits.get_target_queueing_delay(),
+            ),
             shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
             metrics: Metrics::default(),
             audit_log,
@@ -148,14 +159,15 @@ impl Server {
             store,
             tls,
         });
-        for (index, listener) in client_listeners.into_iter().enumerate() {
-            let worker = &executors.workers[index];
+        let sockets = client_listeners.into_iter().zip(datagram_sockets);
+        for (worker, (listener, socket)) in executors.workers.iter().zip(sockets) {
             let _context = worker.enter();
             worker.spawn(serve_clients(Arc::clone(&server), register_listener(listener)?));
-            worker.spawn(Arc::clone(&server.overload).run_probe(index));
+            let socket = DatagramSocket::new(socket).map_err(ServerError::Runtime)?;
+            worker.spawn(serve_datagrams(Arc::clone(&server), socket));
         }
         let background = &executors.background;
-        background.spawn(Arc::clone(&server.overload).run_controller(Arc::clone(&server.node)));
+        background.spawn(Arc::clone(&server.overload).run_measurements());
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
         if let Some(listener) = metrics_listener {

@@ -14,6 +14,8 @@ use crate::ServerError;
 
 /// The kernel lowers this to its own maximum.
 const BACKLOG: i32 = 4096;
+/// Holds 200 ms of a busy worker's datagrams. Linux lowers it to `net.core.rmem_max` and `wmem_max`.
+const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 /// The delay after an error such as an exhausted descriptor table, which would otherwise spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Descriptors for peer connections and files, unless that is over a quarter of the limit.
@@ -77,6 +79,25 @@ pub(crate) fn reserve_client_descriptors(max_connections: usize) -> io::Result<u
     let count =
         reserve_descriptors(RESERVED_DESCRIPTOR_COUNT * 4 + max_connections.min(1 << 20) as u64)?;
     Ok(max_connections.min((count - RESERVED_DESCRIPTOR_COUNT.min(count / 4)) as usize))
+}
+
+/// Binds `count` sockets, among which Linux distributes the datagrams to `address` by source.
+///
+/// Must follow [`bind_listeners`], which fails if another node has the port.
+pub(crate) fn bind_datagram_sockets(
+    address: SocketAddr,
+    count: usize,
+) -> Result<Vec<std::net::UdpSocket>, ServerError> {
+    let bind_one = |_| {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_recv_buffer_size(DATAGRAM_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(DATAGRAM_BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        Ok(socket.into())
+    };
+    let sockets = (0..count).map(bind_one).collect::<io::Result<_>>();
+    sockets.map_err(|reason| ServerError::Listen { address, reason })
 }
 
 /// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.

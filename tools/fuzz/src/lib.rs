@@ -20,6 +20,7 @@ use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{FinishPayload, Refusal, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Table, WriteBatch};
+use splitpass_protocol::transport::{RelayRequest, RelayResponse, ReplyPacket, RequestPacket};
 use splitpass_protocol::{ClusterId, OperatorIndex, Timestamp};
 use splitpass_server::{AdminRequest, AdminResponse, fuzzing};
 use splitpass_store::log_format::{BLOCK_BYTES, GroupBuilder, LogReplay};
@@ -37,7 +38,7 @@ pub struct Target {
 }
 
 /// Every entry point.
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "client-request", run: node::send_request, generate_seed: generate::<Request> },
     Target {
         name: "peer-request",
@@ -47,7 +48,17 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "stored-row", run: node::use_stored_row, generate_seed: node::generate_row },
     Target { name: "messages", run: decode_messages, generate_seed: generate_message },
     Target { name: "peer-frames", run: fuzzing::read_frames, generate_seed: generate_frame },
-    Target { name: "http-head", run: fuzzing::read_head, generate_seed: generate_head },
+    Target { name: "packets", run: decode_packets, generate_seed: generate_packet },
+    Target {
+        name: "proxy-header",
+        run: fuzzing::read_proxy_protocol,
+        generate_seed: generate_proxy_header,
+    },
+    Target {
+        name: "forwarded-for",
+        run: fuzzing::read_forwarded_addresses,
+        generate_seed: |_| b"192.0.2.7, [2001:db8::1]:80,10.0.0.2".to_vec(),
+    },
     Target { name: "cluster-json", run: parse_cluster, generate_seed: generate_cluster },
     Target { name: "token", run: parse_token, generate_seed: generate_token },
     Target { name: "keys-and-inputs", run: parse_secrets, generate_seed: generate_secret },
@@ -105,10 +116,34 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> Vec<u8> {
     [&[rng.random_range(0..5)][..], &[0; 8], &3_u32.to_be_bytes(), b"abc"].concat().repeat(2)
 }
 
-fn generate_head(rng: &mut ChaCha8Rng) -> Vec<u8> {
-    let headers = ["Connection: a, close", "X-Forwarded-For: 192.0.2.1, [::1]:80", "Origin: null"];
-    let header = headers[rng.random_range(0..headers.len())];
-    format!("POST /v1/request HTTP/1.1\r\nContent-Length: 2\r\n{header}\r\n\r\nab").into_bytes()
+/// Asserts that a packet that decodes survives another encoding and decoding.
+fn decode_packets(bytes: &[u8]) {
+    if let Ok(packet) = RequestPacket::decode(bytes) {
+        assert_eq!(RequestPacket::decode(&packet.encode(0)), Ok(packet));
+    }
+    if let Ok(packet) = ReplyPacket::decode(bytes) {
+        assert_eq!(ReplyPacket::decode(&packet.encode()), Ok(packet));
+    }
+    if let Ok(request) = RelayRequest::decode(bytes) {
+        assert_eq!(RelayRequest::decode(&request.encode()), Ok(request));
+    }
+    if let Ok(response) = RelayResponse::decode(bytes) {
+        assert_eq!(RelayResponse::decode(&response.encode()), Ok(response));
+    }
+}
+
+fn generate_packet(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    match rng.random_range(0..4) {
+        0 => generate_value::<RequestPacket>(rng).encode(0),
+        1 => generate_value::<ReplyPacket>(rng).encode(),
+        2 => generate_value::<RelayRequest>(rng).encode(),
+        _ => generate_value::<RelayResponse>(rng).encode(),
+    }
+}
+
+fn generate_proxy_header(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let (family, length) = [(0x11, 12), (0x21, 36), (0x11, 20)][rng.random_range(0..3)];
+    [&b"\r\n\r\n\0\r\nQUIT\n\x21"[..], &[family, 0, length], &[1; 40]].concat()
 }
 
 fn parse_cluster(bytes: &[u8]) {

@@ -1,231 +1,241 @@
 //! The requests of one client connection, one at a time.
 
-use std::future::pending;
-use std::io;
+use std::convert::Infallible;
 use std::net::IpAddr;
-use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use http::StatusCode;
-use splitpass_protocol::encoding::decode;
-use splitpass_protocol::message::{MAX_REQUEST_BYTES, Refusal, Reply, Request};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, timeout, timeout_at};
-use tokio_rustls::server::TlsStream;
+use bytes::Bytes;
+use http::{Method, Request, StatusCode, header};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use splitpass_protocol::transport::{
+    Hint, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION, ReplyBody, ReplyPacket,
+    RequestPacket,
+};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::io::InspectReader;
 
-use super::request::{Head, Headers, HttpError, MAX_HEAD_BYTES, parse_head};
-use super::response::{ResponseHead, find_allowed_origin, select_status};
-use crate::monitoring::RequestKind;
+use super::proxy::identify_source;
+use super::response::{
+    Response, add_cors_headers, build_binary_response, build_error, build_packet_response,
+    build_preflight_response,
+};
+use crate::ingress::{Origin, SourceClass};
+use crate::monitoring::{ConnectionResult, PacketResult};
+use crate::overload::Admission;
 use crate::rate_limit::Excess;
 use crate::server::Server;
 
+/// Where clients of format version 1 post. They report the response's first byte as a version.
+const VERSION_1_PATH: &str = "/v1/request";
+const MAX_HEADER_BYTES: usize = 16 << 10;
+/// hyper refuses a longer head itself, without CORS headers.
+const MAX_BUFFER_BYTES: usize = 2 * MAX_HEADER_BYTES;
 /// How long input is discarded after the last response. Closing a socket with unread input resets
 /// it, and the client may then lose that response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a connection is neither read nor answered after a request that is part of a flood.
 const FLOOD_DELAY: Duration = Duration::from_secs(1);
 
-/// An established TLS connection.
-pub(super) struct Connection<'a> {
-    server: &'a Server,
-    stream: &'a mut TlsStream<TcpStream>,
-    address: IpAddr,
-    /// Plaintext that no response has consumed.
-    input: Vec<u8>,
-    has_served_start: bool,
+/// The other end of a connection.
+pub(super) struct Peer {
+    pub(super) address: IpAddr,
+    pub(super) is_trusted_proxy: bool,
+    /// The handshake has waited in the overload queue, so the first packet does not.
+    pub(super) admission: Option<Admission>,
 }
 
-/// A request whose last byte has arrived, or the reason why there is none.
-struct Received<'a> {
-    head: Result<Head, HttpError>,
-    allowed_origin: Option<&'a str>,
-    /// The client's address, as far as trusted proxies report it.
-    source: IpAddr,
+struct Connection<'a> {
+    server: &'a Arc<Server>,
+    peer: Mutex<Peer>,
+    phase: Mutex<Phase>,
 }
 
-impl<'a> Connection<'a> {
-    pub(super) fn new(
-        server: &'a Server,
-        stream: &'a mut TlsStream<TcpStream>,
-        address: IpAddr,
-    ) -> Self {
-        Self { server, stream, address, input: Vec::new(), has_served_start: false }
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Also while a response is sent.
+    Idle {
+        since: Instant,
+    },
+    ReceivingHead {
+        since: Instant,
+    },
+    Serving,
+}
+
+/// Returns when the connection ends, for any reason.
+pub(super) async fn serve_requests(
+    server: &Arc<Server>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: Peer,
+) {
+    server.metrics.record_connection(ConnectionResult::Established);
+    let phase = Mutex::new(Phase::Idle { since: Instant::now() });
+    let connection = &Connection { server, peer: Mutex::new(peer), phase };
+    let stream = InspectReader::new(stream, |_: &[u8]| connection.record_input());
+    let service = service_fn(|request| Box::pin(connection.serve_request(request)));
+    let serve = http1::Builder::new()
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .writev(false)
+        .serve_connection(TokioIo::new(stream), service)
+        .without_shutdown();
+    let mut stream = tokio::select! {
+        biased;
+        result = serve => match result {
+            Ok(parts) => parts.io.into_inner().into_inner(),
+            Err(_) => return,
+        },
+        () = connection.wait_for_timeout() => return,
+    };
+    let linger = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(LINGER_TIMEOUT, linger).await;
+}
+
+impl Connection<'_> {
+    fn record_input(&self) {
+        let mut phase = self.phase.lock();
+        if let Phase::Idle { .. } = *phase {
+            *phase = Phase::ReceivingHead { since: Instant::now() };
+        }
     }
 
-    /// Returns when the connection ends, for any reason.
-    pub(super) async fn serve_requests(&mut self, mut timer: Pin<&mut Sleep>) -> io::Result<()> {
+    /// Completes when a head is overdue, or the connection has been idle for too long.
+    async fn wait_for_timeout(&self) {
+        let Server { config, client_connections, .. } = &**self.server;
+        let (request_timeout, idle_timeout) =
+            (config.limits.get_request_timeout(), config.limits.get_idle_timeout());
+        let interval = idle_timeout.min(request_timeout);
         loop {
-            self.wait_for_input(timer.as_mut()).await?;
-            if self.serve_request().await? {
-                break;
+            let (phase, now) = (*self.phase.lock(), Instant::now());
+            let deadline = match phase {
+                Phase::Idle { since } if client_connections.is_nearly_full() => since + interval,
+                Phase::Idle { since } => since + idle_timeout,
+                Phase::ReceivingHead { since } => since + request_timeout,
+                Phase::Serving => now + interval,
+            };
+            if deadline <= now {
+                return;
             }
+            sleep_until(deadline.min(now + interval)).await;
         }
-        timeout(LINGER_TIMEOUT, async {
-            self.stream.shutdown().await?;
-            tokio::io::copy_buf(self.stream, &mut tokio::io::sink()).await.map(drop)
-        })
-        .await?
     }
 
-    /// Postponing a timer is cheaper than creating one, so `timer` serves the whole connection.
-    async fn wait_for_input(&mut self, mut timer: Pin<&mut Sleep>) -> io::Result<()> {
-        let Server { config, client_connections, .. } = self.server;
-        let idle_timeout = config.limits.get_idle_timeout();
-        let interval = idle_timeout.min(config.limits.get_request_timeout());
-        let mut idle_time = Duration::ZERO;
-        while self.input.is_empty() {
-            timer.as_mut().reset(Instant::now() + interval.min(idle_timeout - idle_time));
-            tokio::select! {
-                biased;
-                result = self.read_input() => return result,
-                () = &mut timer => idle_time += interval,
-            }
-            if idle_time >= idle_timeout || client_connections.is_nearly_full() {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        }
-        Ok(())
+    async fn serve_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        *self.phase.lock() = Phase::Serving;
+        let page_origin = request.headers().get(header::ORIGIN).cloned();
+        let mut response = self.route_request(request).await.unwrap_or_else(|error| *error);
+        add_cors_headers(&mut response, &self.server.config.cors_origins, page_origin);
+        *self.phase.lock() = Phase::Idle { since: Instant::now() };
+        Ok(response)
     }
 
-    /// Returns whether the response was the last.
-    async fn serve_request(&mut self) -> io::Result<bool> {
-        let (server, start_time) = (self.server, Instant::now());
-        let request_timeout = server.config.limits.get_request_timeout();
-        let Received { head, allowed_origin, source } =
-            self.receive_request(start_time + request_timeout).await?;
-        let is_last = head.as_ref().map_or(true, |head| head.is_last);
-        let mut error_status = None;
-        let mut request = match head {
-            Ok(head) => {
-                let body = &self.input[head.head_length..head.get_request_length()];
-                let request = (!head.is_preflight).then(|| decode(body).map_err(Refusal::from));
-                self.input.drain(..head.get_request_length());
-                request
+    async fn route_request(&self, request: Request<Incoming>) -> Result<Response, Box<Response>> {
+        let (head, body) = request.into_parts();
+        let header_lengths = head.headers.iter().map(|(name, it)| name.as_str().len() + it.len());
+        if header_lengths.sum::<usize>() > MAX_HEADER_BYTES {
+            let reason = format!("the headers exceed {MAX_HEADER_BYTES} bytes");
+            return Err(build_error(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, reason).into());
+        }
+        let trusted_proxies = &self.server.config.rate_limit.trusted_proxies;
+        let address = identify_source(trusted_proxies, self.peer.lock().address, &head.headers);
+        let origin = Origin { address, class: SourceClass::Validated };
+        match (head.method, head.uri.path()) {
+            (Method::POST, PACKET_PATH) => {
+                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
+                Ok(self.serve_packet(&body, origin).await)
             }
-            Err(HttpError { status, reason }) => {
-                error_status = Some(status);
-                Some(Err(Refusal::InvalidRequest(reason)))
+            (Method::OPTIONS, PACKET_PATH) => {
+                self.limit_unsealed_request(origin).await?;
+                Ok(build_preflight_response())
             }
-        };
-        let kind = match &request {
-            Some(Ok(request)) => RequestKind::from(request),
-            _ => RequestKind::Invalid,
-        };
-        let admission = (server.rate_limiter.as_ref().filter(|_| error_status.is_none())).map_or(
-            Ok(()),
-            |limiter| {
-                limiter.admit_request(source, request.as_mut().and_then(|it| it.as_mut().ok()))
-            },
-        );
-        let reply = match (admission, request) {
-            (Err(Excess { refusal, is_flood }), _) => {
-                if is_flood {
-                    tokio::time::sleep(FLOOD_DELAY).await;
+            (Method::POST, VERSION_1_PATH) => {
+                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
+                self.limit_unsealed_request(origin).await?;
+                // BEGIN version 1
+                if let Ok(request) = splitpass_protocol::encoding::decode(&body) {
+                    let server = Arc::clone(self.server);
+                    let serve = async move {
+                        let (_in_flight, start_time) =
+                            (server.shutdown.track_request(), Instant::now());
+                        let kind = crate::monitoring::RequestKind::from(&request);
+                        let reply = server.node.handle_request(request).await;
+                        server.metrics.record_request(kind, &reply, start_time.elapsed());
+                        splitpass_protocol::encoding::encode(&reply)
+                    };
+                    let body = tokio::spawn(serve).await.unwrap_or_default();
+                    return Ok(build_binary_response(StatusCode::OK, body));
                 }
-                Some(server.node.build_reply(Err(refusal)))
+                // END version 1
+                let reason = b": this node needs a newer Splitpass client\n";
+                let body = [&[PACKET_VERSION][..], reason].concat();
+                Ok(build_binary_response(StatusCode::BAD_REQUEST, body))
             }
-            (Ok(()), Some(Ok(request))) => Some(self.call_node(request, kind).await?),
-            (Ok(()), Some(Err(refusal))) => Some(server.node.build_reply(Err(refusal))),
-            (Ok(()), None) => None,
+            (_, PACKET_PATH) => {
+                Err(build_error(StatusCode::METHOD_NOT_ALLOWED, "the only method is POST").into())
+            }
+            _ => {
+                let reason = format!("the path for packets is {PACKET_PATH}");
+                Err(build_error(StatusCode::NOT_FOUND, reason).into())
+            }
+        }
+    }
+
+    async fn read_body(&self, body: Incoming, max_length: usize) -> Result<Bytes, Box<Response>> {
+        let request_timeout = self.server.config.limits.get_request_timeout();
+        let (status, reason) =
+            match timeout(request_timeout, Limited::new(body, max_length).collect()).await {
+                Ok(Ok(body)) => return Ok(body.to_bytes()),
+                Ok(Err(error)) if error.is::<LengthLimitError>() => {
+                    (StatusCode::PAYLOAD_TOO_LARGE, format!("the body exceeds {max_length} bytes"))
+                }
+                Ok(Err(error)) => (StatusCode::BAD_REQUEST, error.to_string()),
+                Err(_) => (
+                    StatusCode::REQUEST_TIMEOUT,
+                    format!("the body did not arrive within {request_timeout:?}"),
+                ),
+            };
+        Err(build_error(status, reason).into())
+    }
+
+    async fn limit_unsealed_request(&self, origin: Origin) -> Result<(), Box<Response>> {
+        let Some(limiter) = &self.server.rate_limiter else { return Ok(()) };
+        let Err(excess) = limiter.admit_unsealed_request(origin) else { return Ok(()) };
+        if excess == Excess::Flood {
+            sleep(FLOOD_DELAY).await;
+        }
+        Err(build_error(StatusCode::TOO_MANY_REQUESTS, Hint::RateLimited).into())
+    }
+
+    async fn serve_packet(&self, bytes: &[u8], origin: Origin) -> Response {
+        let packet = match RequestPacket::decode(bytes) {
+            Ok(packet) => packet,
+            Err(error) => {
+                self.server.metrics.record_packet(origin.class, PacketResult::Malformed);
+                let reason = format!("the body is not a version {PACKET_VERSION} packet: {error}");
+                return build_error(StatusCode::BAD_REQUEST, reason);
+            }
         };
-        if let Some(reply) = &reply {
-            server.metrics.record_request(kind, reply, start_time.elapsed());
-        }
-        let status = error_status.or(reply.as_ref().map(select_status));
-        let status = status.unwrap_or(StatusCode::NO_CONTENT);
-        let bytes =
-            ResponseHead { status, allowed_origin, is_last }.encode_response(reply.as_ref());
-        let write = async {
-            self.stream.write_all(&bytes).await?;
-            self.stream.flush().await
+        let (id, admission) = (packet.get_id(), self.peer.lock().admission.take());
+        let (sender, receiver) = oneshot::channel();
+        let respond = |reply| drop(sender.send(reply));
+        self.server.submit_admitted_packet(packet, origin, admission, respond);
+        let Ok(Some(reply)) = receiver.await else {
+            // HTTP has no silence, so a delay slows the sender.
+            sleep(FLOOD_DELAY).await;
+            let is_overloaded = self.server.overload.is_shedding();
+            let hint = if is_overloaded { Hint::Overloaded } else { Hint::RateLimited };
+            return build_packet_response(&ReplyPacket { id, body: ReplyBody::Hint(hint) });
         };
-        timeout(request_timeout, write).await??;
-        Ok(is_last)
-    }
-
-    async fn receive_request(&mut self, deadline: Instant) -> io::Result<Received<'a>> {
-        let mut has_timed_out = false;
-        loop {
-            if let Some(received) = self.parse_input(has_timed_out) {
-                return Ok(received);
-            }
-            match timeout_at(deadline, self.read_input()).await {
-                Ok(result) => result?,
-                Err(_) => has_timed_out = true,
-            }
-        }
-    }
-
-    /// Returns `None` if more input is needed.
-    fn parse_input(&self, has_timed_out: bool) -> Option<Received<'a>> {
-        let Server { config, rate_limiter, .. } = self.server;
-        let mut headers = Headers::new();
-        let head = match parse_head(&self.input, &mut headers) {
-            Ok(Some(head)) if head.get_request_length() <= self.input.len() => Ok(head),
-            Ok(_) if has_timed_out => {
-                let timeout = config.limits.get_request_timeout();
-                let reason = format!("the request did not arrive within {timeout:?}");
-                Err(HttpError::new(StatusCode::REQUEST_TIMEOUT, reason))
-            }
-            Ok(_) => return None,
-            Err(error) => Err(error),
-        };
-        let source = rate_limiter.as_ref().map_or(self.address, |limiter| {
-            limiter.identify_source(self.address, headers.iter_forwarded_addresses())
-        });
-        let allowed_origin = find_allowed_origin(&config.cors_origins, headers.get_origin());
-        Some(Received { head, allowed_origin, source })
-    }
-
-    /// Fails if the client leaves before a reply that only it needs.
-    async fn call_node(&mut self, request: Request, kind: RequestKind) -> io::Result<Reply> {
-        let server = self.server;
-        if kind.is_first_round() && !server.shutdown.admit_start() {
-            let refusal = Refusal::NotReady("the node is shutting down".to_owned());
-            return Ok(server.node.build_reply(Err(refusal)));
-        }
-        if kind == RequestKind::Start {
-            server.overload.record_start(!std::mem::replace(&mut self.has_served_start, true));
-        }
-        let _in_flight = server.shutdown.track_request();
-        tokio::select! {
-            biased;
-            error = self.wait_for_close(), if !kind.outlives_client() => {
-                server.metrics.record_abandoned_request(kind);
-                Err(error)
-            }
-            reply = server.node.handle_request(request) => Ok(reply),
-        }
-    }
-
-    async fn wait_for_close(&mut self) -> io::Error {
-        while self.input.len() < MAX_HEAD_BYTES + MAX_REQUEST_BYTES {
-            if let Err(error) = self.read_input().await {
-                return error;
-            }
-        }
-        pending().await
-    }
-
-    /// Appends at most one TLS record to `input`. Cancellation loses nothing.
-    async fn read_input(&mut self) -> io::Result<()> {
-        let bytes = self.stream.fill_buf().await?;
-        let length = bytes.len();
-        self.input.extend_from_slice(bytes);
-        self.stream.consume(length);
-        if length == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
-    }
-}
-
-impl RequestKind {
-    /// Returns whether the request begins a login, a registration or a reset.
-    fn is_first_round(self) -> bool {
-        matches!(self, Self::Start | Self::Authorize)
-    }
-
-    /// These free guess budget or complete a write, which matters even if nobody reads the reply.
-    fn outlives_client(self) -> bool {
-        matches!(self, Self::Finish | Self::Release | Self::Confirm | Self::Write)
+        build_packet_response(&reply)
     }
 }

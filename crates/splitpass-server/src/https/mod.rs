@@ -1,46 +1,53 @@
-//! HTTPS for clients.
+//! HTTPS for clients, and plain HTTP for the proxies that terminate it.
 
 mod connection;
-mod handshake;
-pub(crate) mod request;
+pub(crate) mod proxy;
 mod response;
 
-use std::io::{ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::net::IpAddr;
-use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
-use self::connection::Connection;
-use self::handshake::{accept_tls, find_operation_id};
+use self::connection::{Peer, serve_requests};
+use self::proxy::read_proxy_header;
 use crate::monitoring::ConnectionResult;
-use crate::overload::requeue_task;
-use crate::rate_limit::SourcePermit;
+use crate::overload::{Admission, Job, Verdict, requeue_task};
+use crate::rate_limit::{SourcePermit, contains_address};
 use crate::server::Server;
 use crate::sockets::{ConnectionPermit, accept_connection};
 
-/// The most connections accepted in one pass through the run queue. It exceeds what a worker can
-/// serve within the target delay, so a backlog forms in the run queue, where it is measured.
-const MAX_ACCEPTS_PER_PASS: usize = 1024;
-/// Holds a browser's `ClientHello` with a post-quantum key share.
-const FIRST_READ_BYTES: usize = 4096;
+/// The most connections accepted in one pass through the run queue. It exceeds what a pass serves,
+/// so a backlog forms in the overload queue.
+const MAX_ACCEPTS_PER_PASS: usize = 64;
+/// The first byte of a TLS handshake. No HTTP request begins with it.
+const TLS_HANDSHAKE_RECORD: u8 = 22;
+
+/// A connection that has a slot, and has not begun its handshake.
+struct Accepted {
+    server: Arc<Server>,
+    socket: TcpStream,
+    permit: ConnectionPermit,
+}
 
 /// Serves the connections of `listener` on the calling worker.
 ///
 /// A refusal must cost far less than a login, so it comes before the socket has a task or is
 /// registered with the runtime.
 pub(crate) async fn serve_clients(server: Arc<Server>, listener: AsyncFd<TcpListener>) {
-    let mut buffer = [0; FIRST_READ_BYTES];
     loop {
         tokio::task::unconstrained(async {
             for _ in 0..MAX_ACCEPTS_PER_PASS {
                 let accept = || listener.async_io(Interest::READABLE, TcpListener::accept);
                 let (socket, address) = accept_connection(accept).await;
-                start_connection(&server, socket, address.ip().to_canonical(), &mut buffer);
+                start_connection(&server, socket, address.ip().to_canonical());
             }
         })
         .await;
@@ -48,74 +55,97 @@ pub(crate) async fn serve_clients(server: Arc<Server>, listener: AsyncFd<TcpList
     }
 }
 
-fn start_connection(server: &Arc<Server>, socket: TcpStream, address: IpAddr, buffer: &mut [u8]) {
-    // On Linux the listener reports a connection only once its first bytes have arrived.
-    let first_bytes = match (&socket).read(buffer) {
-        Ok(length @ 1..) => &buffer[..length],
-        Err(error) if error.kind() == ErrorKind::WouldBlock => &[],
-        _ => return server.metrics.record_connection(ConnectionResult::Abandoned),
+fn start_connection(server: &Arc<Server>, socket: TcpStream, address: IpAddr) {
+    let Some(permit) = server.client_connections.try_acquire() else {
+        return refuse_connection(server, &socket, ConnectionResult::TooMany);
     };
-    match admit_connection(server, address, first_bytes) {
-        Ok(permits) => {
-            let (server, first_bytes) = (Arc::clone(server), first_bytes.to_vec());
-            tokio::spawn(async move {
-                serve_connection(&server, socket, address, first_bytes).await;
-                drop(permits);
-            });
-        }
-        Err(result) => {
-            server.metrics.record_connection(result);
-            // A reset tells the client to give up. After an orderly close it retries.
-            if matches!(result, ConnectionResult::RateLimited) || server.overload.is_persistent() {
-                let _ = SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO));
+    let accepted = Accepted { server: Arc::clone(server), socket, permit };
+    if contains_address(&server.config.rate_limit.proxy_protocol_sources, address) {
+        tokio::spawn(accepted.admit_proxied_source(address));
+    } else {
+        accepted.admit_source(address);
+    }
+}
+
+fn refuse_connection(server: &Server, socket: &TcpStream, result: ConnectionResult) {
+    server.metrics.record_connection(result);
+    // A reset leaves no state in the kernel.
+    let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+}
+
+impl Accepted {
+    async fn admit_proxied_source(self, proxy_address: IpAddr) {
+        let Self { server, socket, permit } = self;
+        let read_header = async {
+            let mut socket = tokio::net::TcpStream::from_std(socket.into())?;
+            let address = read_proxy_header(&mut socket).await?;
+            io::Result::Ok((TcpStream::from_std(socket.into_std()?), address))
+        };
+        let deadline = Instant::now() + server.config.limits.get_request_timeout();
+        match timeout_at(deadline, read_header).await.map_err(io::Error::from).flatten() {
+            Ok((socket, address)) => {
+                Self { server, socket, permit }.admit_source(address.unwrap_or(proxy_address));
+            }
+            Err(error) => {
+                tracing::debug!(%proxy_address, %error, "no valid PROXY header");
+                server.metrics.record_connection(ConnectionResult::InvalidProxyHeader);
             }
         }
     }
+
+    fn admit_source(self, address: IpAddr) {
+        let server = Arc::clone(&self.server);
+        if contains_address(&server.config.rate_limit.trusted_proxies, address) {
+            return self.spawn(Peer { address, is_trusted_proxy: true, admission: None }, None);
+        }
+        let limiter = server.rate_limiter.as_ref();
+        let Ok(source_permit) =
+            limiter.map(|it| it.admit_connection(address).ok_or(())).transpose()
+        else {
+            return refuse_connection(&server, &self.socket, ConnectionResult::RateLimited);
+        };
+        let rank = server.overload.rank_address(address, server.node.get_time());
+        server.overload.enqueue(Job::for_handshake(rank, move |verdict| match verdict {
+            Verdict::Serve(admission) => self.spawn_client(address, admission, source_permit),
+            Verdict::Shed => refuse_connection(&self.server, &self.socket, ConnectionResult::Shed),
+        }));
+    }
+
+    fn spawn_client(self, address: IpAddr, admission: Admission, permit: Option<SourcePermit>) {
+        self.spawn(Peer { address, is_trusted_proxy: false, admission: Some(admission) }, permit);
+    }
+
+    fn spawn(self, peer: Peer, source_permit: Option<SourcePermit>) {
+        let Self { server, socket, permit } = self;
+        tokio::spawn(async move {
+            let address = peer.address;
+            if let Err(error) = serve_connection(&server, socket, peer).await {
+                tracing::debug!(%address, %error, "TLS handshake failed");
+                server.metrics.record_connection(match error.kind() {
+                    ErrorKind::TimedOut => ConnectionResult::HandshakeTimeout,
+                    ErrorKind::UnexpectedEof => ConnectionResult::Abandoned,
+                    _ => ConnectionResult::HandshakeFailed,
+                });
+            }
+            drop((permit, source_permit));
+        });
+    }
 }
 
-fn admit_connection(
-    server: &Server,
-    address: IpAddr,
-    first_bytes: &[u8],
-) -> Result<(ConnectionPermit, Option<SourcePermit>), ConnectionResult> {
-    if server.overload.should_shed_connection(&server.node, address, find_operation_id(first_bytes))
-    {
-        return Err(ConnectionResult::Shed);
+/// Fails only before the connection is established.
+async fn serve_connection(server: &Arc<Server>, socket: TcpStream, peer: Peer) -> io::Result<()> {
+    let socket = tokio::net::TcpStream::from_std(socket.into())?;
+    let deadline = Instant::now() + server.config.limits.get_request_timeout();
+    let mut first_byte = [TLS_HANDSHAKE_RECORD];
+    if peer.is_trusted_proxy {
+        timeout_at(deadline, socket.peek(&mut first_byte)).await??;
     }
-    let limiter = server.rate_limiter.as_ref().filter(|limiter| !limiter.is_trusted_proxy(address));
-    let source_permit = limiter
-        .map(|limiter| limiter.admit_connection(address).ok_or(ConnectionResult::RateLimited))
-        .transpose()?;
-    Ok((server.client_connections.try_acquire().ok_or(ConnectionResult::TooMany)?, source_permit))
-}
-
-async fn serve_connection(
-    server: &Server,
-    socket: TcpStream,
-    address: IpAddr,
-    first_bytes: Vec<u8>,
-) {
-    // After a pause, the backlog holds mostly connections whose clients have left.
-    if !socket
-        .peek(&mut [0])
-        .map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |length| length > 0)
-    {
-        return server.metrics.record_connection(ConnectionResult::Abandoned);
+    if first_byte == [TLS_HANDSHAKE_RECORD] {
+        let acceptor = TlsAcceptor::from(Arc::clone(&server.tls.borrow().client_config));
+        let stream = timeout_at(deadline, acceptor.accept(socket)).await??;
+        serve_requests(server, stream, peer).await;
+    } else {
+        serve_requests(server, socket, peer).await;
     }
-    let mut timer = pin!(tokio::time::sleep(server.config.limits.get_request_timeout()));
-    let mut result = tokio::select! {
-        biased;
-        result = accept_tls(server, socket, first_bytes) => result,
-        () = &mut timer => return server.metrics.record_connection(ConnectionResult::HandshakeTimeout),
-    };
-    match &mut result {
-        Ok(stream) => {
-            server.metrics.record_connection(ConnectionResult::Established);
-            let _ = Connection::new(server, stream, address).serve_requests(timer).await;
-        }
-        Err(error) => {
-            tracing::debug!(%address, %error, "TLS handshake failed");
-            server.metrics.record_connection(ConnectionResult::HandshakeFailed);
-        }
-    }
+    Ok(())
 }

@@ -1,85 +1,77 @@
 //! Status codes and headers.
 
-use std::io::Write;
-
+use bytes::Bytes;
 use http::StatusCode;
-use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{Refusal, Reply};
+use http::header::{self, HeaderValue};
+use http_body_util::Full;
+use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
+
+pub(super) type Response = http::Response<Full<Bytes>>;
+
+pub(super) fn build_packet_response(reply: &ReplyPacket) -> Response {
+    let status = match reply.body {
+        ReplyBody::Hint(Hint::RateLimited) => StatusCode::TOO_MANY_REQUESTS,
+        ReplyBody::Hint(Hint::Overloaded) => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::OK,
+    };
+    build_binary_response(status, reply.encode())
+}
+
+pub(super) fn build_binary_response(status: StatusCode, body: Vec<u8>) -> Response {
+    build_response(status, &[(header::CONTENT_TYPE, "application/octet-stream")], body)
+}
+
+/// The response ends the connection, so that no unread body is taken for a request.
+pub(super) fn build_error(status: StatusCode, reason: impl std::fmt::Display) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, "text/plain; charset=utf-8"),
+        (header::CONNECTION, "close"),
+        (header::ALLOW, "OPTIONS, POST"),
+    ];
+    build_response(status, &headers, format!("{reason}\n").into_bytes())
+}
 
 /// Only a page that sets `Content-Type` sends a preflight request. The Splitpass client does not.
-const PREFLIGHT_HEADERS: &str = "access-control-allow-methods: POST\r\n\
-                                 access-control-allow-headers: Content-Type\r\n\
-                                 access-control-max-age: 86400\r\n";
-
-/// What a response says apart from the [`Reply`].
-pub(super) struct ResponseHead<'a> {
-    pub(super) status: StatusCode,
-    /// An element of `cors_origins`, never a client's text.
-    pub(super) allowed_origin: Option<&'a str>,
-    pub(super) is_last: bool,
+pub(super) fn build_preflight_response() -> Response {
+    let headers = [
+        (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, "Content-Type"),
+        (header::ACCESS_CONTROL_MAX_AGE, "86400"),
+    ];
+    build_response(StatusCode::NO_CONTENT, &headers, Vec::new())
 }
 
-/// Returns the element of `cors_origins` that lets `origin` read the response.
-pub(super) fn find_allowed_origin<'a>(
-    cors_origins: &'a [String],
-    origin: Option<&[u8]>,
-) -> Option<&'a str> {
-    let origin = origin?;
-    let mut allowed_origins = cors_origins.iter().map(String::as_str);
-    allowed_origins.find(|allowed| *allowed == "*" || allowed.as_bytes() == origin)
+/// Lets a page from `origin` read `response` if `cors_origins` lists it.
+///
+/// Needs no `Vary` header: the response to a `POST` or `OPTIONS` request is not cacheable.
+pub(super) fn add_cors_headers(
+    response: &mut Response,
+    cors_origins: &[String],
+    origin: Option<HeaderValue>,
+) {
+    let Some(origin) = origin else { return };
+    let allowed_origin = match cors_origins.iter().find(|it| *it == "*" || origin == **it) {
+        Some(wildcard) if wildcard == "*" => HeaderValue::from_static("*"),
+        Some(_) => origin,
+        None => return,
+    };
+    let headers = response.headers_mut();
+    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, allowed_origin);
+    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("Retry-After"));
 }
 
-pub(super) fn select_status(reply: &Reply) -> StatusCode {
-    let Err(refusal) = &reply.result else { return StatusCode::OK };
-    match refusal {
-        Refusal::UnknownFormatVersion(_) | Refusal::InvalidRequest(_) => StatusCode::BAD_REQUEST,
-        Refusal::InvalidProof => StatusCode::FORBIDDEN,
-        Refusal::ClockSkew
-        | Refusal::StaleEpochs(_)
-        | Refusal::UnknownHandshake
-        | Refusal::ResetPending
-        | Refusal::UsernameTaken => StatusCode::CONFLICT,
-        Refusal::Busy | Refusal::Throttled { .. } | Refusal::RateLimited(_) => {
-            StatusCode::TOO_MANY_REQUESTS
-        }
-        Refusal::Undecided | Refusal::Overloaded | Refusal::NotReady(_) => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+fn build_response(
+    status: StatusCode,
+    headers: &[(header::HeaderName, &'static str)],
+    body: Vec<u8>,
+) -> Response {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    for (name, value) in headers {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
-}
-
-impl ResponseHead<'_> {
-    /// Returns the whole response. Without a `reply`, it answers a preflight request.
-    pub(super) fn encode_response(&self, reply: Option<&Reply>) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(1024);
-        self.write_response(&mut bytes, reply).expect("writing to a Vec cannot fail");
-        bytes
+    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
-
-    /// Needs no `Vary` header: the response to a `POST` or `OPTIONS` request is not cacheable.
-    fn write_response(&self, bytes: &mut Vec<u8>, reply: Option<&Reply>) -> std::io::Result<()> {
-        write!(bytes, "HTTP/1.1 {}\r\n", self.status)?;
-        if let Some(origin) = self.allowed_origin {
-            write!(bytes, "access-control-allow-origin: {origin}\r\n")?;
-            write!(bytes, "access-control-expose-headers: Retry-After\r\n")?;
-        }
-        if self.is_last {
-            write!(bytes, "connection: close\r\n")?;
-        }
-        let Some(reply) = reply else { return write!(bytes, "{PREFLIGHT_HEADERS}\r\n") };
-        match (&reply.result, self.status) {
-            (Err(Refusal::Throttled { retry_after_s, .. }), _) => {
-                write!(bytes, "retry-after: {retry_after_s}\r\n")?
-            }
-            (_, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
-                write!(bytes, "retry-after: 1\r\n")?
-            }
-            (_, StatusCode::METHOD_NOT_ALLOWED) => write!(bytes, "allow: OPTIONS, POST\r\n")?,
-            _ => {}
-        }
-        let body = encode(reply);
-        write!(bytes, "content-type: application/octet-stream\r\n")?;
-        write!(bytes, "content-length: {}\r\n\r\n", body.len())?;
-        bytes.write_all(&body)
-    }
+    response
 }

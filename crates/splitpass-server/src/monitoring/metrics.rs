@@ -8,7 +8,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use splitpass_protocol::message::{Refusal, Reply, Request};
-use strum::IntoStaticStr;
+use strum::{IntoStaticStr, VariantArray};
+
+use crate::ingress::SourceClass;
 
 const DURATION_BUCKETS_S: [f64; 13] =
     [0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0];
@@ -17,6 +19,9 @@ pub(crate) struct Metrics {
     requests: Family<RequestLabels, Counter>,
     request_durations: Family<Label<&'static str>, Histogram, fn() -> Histogram>,
     connections: Family<Label<&'static str>, Counter>,
+    packets: Family<RequestLabels, Counter>,
+    /// The series of `packets` by class and result, so that a refusal takes no lock.
+    packet_counters: [Vec<Counter>; 3],
     pub(crate) peer_handshake_failures: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -33,7 +38,20 @@ pub(crate) enum RequestKind {
     CheckSession,
     GetCluster,
     GetStatus,
-    Invalid,
+}
+
+/// What became of a client's packet.
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum PacketResult {
+    Served,
+    Malformed,
+    /// It waited too long in the socket.
+    Stale,
+    RateLimited,
+    Shed,
+    /// It does not open under a transport key.
+    UnknownKey,
 }
 
 /// What became of a client's TCP connection.
@@ -41,10 +59,11 @@ pub(crate) enum RequestKind {
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum ConnectionResult {
     Established,
-    /// The client left before the node read its `ClientHello`.
+    /// The client left during the TLS handshake.
     Abandoned,
     HandshakeFailed,
     HandshakeTimeout,
+    InvalidProxyHeader,
     RateLimited,
     Shed,
     TooMany,
@@ -55,7 +74,17 @@ type RequestLabels = [(&'static str, &'static str); 2];
 
 impl Default for Metrics {
     fn default() -> Self {
+        let packets = Family::<_, Counter>::default();
+        let classes = [SourceClass::Unvalidated, SourceClass::Validated, SourceClass::Relayed];
+        let packet_counters = classes.map(|class| {
+            let labels =
+                |result: &PacketResult| [("source", class.into()), ("result", result.into())];
+            let results = PacketResult::VARIANTS.iter();
+            results.map(|result| packets.get_or_create_owned(&labels(result))).collect()
+        });
         Self {
+            packets,
+            packet_counters,
             requests: Family::default(),
             request_durations: Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_S)),
             connections: Family::default(),
@@ -68,16 +97,12 @@ impl Default for Metrics {
 impl Metrics {
     pub(crate) fn record_request(&self, kind: RequestKind, reply: &Reply, duration: Duration) {
         self.count_request(kind, reply.result.as_ref().map_or_else(get_refusal_name, |_| "ok"));
-        // The refusals of a flood are delayed on purpose.
-        if matches!(reply.result, Err(Refusal::RateLimited(_))) {
-            return;
-        }
         let labels = [("kind", kind.into())];
         self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
     }
 
-    pub(crate) fn record_abandoned_request(&self, kind: RequestKind) {
-        self.count_request(kind, "abandoned");
+    pub(crate) fn record_packet(&self, class: SourceClass, result: PacketResult) {
+        self.packet_counters[class as usize][result as usize].inc();
     }
 
     pub(crate) fn record_connection(&self, result: ConnectionResult) {
@@ -88,9 +113,10 @@ impl Metrics {
         registry.register("requests", "Client requests", self.requests.clone());
         registry.register(
             "request_duration_seconds",
-            "Time from the first byte of a request to its response",
+            "Time from the opening of a request to its reply",
             self.request_durations.clone(),
         );
+        registry.register("packets", "Client packets on all carriers", self.packets.clone());
         registry.register("connections", "Client connections", self.connections.clone());
         registry.register(
             "peer_handshake_failures",

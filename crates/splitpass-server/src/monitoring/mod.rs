@@ -16,7 +16,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-pub(crate) use self::metrics::{ConnectionResult, Metrics, RequestKind};
+pub(crate) use self::metrics::{ConnectionResult, Metrics, PacketResult, RequestKind};
 use crate::anonymous_connections::AnonymousConnections;
 use crate::server::Server;
 use crate::sockets::accept_connection;

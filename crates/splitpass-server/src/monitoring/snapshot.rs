@@ -28,7 +28,6 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("evaluations", "Starts answered with an evaluation", login.evaluation_count),
         ("reservations", "Starts answered with a reservation", login.reservation_count),
         ("logins", "Statements signed after a proof of the password", login.finish_count),
-        ("shed_starts", "Starts refused because of overload", login.shed_count),
         ("peer_confirmations", "Attempts removed on signatures from peers", login.peer_confirmation_count),
         ("ballots", "Paxos ballots started", write.ballot_count),
         ("retried_ballots", "Paxos ballots that followed a failed one", write.retried_ballot_count),
@@ -83,7 +82,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         registry.register(name, help, ConstGauge::<u64>::new(value));
     }
     for (name, help, value) in [
-        ("queueing_delay_seconds", "Time for which a runnable task waits", server.overload.get_queueing_delay().as_secs_f64()),
+        ("queueing_delay_seconds", "Mean time for which a served request waited in the overload queue", server.overload.get_queueing_delay().as_secs_f64()),
         ("shed_fraction", "The fraction of new logins that is refused", server.overload.get_shed_fraction()),
     ] {
         registry.register(name, help, ConstGauge::new(value));

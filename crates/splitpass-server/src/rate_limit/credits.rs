@@ -1,14 +1,13 @@
-//! The requests that a source's admitted starts have paid for.
+//! The requests that admitted starts have paid for.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use splitpass_crypto::EncapsulatedKey;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::message::Request;
-
-use super::Source;
 
 const SHARD_COUNT: usize = 64;
 /// A credit outlasts about 200,000 later starts, more than a node keeps handshakes for.
@@ -26,7 +25,7 @@ pub(super) enum FollowUp {
     Cleanup,
 }
 
-/// Credits by source and account. By account alone, they would reveal other sources' logins.
+/// Credits by channel and account, so that they follow a login to another carrier or address.
 pub(super) struct Credits {
     hasher: RandomState,
     shards: [Mutex<Shard>; SHARD_COUNT],
@@ -56,8 +55,8 @@ impl Credits {
     }
 
     /// Pays for one [`FollowUp`] of each kind.
-    pub(super) fn grant(&self, source: Source, account: &AccountId, now: Duration) {
-        let key = self.hasher.hash_one((source, account));
+    pub(super) fn grant(&self, channel: &EncapsulatedKey, account: &AccountId, now: Duration) {
+        let key = self.hasher.hash_one((channel, account));
         let mut shard = self.shards[key as usize % SHARD_COUNT].lock();
         shard.rotate_if_due(now);
         let counts = shard.generations[0].entry(key).or_default();
@@ -67,12 +66,12 @@ impl Credits {
     /// Returns whether `follow_up` was paid for.
     pub(super) fn spend(
         &self,
-        source: Source,
+        channel: &EncapsulatedKey,
         account: &AccountId,
         follow_up: FollowUp,
         now: Duration,
     ) -> bool {
-        let key = self.hasher.hash_one((source, account));
+        let key = self.hasher.hash_one((channel, account));
         let mut shard = self.shards[key as usize % SHARD_COUNT].lock();
         shard.rotate_if_due(now);
         // Spending the newest credit first would leave a later login with one that expires sooner.
@@ -101,13 +100,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_credit_belongs_to_one_source_and_expires() {
+    fn a_credit_belongs_to_one_channel_and_expires() {
         let (credits, account) = (Credits::new(), AccountId([1; 32]));
-        let [source, other] = [1, 2].map(|host| Source::new([192, 0, 2, host].into()));
-        let spend = |source, now| credits.spend(source, &account, FollowUp::Finish, now);
-        (0..2).for_each(|_| credits.grant(source, &account, Duration::ZERO));
+        let [channel, other] = &[1, 2].map(|byte| EncapsulatedKey([byte; 32]));
+        let spend = |channel, now| credits.spend(channel, &account, FollowUp::Finish, now);
+        (0..2).for_each(|_| credits.grant(channel, &account, Duration::ZERO));
         assert!(!spend(other, GENERATION_DURATION));
-        assert!(spend(source, GENERATION_DURATION));
-        assert!(!spend(source, 3 * GENERATION_DURATION));
+        assert!(spend(channel, GENERATION_DURATION));
+        assert!(!spend(channel, 3 * GENERATION_DURATION));
     }
 }

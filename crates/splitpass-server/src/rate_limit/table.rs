@@ -79,9 +79,18 @@ impl RateTable {
         })
     }
 
+    /// Returns whether [`Self::admit`] would refuse `source`.
+    pub(super) fn is_exhausted(&self, source: Source, now: Duration) -> bool {
+        self.is_used_beyond(source, now, self.burst_ns.saturating_sub(self.interval_ns))
+    }
+
     /// Returns whether `source` has used more than half of its burst.
     pub(super) fn is_half_used(&self, source: Source, now: Duration) -> bool {
-        let threshold_ns = now.as_nanos() as u64 + self.burst_ns / 2;
+        self.is_used_beyond(source, now, self.burst_ns / 2)
+    }
+
+    fn is_used_beyond(&self, source: Source, now: Duration, used_ns: u64) -> bool {
+        let threshold_ns = now.as_nanos() as u64 + used_ns;
         source.list_prefixes().any(|(slots, _)| {
             slots.iter().all(|slot| self.full_times_ns[*slot].load(Relaxed) > threshold_ns)
         })

@@ -1,8 +1,6 @@
 //! TLS 1.3 configurations for clients and for other nodes.
 
 mod certificates;
-mod key_exchange;
-mod key_schedule;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -12,18 +10,19 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::{
+    ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
+};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use splitpass_crypto::Digest;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::Cluster;
 
-pub(crate) use self::key_exchange::PreparedExchange;
 use crate::{FileConfig, NodeConfig, ServerError, read_private_file};
 
 /// The certificates and private keys that a node presents.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct TlsIdentity {
     pub(crate) operator: OperatorIndex,
     node_key: Arc<CertifiedKey>,
@@ -34,10 +33,8 @@ pub(crate) struct TlsIdentity {
 pub(crate) struct TlsContext {
     pub(crate) identity: TlsIdentity,
     pub(crate) cluster_digest: Digest,
-    /// For clients that pin the roots in `cluster.json`.
-    pub(crate) pinned_config: Arc<ServerConfig>,
-    /// For all other clients.
-    pub(crate) public_config: Arc<ServerConfig>,
+    /// For the client port.
+    pub(crate) client_config: Arc<ServerConfig>,
     /// `None` for an operator without a usable root, which must not affect the others.
     operators: Vec<Option<OperatorTls>>,
 }
@@ -68,17 +65,29 @@ impl TlsIdentity {
     }
 }
 
+/// Selects the client port's certificate.
+impl ResolvesServerCert for TlsIdentity {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        // A native client of format version 1 pins the node's certificate, and must read its refusal.
+        let is_version_1 =
+            hello.alpn().into_iter().flatten().any(|it| it.starts_with(b"splitpass/"));
+        let public_key = self.public_key.as_ref().filter(|_| !is_version_1);
+        Some(Arc::clone(public_key.unwrap_or(&self.node_key)))
+    }
+}
+
 impl TlsContext {
     pub(crate) fn new(identity: TlsIdentity, cluster: &Cluster) -> Self {
-        let build_config = |key: &Arc<CertifiedKey>| {
-            build_server_config(key, WebPkiClientVerifier::no_client_auth(), b"http/1.1".to_vec())
-        };
+        let client_config = build_server_config(
+            Arc::new(identity.clone()),
+            WebPkiClientVerifier::no_client_auth(),
+            b"http/1.1".to_vec(),
+        );
         let operators =
             OperatorIndex::ALL.map(|operator| OperatorTls::new(&identity, cluster, operator));
         Self {
             cluster_digest: *cluster.get_digest(),
-            pinned_config: build_config(&identity.node_key),
-            public_config: build_config(identity.public_key.as_ref().unwrap_or(&identity.node_key)),
+            client_config,
             operators: operators.into(),
             identity,
         }
@@ -136,7 +145,7 @@ impl OperatorTls {
         let inbound_protocol = build_peer_protocol(operator, identity.operator);
         Some(Self {
             inbound_config: build_server_config(
-                &identity.node_key,
+                build_resolver(&identity.node_key),
                 Arc::clone(&verifier),
                 inbound_protocol,
             ),
@@ -153,7 +162,7 @@ fn build_peer_protocol(caller: OperatorIndex, callee: OperatorIndex) -> Vec<u8> 
 }
 
 fn build_server_config(
-    key: &Arc<CertifiedKey>,
+    resolver: Arc<dyn ResolvesServerCert>,
     verifier: Arc<dyn ClientCertVerifier>,
     protocol: Vec<u8>,
 ) -> Arc<ServerConfig> {
@@ -161,7 +170,7 @@ fn build_server_config(
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(build_resolver(key));
+        .with_cert_resolver(resolver);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config.alpn_protocols = vec![protocol];
@@ -173,21 +182,7 @@ fn build_resolver(key: &Arc<CertifiedKey>) -> Arc<SingleCertAndKey> {
 }
 
 fn build_provider() -> Arc<CryptoProvider> {
-    use aws_lc_rs::{cipher_suite, kx_group};
-    Arc::new(CryptoProvider {
-        cipher_suites: vec![
-            SupportedCipherSuite::Tls13(&key_schedule::AES_128_GCM_SHA256),
-            cipher_suite::TLS13_AES_256_GCM_SHA384,
-            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-        ],
-        kx_groups: vec![
-            kx_group::X25519MLKEM768,
-            &key_exchange::BatchedX25519,
-            kx_group::SECP256R1,
-            kx_group::SECP384R1,
-        ],
-        ..aws_lc_rs::default_provider()
-    })
+    Arc::new(aws_lc_rs::default_provider())
 }
 
 fn strip_byte_order_mark(text: &str) -> &[u8] {

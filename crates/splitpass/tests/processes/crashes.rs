@@ -14,6 +14,7 @@ use crate::operations::{
     run_until_killed, run_with_crashes, wait_for_records,
 };
 use crate::raw_http::{RawConnection, build_start, parse_metric, read_metric};
+use crate::raw_packets::is_rate_limited;
 
 fn start_four_operators() -> TestCluster {
     let cluster = TestCluster::create(ClusterOptions::default());
@@ -234,9 +235,10 @@ async fn the_rate_limit_bounds_a_flood_of_the_attempt_log_before_and_after_a_cra
         let mut connection = RawConnection::open(&cluster).unwrap();
         let flood = std::iter::repeat_with(|| {
             let start = Request::Start(build_start());
-            connection.post_request(&start).status
+            connection.post_request(&start)
         });
-        let admitted_count = flood.take(FLOOD_COUNT).filter(|status| *status != 429).count();
+        let admitted_count =
+            flood.take(FLOOD_COUNT).filter(|result| !is_rate_limited(result)).count();
         let max_count = 12 + start_time.elapsed().as_secs() as usize;
         assert!(admitted_count <= max_count, "{admitted_count} starts exceed {max_count}");
 

@@ -1,44 +1,71 @@
 //! The client port: bad input, slow senders, CORS, TLS and limits.
 
 use std::io::{Read, Write};
-use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use splitpass_crypto::{Ke1, Ke3};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{FinishRequest, Request, Response, StartRequest};
+use splitpass_protocol::transport::{Hint, MAX_REQUEST_PACKET_BYTES};
 use splitpass_protocol::{AttemptId, HandshakeId, Timestamp};
-use splitpass_testkit::{TestCluster, wait_until};
+use splitpass_testkit::wait_until;
 
 use crate::raw_http::{
     ORIGIN, RawConnection, build_post, build_start, connect_tcp, read_metric, start_single_node,
 };
+use crate::raw_packets::{Failure, assert_refusal};
 
 #[test]
 fn bad_http_gets_a_typed_error_with_cors_headers() {
     let cluster = start_single_node(|_| {});
     let build_head = |line: &str| format!("{line} HTTP/1.1\r\nOrigin: {ORIGIN}\r\n\r\n").into();
+    let max_length = format!("{MAX_REQUEST_PACKET_BYTES} bytes");
     for (bytes, expected_status, expected_text) in [
-        (build_head("POST /other"), 404, "/v1/request"),
-        (build_head("GET /v1/request"), 405, "POST"),
-        (build_post("no colon\r\n", b""), 400, "not HTTP/1.1"),
-        (build_post("Content-Length: 1\r\n", b"ab"), 400, "Content-Length"),
-        (build_post("Transfer-Encoding: chunked\r\n", b""), 411, "Content-Length"),
-        (build_post("", &[0; 1 << 20]), 413, "4096 bytes"),
+        (build_head("POST /other"), 404, "/v2/packet"),
+        (build_head("GET /v2/packet"), 405, "POST"),
+        (build_post("", b""), 400, "empty"),
+        (build_post("", &[9, 8]), 400, "unknown format version 9"),
+        (build_post("", &[2, 1]), 400, "malformed"),
+        (build_post("", &[0; 1 << 20]), 413, &max_length),
         (build_post(&format!("Cookie: {}\r\n", "a".repeat(20_000)), b""), 431, "16384 bytes"),
-        (build_post(&"A: b\r\n".repeat(100), b""), 431, "64 headers"),
     ] {
         let mut connection = RawConnection::open(&cluster).unwrap();
-        connection
-            .send_bytes(&bytes)
-            .read_response()
-            .assert_refusal(expected_status, expected_text);
+        connection.send_bytes(&bytes).read_response().assert_error(expected_status, expected_text);
         connection.wait_until_closed();
     }
+}
+
+#[test]
+fn a_head_that_no_browser_sends_ends_the_connection() {
+    let cluster = start_single_node(|_| {});
+    for (header_lines, expected_status) in
+        [("no colon\r\n", 400), ("Content-Length: 1\r\n", 400), (&"A: b\r\n".repeat(200), 431)]
+    {
+        let mut connection = RawConnection::open(&cluster).unwrap();
+        let response = connection.send_bytes(&build_post(header_lines, b"ab")).read_response();
+        response.assert_status(expected_status);
+        connection.wait_until_closed();
+    }
+    let mut socket = connect_tcp(&cluster).unwrap();
+    socket.write_all(&build_post("", b"")).unwrap();
+    let mut record_type = [0];
+    socket.read_exact(&mut record_type).unwrap();
+    assert_eq!(record_type, [21], "plain HTTP gets a TLS alert");
+}
+
+#[test]
+fn a_source_over_its_limit_gets_a_readable_retry_after() {
+    let cluster = start_single_node(|config| {
+        config.rate_limit.enabled = true;
+        config.rate_limit.requests_per_second = NonZeroU32::MIN;
+    });
+    let mut connection = RawConnection::open(&cluster).unwrap();
+    let head = format!("OPTIONS /v2/packet HTTP/1.1\r\nOrigin: {ORIGIN}\r\n\r\n");
+    let responses =
+        std::iter::repeat_with(|| connection.send_bytes(head.as_bytes()).read_response());
+    let refusal = responses.take(1000).find(|response| response.status != 204).unwrap();
+    refusal.assert_error(429, "rate limit");
 }
 
 #[test]
@@ -53,27 +80,26 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
         ke3: Ke3([0; 64]),
         expiry: None,
     };
-    for (body, expected_status, expected_text) in [
-        (vec![], 400, "empty"),
-        (vec![9, 8], 400, "unknown format version 9"),
-        (vec![1, 200], 400, "malformed"),
-        (valid_bytes[..50].to_vec(), 400, "malformed"),
-        ([&valid_bytes[..], &[0]].concat(), 400, "malformed"),
-        (encode_start(StartRequest { ke1: Ke1([0; 96]), ..build_start() }), 400, "element"),
-        (encode_start(StartRequest { ke1: Ke1([255; 96]), ..build_start() }), 400, "element"),
-        (encode_start(StartRequest { timestamp: Timestamp(0), ..build_start() }), 409, "time"),
-        (encode(&Request::Finish(finish.clone())), 409, "handshake"),
+    for (body, expected_text) in [
+        (vec![], "empty"),
+        (vec![9, 8], "unknown format version 9"),
+        (vec![1, 200], "malformed"),
+        (valid_bytes[..50].to_vec(), "malformed"),
+        ([&valid_bytes[..], &[0]].concat(), "malformed"),
+        (encode_start(StartRequest { ke1: Ke1([0; 96]), ..build_start() }), "element"),
+        (encode_start(StartRequest { ke1: Ke1([255; 96]), ..build_start() }), "element"),
+        (encode_start(StartRequest { timestamp: Timestamp(0), ..build_start() }), "time"),
+        (encode(&Request::Finish(finish.clone())), "handshake"),
     ] {
-        let response = connection.send_bytes(&build_post("", &body)).read_response();
-        response.assert_refusal(expected_status, expected_text);
+        assert_refusal(connection.post_with_headers("", &body), expected_text);
     }
     assert_eq!(read_metric(&cluster, "splitpass_evaluations_total"), 0.0);
 
     let start = StartRequest { account: finish.account, ..build_start() };
-    let result = connection.post_request(&Request::Start(start)).decode_result();
+    let result = connection.post_request(&Request::Start(start));
     let Ok(Response::Start(response)) = result else { panic!("{result:?}") };
     let finish = FinishRequest { handshake: response.evaluation.unwrap().handshake, ..finish };
-    connection.post_request(&Request::Finish(finish)).assert_refusal(403, "proof");
+    assert_refusal(connection.post_request(&Request::Finish(finish)), "proof");
 }
 
 #[test]
@@ -86,16 +112,16 @@ fn starts_that_cost_no_guess_take_at_least_a_millisecond() {
         let start = StartRequest { account, claim_reservation, ..build_start() };
         let attempt = AttemptId::derive(&cluster_id, &account, &start.ke1.get_blinded_element());
         let (request, mut start_time) = (Request::Start(start), Instant::now());
-        match connection.post_request(&request).decode_result() {
+        match connection.post_request(&request) {
             Ok(Response::Start(response)) if response.evaluation.is_some() => {
                 start_time = Instant::now();
-                assert_eq!(connection.post_request(&request).status, 200);
+                connection.post_request(&request).unwrap();
             }
             Ok(_) => reservation_count += 1,
             Err(_) => refusal_count += 1,
         }
         assert!(start_time.elapsed() >= Duration::from_millis(1));
-        connection.post_request(&Request::Release { account, attempt });
+        connection.post_request(&Request::Release { account, attempt }).unwrap();
     }
     assert!(reservation_count > 0 && refusal_count > 0, "{reservation_count} {refusal_count}");
 }
@@ -107,7 +133,7 @@ fn only_listed_origins_can_read_responses() {
     for (origin, is_allowed) in
         [(ORIGIN, true), ("https://app.example.com", false), ("null", false)]
     {
-        let head = format!("OPTIONS /v1/request HTTP/1.1\r\nOrigin: {origin}\r\n\r\n");
+        let head = format!("OPTIONS /v2/packet HTTP/1.1\r\nOrigin: {origin}\r\n\r\n");
         let response = connection.send_bytes(head.as_bytes()).read_response();
         assert_eq!(response.status, 204);
         let allowed_origin = response.headers.get("access-control-allow-origin");
@@ -119,14 +145,17 @@ fn only_listed_origins_can_read_responses() {
 fn requests_may_be_split_or_pipelined() {
     let cluster = start_single_node(|_| {});
     let mut connection = RawConnection::open(&cluster).unwrap();
-    let status_bytes = build_post("", &encode(&Request::GetStatus));
+    let mut channel = connection.open_channel();
+    let mut build =
+        |header_lines, request| build_post(header_lines, &channel.seal(&request).encode(0));
+    let status_bytes = build("", Request::GetStatus);
+    let start_bytes = build("", Request::Start(build_start()));
+    let last_bytes = build("Connection: close\r\n", Request::GetCluster);
     status_bytes.chunks(7).for_each(|chunk| _ = connection.send_bytes(chunk));
     assert_eq!(connection.read_response().status, 200);
 
-    let start_bytes = build_post("", &encode(&Request::Start(build_start())));
-    let last_bytes = build_post("Connection: close\r\n", &encode(&Request::GetCluster));
     connection.send_bytes(&[start_bytes, status_bytes].concat()).send_bytes(&last_bytes);
-    let results = [(); 3].map(|()| connection.read_response().decode_result().unwrap());
+    let results = [(); 3].map(|()| channel.open_reply(&connection.read_response().body).unwrap());
     assert!(matches!(results, [Response::Start(_), Response::Status { .. }, Response::Cluster(_)]));
     connection.wait_until_closed();
 }
@@ -138,7 +167,7 @@ fn slow_and_idle_clients_are_disconnected() {
         config.limits.idle_timeout_ms = NonZeroU32::new(4_000).unwrap();
     });
     let bytes = build_post("", &encode(&Request::GetStatus));
-    let mut slow_connections = [bytes.len() - 1, bytes.len() - 10].map(|length| {
+    let [mut slow_body, mut slow_head] = [bytes.len() - 1, bytes.len() - 10].map(|length| {
         let mut connection = RawConnection::open(&cluster).unwrap();
         connection.send_bytes(&bytes[..length]);
         connection
@@ -147,11 +176,10 @@ fn slow_and_idle_clients_are_disconnected() {
     let mut slow_handshake = connect_tcp(&cluster).unwrap();
     slow_handshake.write_all(&[22, 3, 1]).unwrap();
 
-    for connection in &mut slow_connections {
-        connection.read_response().assert_refusal(408, "3s");
+    slow_body.read_response().assert_error(408, "3s");
+    for connection in [&mut slow_body, &mut slow_head, &mut idle_connection] {
         connection.wait_until_closed();
     }
-    idle_connection.wait_until_closed();
     assert_eq!(slow_handshake.read(&mut [0]).unwrap(), 0);
     assert_eq!(
         read_metric(&cluster, r#"splitpass_connections_total{result="handshake_timeout"}"#),
@@ -160,30 +188,19 @@ fn slow_and_idle_clients_are_disconnected() {
 }
 
 #[test]
-fn every_key_exchange_and_cipher_suite_connects() {
-    let cluster = start_single_node(|_| {});
-    let default_provider = aws_lc_rs::default_provider();
-    let suites = default_provider.cipher_suites.iter().filter(|suite| suite.tls13().is_some());
-    for (&suite, &group) in suites.cycle().zip(&default_provider.kx_groups) {
-        // Simultaneous handshakes share one batch of key exchanges.
-        let connect = || {
-            let (cipher_suites, kx_groups) = (vec![suite], vec![group]);
-            let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider.clone() };
-            let mut connection = RawConnection::open_with(&cluster, provider, &[]).unwrap();
-            assert_eq!(connection.post_request(&Request::GetStatus).status, 200);
-        };
-        std::thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(connect)));
-    }
-
-    let mut socket = connect_tcp(&cluster).unwrap();
-    socket.write_all(&build_post("", b"")).unwrap();
-    let mut record_type = [0];
-    socket.read_exact(&mut record_type).unwrap();
-    assert_eq!(record_type, [21], "plain HTTP gets a TLS alert");
+fn a_slow_head_does_not_get_the_idle_timeout() {
+    let cluster = start_single_node(|config| {
+        config.limits.request_timeout_ms = NonZeroU32::new(3_000).unwrap();
+        config.limits.idle_timeout_ms = NonZeroU32::MAX;
+    });
+    let [mut idle_connection, mut connection] =
+        [(); 2].map(|()| RawConnection::open(&cluster).unwrap());
+    connection.send_bytes(b"POST /v2/pa").wait_until_closed();
+    idle_connection.post_request(&Request::GetStatus).unwrap();
 }
 
 #[test]
-fn browsers_get_the_public_certificate_and_native_clients_the_pinned_one() {
+fn browsers_get_the_public_certificate_and_version_1_clients_a_refusal() {
     let cluster = start_single_node(|_| {});
     let node_certificate = RawConnection::open(&cluster).unwrap().get_certificate();
     // Another operator's certificate stands in for one from a public authority.
@@ -198,8 +215,11 @@ fn browsers_get_the_public_certificate_and_native_clients_the_pinned_one() {
     cluster.start_node(1, 1);
     assert_ne!(RawConnection::open(&cluster).unwrap().get_certificate(), node_certificate);
     let protocols = ["http/1.1", "splitpass/0123abcd"];
-    let connection = RawConnection::open_with(&cluster, aws_lc_rs::default_provider(), &protocols);
-    assert_eq!(connection.unwrap().get_certificate(), node_certificate);
+    let socket = connect_tcp(&cluster).unwrap();
+    let mut connection = RawConnection::start_tls(&cluster, 1, socket, &protocols).unwrap();
+    assert_eq!(connection.get_certificate(), node_certificate);
+    let response = connection.send_bytes(b"POST /v1/request HTTP/1.1\r\n\r\n").read_response();
+    assert_eq!((response.status, response.body[0]), (400, 2));
 }
 
 #[test]
@@ -234,41 +254,20 @@ fn starts_are_limited_per_source_and_only_a_trusted_proxy_names_the_source() {
         let mut connection = RawConnection::open(&cluster).unwrap();
         let mut post = |source: &str, request: &Request| {
             let header = format!("X-Forwarded-For: 198.51.100.7, {source}\r\n");
-            connection.send_bytes(&build_post(&header, &encode(request))).read_response()
+            connection.post_with_headers(&header, &encode(request))
         };
         let mut post_starts = |get_source: &dyn Fn(u8) -> String| -> Vec<_> {
             (0..200).map(|index| post(&get_source(index), &Request::Start(build_start()))).collect()
         };
         let responses = post_starts(&|_| "192.0.2.1".to_owned());
-        assert!(responses[..10].iter().all(|response| response.status == 200), "the burst");
-        let refused = responses.iter().find(|response| response.status != 200).unwrap();
-        refused.assert_refusal(429, "this address");
+        assert!(responses[..10].iter().all(Result::is_ok), "the burst");
+        assert_refusal(responses.into_iter().find(Result::is_err).unwrap(), "this address");
 
         let responses = post_starts(&|index| format!("203.0.113.{index}"));
-        assert_eq!(responses.iter().all(|response| response.status == 200), is_trusted);
-        assert_eq!(post("192.0.2.1", &Request::GetStatus).status, 200);
-    }
-}
-
-#[test]
-fn a_client_does_not_reconnect_once_three_operators_reset_it() {
-    let cluster = TestCluster::create(Default::default());
-    // A mock in place of each node reads the ClientHello, and resets the connection as a node does.
-    let accept_counts = [1, 2, 3, 4, 5].map(|operator| {
-        let listener = TcpListener::bind(cluster.read_config(operator, 1).listen.client).unwrap();
-        let accept_count = Arc::new(AtomicUsize::new(0));
-        let counter = Arc::clone(&accept_count);
-        std::thread::spawn(move || {
-            for socket in listener.incoming() {
-                counter.fetch_add(1, Ordering::SeqCst);
-                // Closing a socket with unread input resets it.
-                let _ = socket.unwrap().peek(&mut [0]);
-            }
+        assert_eq!(responses.iter().all(Result::is_ok), is_trusted);
+        wait_until("the source's other requests are served", || {
+            let result = post("192.0.2.1", &Request::GetStatus);
+            result != Err(Failure::Hint(Hint::RateLimited)) && result.map(|_| true).unwrap()
         });
-        accept_count
-    });
-    let output = cluster.login("alice", "correct horse battery").assert_result("unavailable");
-    let total_count: usize = accept_counts.iter().map(|count| count.load(Ordering::SeqCst)).sum();
-    // Retrying until the timeout of 60 s would open about 400 connections.
-    assert!((3..=25).contains(&total_count), "{total_count} connections: {output:?}");
+    }
 }

@@ -9,6 +9,7 @@ use serde_json::Value;
 use splitpass_testkit::{ClusterOptions, TestCluster, wait_until};
 
 use crate::raw_http::{RawConnection, build_start, parse_metric, read_metric, start_single_node};
+use crate::raw_packets::assert_refusal;
 
 const PASSWORD: &str = "correct horse battery";
 
@@ -77,7 +78,7 @@ fn a_node_that_must_rebuild_is_live_but_not_ready() {
     assert!(fetch_page("/readyz").starts_with("HTTP/1.1 503"));
     assert!(fetch_page("/other").starts_with("HTTP/1.1 404"));
     let request = splitpass_protocol::message::Request::Start(build_start());
-    RawConnection::open(&cluster).unwrap().post_request(&request).assert_refusal(503, "not ready");
+    assert_refusal(RawConnection::open(&cluster).unwrap().post_request(&request), "not ready");
 }
 
 #[test]

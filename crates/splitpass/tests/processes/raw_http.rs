@@ -6,20 +6,28 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use socket2::{Domain, Socket, Type};
 use splitpass_crypto::{ExchangeKey, Ke1};
-use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::{Purpose, Refusal, Reply, Request, Response, StartRequest};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{Purpose, Request, Response, StartRequest};
+use splitpass_protocol::transport::Hint;
 use splitpass_protocol::{AccountId, Nonce};
 use splitpass_testkit::{TIMEOUT, TestCluster};
+
+use crate::raw_packets::{Failure, RawChannel};
 
 pub const ORIGIN: &str = "https://app.example";
 
 /// A connection to node 1 of an operator, by default operator 1.
-pub struct RawConnection(BufReader<StreamOwned<ClientConnection, TcpStream>>);
+pub struct RawConnection {
+    stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
+    cluster: Arc<Cluster>,
+    operator: u8,
+}
 
 #[derive(Debug)]
 pub struct RawResponse {
@@ -31,30 +39,23 @@ pub struct RawResponse {
 impl RawConnection {
     /// Connects as a browser does: by IP address, with `http/1.1` as the only protocol.
     pub fn open(cluster: &TestCluster) -> io::Result<Self> {
-        Self::open_with(cluster, aws_lc_rs::default_provider(), &["http/1.1"])
+        Self::open_from(cluster, Ipv4Addr::LOCALHOST, 1)
     }
 
     /// Connects from the loopback address `source` to `operator`.
     pub fn open_from(cluster: &TestCluster, source: Ipv4Addr, operator: u8) -> io::Result<Self> {
         let socket = connect_from(source, cluster.read_config(operator, 1).listen.client)?;
-        Self::start_tls(cluster, socket, aws_lc_rs::default_provider(), &["http/1.1"])
-    }
-
-    pub fn open_with(
-        cluster: &TestCluster,
-        provider: CryptoProvider,
-        protocols: &[&str],
-    ) -> io::Result<Self> {
-        Self::start_tls(cluster, connect_tcp(cluster)?, provider, protocols)
+        Self::start_tls(cluster, operator, socket, &["http/1.1"])
     }
 
     /// Trusts the roots of all operators, as `ca.pem` does.
-    fn start_tls(
+    pub fn start_tls(
         cluster: &TestCluster,
+        operator: u8,
         mut socket: TcpStream,
-        provider: CryptoProvider,
         protocols: &[&str],
     ) -> io::Result<Self> {
+        let provider = aws_lc_rs::default_provider();
         let (mut roots, document) = (RootCertStore::empty(), cluster.read_cluster());
         for operator in splitpass_protocol::OperatorIndex::ALL {
             let certificates = document.get_operator(operator).iter_tls_roots();
@@ -69,30 +70,58 @@ impl RawConnection {
         let name = socket.peer_addr()?.ip().into();
         let mut tls = ClientConnection::new(Arc::new(config), name).unwrap();
         tls.complete_io(&mut socket)?;
-        Ok(Self(BufReader::new(StreamOwned::new(tls, socket))))
+        Ok(Self {
+            stream: BufReader::new(StreamOwned::new(tls, socket)),
+            cluster: document,
+            operator,
+        })
     }
 
     pub fn get_certificate(&self) -> Vec<u8> {
-        self.0.get_ref().conn.peer_certificates().unwrap()[0].to_vec()
+        self.stream.get_ref().conn.peer_certificates().unwrap()[0].to_vec()
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.get_mut().write_all(bytes).unwrap();
+        self.stream.get_mut().write_all(bytes).unwrap();
         self
     }
 
-    pub fn post_request(&mut self, request: &Request) -> RawResponse {
-        self.send_bytes(&build_post("", &encode(request))).read_response()
+    pub fn open_channel(&self) -> RawChannel {
+        RawChannel::open(&self.cluster, self.operator)
     }
 
-    /// Sends `request` again and again, with at least 64 in progress, and discards the responses.
+    /// Seals `request` on a new channel, and opens the reply.
+    pub fn post_request(&mut self, request: &Request) -> Result<Response, Failure> {
+        self.post_with_headers("", &encode(request))
+    }
+
+    /// As [`Self::post_request`] for any `plaintext`. Each of `header_lines` must end with CRLF.
+    pub fn post_with_headers(
+        &mut self,
+        header_lines: &str,
+        plaintext: &[u8],
+    ) -> Result<Response, Failure> {
+        let mut channel = self.open_channel();
+        let bytes = build_post(header_lines, &channel.seal_bytes(plaintext).encode(0));
+        let response = self.send_bytes(&bytes).read_response();
+        let result = channel.open_reply(&response.body);
+        response.assert_status(match result {
+            Err(Failure::Hint(Hint::RateLimited)) => 429,
+            Err(Failure::Hint(Hint::Overloaded)) => 503,
+            _ => 200,
+        });
+        result
+    }
+
+    /// Sends one packet with `request` again and again, with at least 64 in progress, and discards
+    /// the responses.
     pub fn pipeline_until_closed(mut self, request: &Request) -> io::Result<()> {
-        let bytes = build_post("", &encode(request));
-        self.0.get_mut().write_all(&bytes.repeat(64))?;
+        let bytes = build_post("", &self.open_channel().seal(request).encode(0));
+        self.stream.get_mut().write_all(&bytes.repeat(64))?;
         let mut line = Vec::new();
-        while self.0.read_until(b'\n', &mut line)? > 0 {
+        while self.stream.read_until(b'\n', &mut line)? > 0 {
             if line.starts_with(b"content-length") {
-                self.0.get_mut().write_all(&bytes)?;
+                self.stream.get_mut().write_all(&bytes)?;
             }
             line.clear();
         }
@@ -100,7 +129,7 @@ impl RawConnection {
     }
 
     pub fn read_response(&mut self) -> RawResponse {
-        let mut lines = (&mut self.0).lines().map(Result::unwrap);
+        let mut lines = (&mut self.stream).lines().map(Result::unwrap);
         let status = lines.next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
         let headers: BTreeMap<_, _> = lines
             .map_while(|line| {
@@ -109,30 +138,34 @@ impl RawConnection {
             .collect();
         let length = headers.get("content-length").map_or(0, |text: &String| text.parse().unwrap());
         let mut body = vec![0; length];
-        self.0.read_exact(&mut body).unwrap();
+        self.stream.read_exact(&mut body).unwrap();
         RawResponse { status, headers, body }
     }
 
     /// Waits until the node closes the connection. Panics if it sends anything else first.
     pub fn wait_until_closed(&mut self) {
-        let result = self.0.read(&mut [0]).map_err(|error| error.kind());
+        let result = self.stream.read(&mut [0]).map_err(|error| error.kind());
         assert!(!matches!(result, Ok(1) | Err(io::ErrorKind::WouldBlock)), "{result:?}");
     }
 }
 
 impl RawResponse {
-    pub fn decode_result(&self) -> Result<Response, Refusal> {
-        decode::<Reply>(&self.body).unwrap().result
+    /// Asserts the status and the body's text.
+    #[track_caller]
+    pub fn assert_error(&self, expected_status: u16, expected_text: &str) {
+        let message = String::from_utf8_lossy(&self.body);
+        assert!(message.contains(expected_text), "{message}");
+        self.assert_status(expected_status);
+        assert_eq!(self.headers["access-control-allow-origin"], ORIGIN);
     }
 
-    /// Asserts the status, the refusal's message, and that a page from [`ORIGIN`] can read both.
+    /// Also asserts that a page which may read the response may read its `Retry-After`.
     #[track_caller]
-    pub fn assert_refusal(&self, expected_status: u16, expected_text: &str) {
-        let message = self.decode_result().unwrap_err().to_string();
-        assert_eq!(self.status, expected_status, "{message}");
-        assert!(message.contains(expected_text), "{message}");
-        assert_eq!(self.headers["access-control-allow-origin"], ORIGIN);
-        assert_eq!(self.headers["access-control-expose-headers"], "Retry-After");
+    pub fn assert_status(&self, expected_status: u16) {
+        assert_eq!(self.status, expected_status, "{}", String::from_utf8_lossy(&self.body));
+        if self.headers.contains_key("access-control-allow-origin") {
+            assert_eq!(self.headers["access-control-expose-headers"], "Retry-After");
+        }
         assert_eq!(self.headers.contains_key("retry-after"), matches!(self.status, 429 | 503));
     }
 }
@@ -165,7 +198,7 @@ pub fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStre
 /// Each of `header_lines` must end with CRLF.
 pub fn build_post(header_lines: &str, body: &[u8]) -> Vec<u8> {
     let head = format!(
-        "POST /v1/request HTTP/1.1\r\nOrigin: {ORIGIN}\r\n{header_lines}Content-Length: {}\r\n\r\n",
+        "POST /v2/packet HTTP/1.1\r\nOrigin: {ORIGIN}\r\n{header_lines}Content-Length: {}\r\n\r\n",
         body.len()
     );
     [head.as_bytes(), body].concat()

@@ -16,6 +16,7 @@ use splitpass_testkit::{
 };
 
 use crate::raw_http::{RawConnection, build_start, connect_tcp, read_metric, start_single_node};
+use crate::raw_packets::assert_refusal;
 
 /// Sends `request` to node 1 of operator 1, with the administrator's certificate of `caller`.
 fn administer(
@@ -130,19 +131,19 @@ fn reload_replaces_the_certificate_and_survives_a_bad_file() {
     cluster.with_node(1, 1, |node| node.send_signal(Signal::HUP));
     wait_until("the reload succeeds", || read_metric(&cluster, "splitpass_reload_failed") == 0.0);
     assert_ne!(get_certificate(), old_certificate);
-    assert_eq!(old_connection.post_request(&Request::GetStatus).status, 200);
+    old_connection.post_request(&Request::GetStatus).unwrap();
 }
 
 #[test]
 fn shutdown_refuses_new_logins_and_serves_other_requests_until_it_ends() {
     let cluster = start_single_node(|config| config.limits.shutdown_grace_period_ms = 5_000);
     let mut connection = RawConnection::open(&cluster).unwrap();
-    assert_eq!(connection.post_request(&Request::Start(build_start())).status, 200);
+    connection.post_request(&Request::Start(build_start())).unwrap();
     cluster.with_node(1, 1, |node| node.send_signal(Signal::TERM));
     let mut responses =
         std::iter::repeat_with(|| connection.post_request(&Request::Start(build_start())));
-    responses.find(|response| response.status != 200).unwrap().assert_refusal(503, "shutting down");
-    assert_eq!(connection.post_request(&Request::GetStatus).status, 200);
+    assert_refusal(responses.find(Result::is_err).unwrap(), "shutting down");
+    connection.post_request(&Request::GetStatus).unwrap();
 
     connection.wait_until_closed();
     assert!(cluster.stop_node(1, 1).success());
@@ -161,10 +162,7 @@ fn a_resumed_node_discards_abandoned_connections_without_a_handshake() {
     wait_until("the backlog is discarded", || {
         read_metric(&cluster, r#"splitpass_connections_total{result="abandoned"}"#) >= 40.0
     });
-    assert_eq!(
-        RawConnection::open(&cluster).unwrap().post_request(&Request::GetStatus).status,
-        200
-    );
+    RawConnection::open(&cluster).unwrap().post_request(&Request::GetStatus).unwrap();
 }
 
 #[test]

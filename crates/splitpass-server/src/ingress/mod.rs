@@ -1,0 +1,225 @@
+//! The one entry point for the packets of every carrier.
+//!
+//! Each refusal comes as early as it can: the limits that need no plaintext and the overload queue
+//! precede the key exchange.
+
+mod cookies;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use splitpass_protocol::message::{Refusal, Reply, Request};
+use splitpass_protocol::transport::{
+    Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
+};
+
+pub(crate) use self::cookies::Cookies;
+use crate::monitoring::{PacketResult, RequestKind};
+use crate::overload::{Admission, Job, Level, Rank, Verdict};
+use crate::rate_limit::Excess;
+use crate::server::Server;
+
+/// The most requests in progress, apart from those that complete an operation. They accumulate
+/// only while the disk or another node stalls.
+pub(crate) const MAX_NEW_REQUEST_COUNT: usize = 1 << 15;
+
+/// Where a packet came from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    /// The address whose limits apply.
+    pub(crate) address: IpAddr,
+    pub(crate) class: SourceClass,
+}
+
+/// Why the node believes a source address. Each class has budgets of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum SourceClass {
+    /// A datagram without a cookie: the address may be forged.
+    Unvalidated,
+    /// A datagram with a cookie, or a TCP connection.
+    Validated,
+    /// A listed relay reported the address.
+    Relayed,
+}
+
+/// Takes a packet's reply, or `None` for silence.
+pub(crate) trait Responder: FnOnce(Option<ReplyPacket>) + Send + 'static {}
+
+impl<F: FnOnce(Option<ReplyPacket>) + Send + 'static> Responder for F {}
+
+impl Server {
+    /// Serves or refuses `packet` on the calling worker, and calls `respond` once.
+    ///
+    /// An admitted request runs to completion, whatever happens to its carrier.
+    pub(crate) fn submit_packet(
+        self: &Arc<Self>,
+        packet: RequestPacket,
+        origin: Origin,
+        respond: impl Responder,
+    ) {
+        self.submit_admitted_packet(packet, origin, None, respond);
+    }
+
+    /// As [`Self::submit_packet`]. With an `admission`, the packet does not wait in the queue.
+    pub(crate) fn submit_admitted_packet(
+        self: &Arc<Self>,
+        packet: RequestPacket,
+        origin: Origin,
+        admission: Option<Admission>,
+        respond: impl Responder,
+    ) {
+        let has_channel =
+            matches!(&packet.body, RequestBody::Sealed(sealed) if self.node.has_channel(sealed));
+        if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {
+            return respond(self.refuse_excess(packet.get_id(), origin, excess));
+        }
+        if has_channel || admission.is_some() {
+            return self.spawn_request(packet, origin, admission, respond);
+        }
+        let (server, rank) = (Arc::clone(self), self.rank_packet(&packet, origin));
+        self.overload.enqueue(Job::for_packet(rank, move |verdict| match verdict {
+            Verdict::Serve(admission) => {
+                server.spawn_request(packet, origin, Some(admission), respond);
+            }
+            Verdict::Shed => {
+                let hint = server.select_shedding_hint(rank, origin);
+                respond(server.refuse_packet(packet.get_id(), origin, PacketResult::Shed, hint));
+            }
+        }));
+    }
+
+    fn check_packet_limits(
+        &self,
+        packet: &RequestPacket,
+        origin: Origin,
+        has_channel: bool,
+    ) -> Result<(), Excess> {
+        let Some(limiter) = &self.rate_limiter else { return Ok(()) };
+        match packet.body {
+            RequestBody::Sealed(_) if has_channel => limiter.admit_channel_packet(origin),
+            RequestBody::Sealed(_) => limiter.admit_key_exchange(origin),
+            RequestBody::GetCluster(_) => limiter.admit_unsealed_request(origin),
+        }
+    }
+
+    fn rank_packet(&self, packet: &RequestPacket, origin: Origin) -> Rank {
+        let level = match origin.class {
+            SourceClass::Unvalidated if self.overload.is_flooded() => Level::Unvalidated,
+            _ => Level::Ordinary,
+        };
+        match &packet.body {
+            RequestBody::Sealed(sealed) => {
+                self.overload.rank_tag(level, sealed.shedding_tag, self.node.get_time())
+            }
+            RequestBody::GetCluster(_) => Rank::draw(level),
+        }
+    }
+
+    fn select_shedding_hint(&self, rank: Rank, origin: Origin) -> Option<Hint> {
+        self.overload.can_afford_hint(rank).then(|| match rank.level {
+            Level::Unvalidated => Hint::Cookie(self.cookies.issue(origin.address)),
+            _ => Hint::Overloaded,
+        })
+    }
+
+    /// An unvalidated source gets a cookie, because someone else may have used its budget.
+    fn refuse_excess(&self, id: RequestId, origin: Origin, excess: Excess) -> Option<ReplyPacket> {
+        let hint = match origin.class {
+            SourceClass::Unvalidated => (excess == Excess::Limited || !self.overload.is_shedding())
+                .then(|| Hint::Cookie(self.cookies.issue(origin.address))),
+            _ => (excess == Excess::Limited).then_some(Hint::RateLimited),
+        };
+        self.refuse_packet(id, origin, PacketResult::RateLimited, hint)
+    }
+
+    fn refuse_packet(
+        &self,
+        id: RequestId,
+        origin: Origin,
+        result: PacketResult,
+        hint: Option<Hint>,
+    ) -> Option<ReplyPacket> {
+        self.metrics.record_packet(origin.class, result);
+        hint.map(|hint| ReplyPacket { id, body: ReplyBody::Hint(hint) })
+    }
+
+    fn spawn_request(
+        self: &Arc<Self>,
+        packet: RequestPacket,
+        origin: Origin,
+        admission: Option<Admission>,
+        respond: impl Responder,
+    ) {
+        let server = Arc::clone(self);
+        tokio::spawn(async move {
+            let _in_flight = server.shutdown.track_request();
+            let serve = |request| server.serve_request(&packet, request, origin, admission);
+            let reply = server.node.handle_packet(&packet, serve).await;
+            let result = match reply.as_ref().map(|reply| &reply.body) {
+                Some(ReplyBody::Hint(Hint::UnknownKey)) => {
+                    server.rate_limiter.iter().for_each(|limiter| limiter.record_refusal(origin));
+                    PacketResult::UnknownKey
+                }
+                Some(ReplyBody::Hint(Hint::Overloaded)) => PacketResult::Shed,
+                Some(ReplyBody::Hint(_)) => PacketResult::RateLimited,
+                _ => PacketResult::Served,
+            };
+            server.metrics.record_packet(origin.class, result);
+            respond(reply);
+        });
+    }
+
+    /// `admission` is `None` for a packet that skipped the queue because it named a channel.
+    async fn serve_request(
+        self: &Arc<Self>,
+        packet: &RequestPacket,
+        mut request: Request,
+        origin: Origin,
+        mut admission: Option<Admission>,
+    ) -> Result<Reply, Hint> {
+        let RequestBody::Sealed(sealed) = &packet.body else { return Err(Hint::UnknownKey) };
+        if admission.is_none() && !self.node.is_continuation(sealed, &request) {
+            let rank = self.rank_packet(packet, origin);
+            admission = Some(self.overload.wait_for_turn(rank).await.ok_or(Hint::Overloaded)?);
+        }
+        let (kind, start_time) = (RequestKind::from(&request), Instant::now());
+        if let Some(limiter) = &self.rate_limiter
+            && let Err(refusal) =
+                limiter.admit_request(origin, &sealed.encapsulated_key, &mut request)
+        {
+            if origin.class == SourceClass::Unvalidated {
+                return Err(Hint::Cookie(self.cookies.issue(origin.address)));
+            }
+            let reply = self.node.build_reply(Err(refusal));
+            self.metrics.record_request(kind, &reply, start_time.elapsed());
+            return Ok(reply);
+        }
+        if let (Some(Admission::Marginal), Request::Start(start)) = (admission, &request) {
+            request = Request::Reserve(start.clone());
+        }
+        let _permit = (kind.begins_operation())
+            .then(|| self.new_requests.try_acquire().ok_or(Hint::Overloaded))
+            .transpose()?;
+        let reply = if kind.is_first_round() && !self.shutdown.admit_start() {
+            self.node.build_reply(Err(Refusal::NotReady("the node is shutting down".to_owned())))
+        } else {
+            self.node.handle_request(request).await
+        };
+        self.metrics.record_request(kind, &reply, start_time.elapsed());
+        Ok(reply)
+    }
+}
+
+impl RequestKind {
+    /// Returns whether the request begins a login, a registration or a reset.
+    fn is_first_round(self) -> bool {
+        matches!(self, Self::Start | Self::Authorize)
+    }
+
+    /// The others free guess budget or complete a write, which may wait for a lease.
+    fn begins_operation(self) -> bool {
+        !matches!(self, Self::Finish | Self::Release | Self::Confirm | Self::Write)
+    }
+}

@@ -1,0 +1,345 @@
+//! Orders new work by rank, and sheds what exceeds the node's capacity.
+//!
+//! Each worker begins a few jobs per pass through its run queue, lowest rank first, so the work in
+//! progress always comes before new work. A login needs three operators, so a rank is a keyed hash
+//! that is equal at all of them, and they serve the same logins. See `journal/overload-control.md`.
+
+mod queue;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siphasher::sip::SipHasher24;
+use splitpass_crypto::SymmetricKey;
+use splitpass_protocol::Timestamp;
+use tokio::sync::oneshot;
+
+use self::queue::Queue;
+
+/// The cost of the jobs that begin in one pass. Sixteen packets fill eight SIMD lanes twice.
+const PASS_BUDGET: u32 = 16;
+/// A TLS handshake's cost, where a packet's is 1.
+const HANDSHAKE_COST: u32 = 4;
+/// How long the rank of a tag or an address holds.
+const TIME_BUCKET_MS: u64 = 2000;
+/// Exceeds the logins that a node serves in one time bucket.
+const USED_HASH_COUNT: usize = 1 << 19;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// A rank above this multiple of the served fraction may be shed by other operators.
+const MARGINAL_FACTOR: f32 = 0.8;
+/// A shed rank below this multiple of the served fraction gets a hint. Sending costs more than
+/// receiving, so hints to all of a flood would take most of the node's time.
+const HINT_FACTOR: f32 = 4.0;
+/// Below this served fraction, a datagram without a cookie ranks last.
+const FLOOD_FRACTION: f32 = 0.2;
+
+thread_local! {
+    static WORKER: Arc<Mutex<Worker>> =
+        Arc::new(Mutex::new(Worker { queue: Queue::new(), has_dispatcher: false }));
+}
+
+/// The ranking and the measurements, shared by all workers.
+pub(crate) struct OverloadControl {
+    timeout: Duration,
+    hasher: SipHasher24,
+    used_hashes: Box<[AtomicU32]>,
+    /// Of the current interval. Jobs with a token do not count.
+    served_count: AtomicU64,
+    shed_count: AtomicU64,
+    total_delay_us: AtomicU64,
+    /// Of the last interval: the bits of an `f32`, and the mean.
+    served_fraction: AtomicU32,
+    delay_us: AtomicU64,
+}
+
+/// A position in the order of service. The lowest is served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub(crate) level: Level,
+    hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    /// The request has a valid priority token.
+    Token,
+    Ordinary,
+    /// The source address may be forged, and the node is flooded.
+    Unvalidated,
+}
+
+/// Work that waits for its turn.
+pub(crate) struct Job {
+    rank: Rank,
+    cost: u32,
+    /// A client that has found a low rank must not use it again.
+    is_single_use: bool,
+    /// Must not block.
+    run: Box<dyn FnOnce(Verdict) + Send>,
+}
+
+pub(crate) enum Verdict {
+    Serve(Admission),
+    Shed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Clear,
+    /// Other operators may shed this login, so an evaluation could cost guess budget in vain.
+    Marginal,
+}
+
+struct Worker {
+    queue: Queue<Job>,
+    has_dispatcher: bool,
+}
+
+impl Rank {
+    /// Returns a rank on which operators need not agree.
+    pub(crate) fn draw(level: Level) -> Self {
+        Self::from_hash(level, rand::random())
+    }
+
+    fn from_hash(level: Level, hash: u64) -> Self {
+        Self { level, hash }
+    }
+
+    /// Returns the expected fraction of its level that precedes this rank.
+    fn get_fraction(self) -> f32 {
+        self.hash as f32 / u64::MAX as f32
+    }
+}
+
+impl Job {
+    pub(crate) fn for_packet(rank: Rank, run: impl FnOnce(Verdict) + Send + 'static) -> Self {
+        Self { rank, cost: 1, is_single_use: true, run: Box::new(run) }
+    }
+
+    pub(crate) fn for_handshake(rank: Rank, run: impl FnOnce(Verdict) + Send + 'static) -> Self {
+        Self { rank, cost: HANDSHAKE_COST, is_single_use: false, run: Box::new(run) }
+    }
+}
+
+impl OverloadControl {
+    /// All operators have the same `shared_key`, and no client has it.
+    pub(crate) fn new(shared_key: &SymmetricKey, timeout: Duration) -> Arc<Self> {
+        let key = shared_key.derive("splitpass/2/rank", &[]);
+        let key = key.expose_secret().first_chunk().expect("a key has 32 bytes");
+        Arc::new(Self {
+            timeout,
+            hasher: SipHasher24::new_with_key(key),
+            used_hashes: (0..USED_HASH_COUNT).map(|_| AtomicU32::new(0)).collect(),
+            served_count: AtomicU64::new(0),
+            shed_count: AtomicU64::new(0),
+            total_delay_us: AtomicU64::new(0),
+            served_fraction: AtomicU32::new(1.0_f32.to_bits()),
+            delay_us: AtomicU64::new(0),
+        })
+    }
+
+    pub(crate) fn rank_tag(&self, level: Level, shedding_tag: u32, time: Timestamp) -> Rank {
+        self.compute_rank(level, [0, shedding_tag.into()], time)
+    }
+
+    /// Ranks a connection, whose shedding tag is known only after the TLS handshake.
+    pub(crate) fn rank_address(&self, address: IpAddr, time: Timestamp) -> Rank {
+        let group = match address {
+            IpAddr::V4(address) => [4, address.to_bits().into()],
+            IpAddr::V6(address) => [6, (address.to_bits() >> 64) as u64],
+        };
+        self.compute_rank(Level::Ordinary, group, time)
+    }
+
+    /// Adds `job` to the calling worker's queue.
+    pub(crate) fn enqueue(self: &Arc<Self>, job: Job) {
+        let last_job = WORKER.with(|worker| {
+            let mut state = worker.lock();
+            if !std::mem::replace(&mut state.has_dispatcher, true) {
+                tokio::spawn(Arc::clone(self).dispatch_jobs(Arc::clone(worker)));
+            }
+            state.queue.push(job.rank, job, Instant::now())
+        });
+        if let Some(job) = last_job {
+            self.shed_jobs([job]);
+        }
+    }
+
+    /// Waits in the calling worker's queue. Returns `None` if the packet is shed.
+    pub(crate) async fn wait_for_turn(self: &Arc<Self>, rank: Rank) -> Option<Admission> {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue(Job::for_packet(rank, |verdict| drop(sender.send(verdict))));
+        match receiver.await {
+            Ok(Verdict::Serve(admission)) => Some(admission),
+            _ => None,
+        }
+    }
+
+    /// Returns whether to tell the sender of a shed packet.
+    pub(crate) fn can_afford_hint(&self, rank: Rank) -> bool {
+        rank.level == Level::Token
+            || rank.get_fraction() <= HINT_FACTOR * self.get_served_fraction()
+    }
+
+    pub(crate) fn is_shedding(&self) -> bool {
+        self.get_served_fraction() < 1.0
+    }
+
+    pub(crate) fn is_flooded(&self) -> bool {
+        self.get_served_fraction() < FLOOD_FRACTION
+    }
+
+    pub(crate) fn get_shed_fraction(&self) -> f64 {
+        1.0 - f64::from(self.get_served_fraction())
+    }
+
+    /// Returns the mean time for which the served jobs waited.
+    pub(crate) fn get_queueing_delay(&self) -> Duration {
+        Duration::from_micros(self.delay_us.load(Relaxed))
+    }
+
+    pub(crate) async fn run_measurements(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(MEASUREMENT_INTERVAL).await;
+            let [served_count, shed_count, total_delay_us] =
+                [&self.served_count, &self.shed_count, &self.total_delay_us]
+                    .map(|counter| counter.swap(0, Relaxed));
+            let fraction = (served_count + 1) as f32 / (served_count + 1 + shed_count) as f32;
+            self.served_fraction.store(fraction.to_bits(), Relaxed);
+            self.delay_us.store(total_delay_us / served_count.max(1), Relaxed);
+        }
+    }
+
+    fn get_served_fraction(&self) -> f32 {
+        f32::from_bits(self.served_fraction.load(Relaxed))
+    }
+
+    fn compute_rank(&self, level: Level, [kind, value]: [u64; 2], time: Timestamp) -> Rank {
+        let input = [kind, value, time.0 / TIME_BUCKET_MS].map(u64::to_le_bytes);
+        Rank::from_hash(level, self.hasher.hash(input.as_flattened()))
+    }
+
+    /// Runs one pass after another until the worker's queue is empty.
+    async fn dispatch_jobs(self: Arc<Self>, worker: Arc<Mutex<Worker>>) {
+        loop {
+            let now = Instant::now();
+            let (served_jobs, expired_jobs, is_done) = {
+                let mut state = worker.lock();
+                let served_jobs = self.select_jobs(&mut state.queue, now);
+                let expired_jobs = state.queue.end_pass(now, self.timeout);
+                state.has_dispatcher = !state.queue.is_empty();
+                (served_jobs, expired_jobs, !state.has_dispatcher)
+            };
+            let fraction = self.get_served_fraction();
+            for Job { rank, run, .. } in served_jobs {
+                let is_marginal = fraction < 1.0
+                    && rank.level != Level::Token
+                    && rank.get_fraction() > MARGINAL_FACTOR * fraction;
+                run(Verdict::Serve(if is_marginal {
+                    Admission::Marginal
+                } else {
+                    Admission::Clear
+                }));
+            }
+            self.shed_jobs(expired_jobs);
+            if is_done {
+                return;
+            }
+            requeue_task().await;
+        }
+    }
+
+    fn select_jobs(&self, queue: &mut Queue<Job>, now: Instant) -> Vec<Job> {
+        let (mut jobs, mut cost, mut served_count, mut delay) = (Vec::new(), 0, 0, Duration::ZERO);
+        while cost < PASS_BUDGET
+            && let Some((arrival_time, job)) = queue.pop()
+        {
+            if job.is_single_use && !self.record_first_use(job.rank.hash) {
+                let job = Job { rank: Rank::draw(job.rank.level), is_single_use: false, ..job };
+                queue.push(job.rank, job, now);
+                continue;
+            }
+            if job.rank.level != Level::Token {
+                served_count += 1;
+                delay += now - arrival_time;
+            }
+            cost += job.cost;
+            jobs.push(job);
+        }
+        self.served_count.fetch_add(served_count, Relaxed);
+        self.total_delay_us.fetch_add(delay.as_micros() as u64, Relaxed);
+        jobs
+    }
+
+    fn shed_jobs(&self, jobs: impl IntoIterator<Item = Job>) {
+        let shed_count = jobs.into_iter().map(|job| (job.run)(Verdict::Shed)).count();
+        if shed_count > 0 {
+            self.shed_count.fetch_add(shed_count as u64, Relaxed);
+        }
+    }
+
+    /// Returns `false` if `hash` was used recently. A collision forgets the earlier use.
+    fn record_first_use(&self, hash: u64) -> bool {
+        let fingerprint = (hash / USED_HASH_COUNT as u64) as u32;
+        self.used_hashes[hash as usize % USED_HASH_COUNT].swap(fingerprint, Relaxed) != fingerprint
+    }
+}
+
+/// Moves the calling task to the back of the run queue.
+pub(crate) async fn requeue_task() {
+    let mut is_requeued = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_control(key_byte: u8) -> Arc<OverloadControl> {
+        OverloadControl::new(&SymmetricKey::from_bytes(&[key_byte; 32]), Duration::from_secs(1))
+    }
+
+    #[test]
+    fn ranks_are_uniform_equal_at_all_operators_and_change_with_time_and_key() {
+        let list_low_tags = |key_byte, time| -> Vec<_> {
+            let control = build_control(key_byte);
+            let rank_tag = |tag| control.rank_tag(Level::Ordinary, tag, Timestamp(time));
+            (0..4000).filter(|tag| rank_tag(*tag).get_fraction() < 0.5).collect()
+        };
+        let tags = list_low_tags(1, 0);
+        assert!((1800..2200).contains(&tags.len()), "{}", tags.len());
+        assert_eq!(list_low_tags(1, TIME_BUCKET_MS - 1), tags);
+        for other_tags in [list_low_tags(1, TIME_BUCKET_MS), list_low_tags(2, 0)] {
+            let common_count = other_tags.iter().filter(|tag| tags.contains(tag)).count();
+            assert!((850..1150).contains(&common_count), "{common_count}");
+        }
+    }
+
+    #[tokio::test]
+    async fn repeating_a_low_rank_buys_no_priority() {
+        let (control, order) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
+        for is_repeated in [true, false].repeat(1000) {
+            let low_rank = Rank::from_hash(Level::Ordinary, 1 << 30);
+            let rank = if is_repeated { low_rank } else { Rank::draw(Level::Ordinary) };
+            let order = Arc::clone(&order);
+            control.enqueue(Job::for_packet(rank, move |_| order.lock().push(is_repeated)));
+        }
+        while order.lock().len() < 1000 {
+            requeue_task().await;
+        }
+        let repeated_count = order.lock()[..1000].iter().filter(|it| **it).count();
+        assert!((400..600).contains(&repeated_count), "{repeated_count}");
+    }
+}
