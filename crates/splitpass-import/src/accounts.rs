@@ -19,7 +19,7 @@ const AUDIENCE: &str = "splitpass/legacy";
 
 /// The legacy accounts of one migration. Clones share their state, and calls need a Tokio runtime.
 ///
-/// An id is any text. It is compared exactly, apart from the white space around it.
+/// An id is any text. It is compared in NFC, without the white space around it.
 #[derive(Clone)]
 pub struct LegacyAccounts {
     pub(crate) client: Client,

@@ -43,10 +43,10 @@ pub enum RowError {
     Missing(&'static str),
     #[error("`{0}` is not a string")]
     NotString(&'static str),
-    #[error("`{0}` is not valid Unicode; save the file as UTF-8")]
+    #[error("`{0}` has a NUL or is not valid Unicode; save the file as UTF-8")]
     Encoding(&'static str),
-    #[error("`id` is a number in scientific notation; export the column as text")]
-    RoundedId,
+    #[error("`id` is a floating-point number, like 1.0 or 1.2E+11; export the column as text")]
+    FloatingPointId,
     #[error("`hash` is not a bcrypt ($2a$, $2b$, $2y$), Argon2 or PBKDF2 hash")]
     UnknownAlgorithm,
     #[error("`hash` has a truncated or malformed {0}")]

@@ -4,6 +4,7 @@ use rand::CryptoRng;
 use splitpass_crypto::{SymmetricKey, Zeroizing};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::cluster::{ClusterError, encode_migration_key, parse_migration_key};
+use unicode_normalization::UnicodeNormalization;
 
 /// The provider's secret, from which the names and passwords of legacy accounts derive.
 #[derive(Clone, Debug)]
@@ -40,9 +41,10 @@ impl MigrationKey {
         self.0.compute_mac("splitpass/1/legacy-table", &[&cluster_id.0]).0
     }
 
-    /// Exports pad their fields, so the white space around `id` is not part of it.
+    /// An export may pad `id`, or decompose its accents.
     pub(crate) fn derive_row_key(&self, id: &str) -> RowKey {
-        let mac = self.0.compute_mac("splitpass/1/legacy-row", &[id.trim().as_bytes()]);
+        let id: String = id.trim().nfc().collect();
+        let mac = self.0.compute_mac("splitpass/1/legacy-row", &[id.as_bytes()]);
         std::array::from_fn(|offset| mac.0[offset])
     }
 
@@ -84,7 +86,7 @@ mod tests {
     #[test]
     fn derivations_are_unchanged() {
         let key = MigrationKey(SymmetricKey::from_bytes(&[7; 32]));
-        let row_key = key.derive_row_key(" Zoë 1\t");
+        let row_key = key.derive_row_key(" Zoe\u{308} 1\t");
         assert_eq!(hex::encode(row_key), "5836c595b677c43629f24edda2c57ec1");
         assert_eq!(
             key.derive_username(&row_key),

@@ -8,11 +8,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use splitpass_client::{Client, ClientConfig, NativeOptions, NativePlatform};
 use splitpass_crypto::compute_digest;
-use splitpass_import::{ImportEvent, ImportOptions, ImportSummary, LegacyAccounts, MigrationKey};
+use splitpass_import::{
+    Error, ImportEvent, ImportOptions, ImportSummary, LegacyAccounts, MigrationKey,
+};
 use splitpass_setup::files::{Access, create_file, parse_file};
 
 use crate::arguments::ClusterFile;
@@ -98,8 +100,10 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     let result =
         runtime.block_on(accounts.import_rows(&input, &registrar_key, options, report_event));
     bar.finish_and_clear();
-    let summary = result
-        .with_context(|| format!("the import of {input_name} stopped; it resumes if repeated"))?;
+    let summary = result.map_err(|error| match error {
+        Error::Input(_) => anyhow!("{input_name}: {error}"),
+        _ => anyhow!("{error}; repeat the command to resume the import"),
+    })?;
     match arguments.json {
         true => println!("{}", serde_json::to_string(&summary)?),
         false => println!("{}", describe_summary(&summary)),

@@ -62,7 +62,7 @@ class LegacyClient extends BaseClient {
   }
 }
 
-/** The accounts that `splitpass import` made. Ids are exact, apart from white space around them. */
+/** The accounts that `splitpass import` made. Ids are compared trimmed and in NFC. */
 export class LegacyAccounts {
   readonly #client: LegacyClient;
   readonly #key: Buffer;
@@ -184,7 +184,7 @@ export class LegacyAccounts {
   /** `String.trim` has another definition of white space than Unicode and the import have. */
   #deriveRowKey(id: string): Buffer {
     const text = /\P{White_Space}(?:.*\P{White_Space})?/su.exec(checkText("id", id))?.[0] ?? "";
-    return this.#computeMac("row", Buffer.from(text)).subarray(0, 16);
+    return this.#computeMac("row", Buffer.from(text.normalize())).subarray(0, 16);
   }
 
   #deriveUsername(rowKey: Buffer): string {

@@ -94,7 +94,7 @@ impl CsvReader {
             return Err(RowError::FieldCount { expected: names.len(), actual: fields.len() });
         }
         let (id, hash) = build_fields(unquote(&fields[id_index]), unquote(&fields[hash_index]))?;
-        if is_rounded_number(&id) { Err(RowError::RoundedId) } else { Ok((id, hash)) }
+        if is_converted_integer(&id) { Err(RowError::FloatingPointId) } else { Ok((id, hash)) }
     }
 }
 
@@ -155,7 +155,9 @@ fn unquote(field: &str) -> &str {
     inner.filter(|_| field.starts_with(' ')).unwrap_or(field)
 }
 
-/// Returns whether `id` is like `1.23457E+11`, which a spreadsheet makes of a long number.
-fn is_rounded_number(id: &str) -> bool {
-    id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()
+/// Returns whether `id` is like `1001.0` or `1.23457E+11`, which data tools make of an integer.
+fn is_converted_integer(id: &str) -> bool {
+    let text = id.replace(',', ".");
+    (text.contains("E+") || text.contains("e+") || text.ends_with(".0") || text.ends_with(".00"))
+        && text.parse::<f64>().is_ok()
 }

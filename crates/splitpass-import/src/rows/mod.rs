@@ -115,8 +115,8 @@ fn has_name(actual: &str, expected: &str) -> bool {
 fn build_fields(id: &str, hash: &str) -> Fields {
     let check = |name, text: &str| match text.trim() {
         "" => Err(RowError::Missing(name)),
-        // A decoder, this one or an earlier one, has lost a character.
-        text if text.contains(char::REPLACEMENT_CHARACTER) => Err(RowError::Encoding(name)),
+        // A decoder, this one or an earlier one, has lost a character or kept padding.
+        text if text.contains([char::REPLACEMENT_CHARACTER, '\0']) => Err(RowError::Encoding(name)),
         text => Ok(text.to_owned()),
     };
     Ok((check("id", id)?, check("hash", hash)?))

@@ -50,7 +50,7 @@ fn each_bad_csv_row_is_named_and_the_next_is_read() {
         ([4, 4], Err(RowError::Missing("hash"))),
         // The hash's own commas are counted, so it is cut short, and its parser rejects it.
         ([5, 5], Ok(("2".to_owned(), "$argon2id$v=19$m=8,t=1".to_owned()))),
-        ([6, 6], Err(RowError::RoundedId)),
+        ([6, 6], Err(RowError::FloatingPointId)),
         ([7, 7], Err(RowError::TooLong)),
         ([8, 8], Err(RowError::FieldCount { expected: 3, actual: 4 })),
         ([9, 10], build_row(0, "5").1),
@@ -60,6 +60,9 @@ fn each_bad_csv_row_is_named_and_the_next_is_read() {
     let rows = read_bytes(b"id,hash,name\nZo\xeb,x,\n1,x,Zo\xeb\n").expect("reads");
     assert_eq!(rows[0].1, Err(RowError::Encoding("id")));
     assert!(rows[1].1.is_ok());
+    let rows = read_rows("id,hash\n1001.0,#\n7\0,#\nv1.0,#\n");
+    assert_eq!(rows[0].1, Err(RowError::FloatingPointId));
+    assert_eq!(rows[1..], [([3, 3], Err(RowError::Encoding("id"))), build_row(4, "v1.0")]);
 }
 
 #[test]
