@@ -76,9 +76,13 @@ impl Peer {
         mut ranges: Vec<BucketRange>,
         coverage: Coverage,
     ) -> Result<(), PeerError> {
+        let summarize = |part: &BucketRange| self.node.records.index.summarize_ranges(&[*part]);
+        // The summaries of a small range's parts would be larger than a list of its records.
+        let mut is_small = coverage == Coverage::Complete
+            && self.node.records.index.summarize_ranges(&ranges).record_count
+                <= MAX_LISTED_RECORD_COUNT;
         while let Some(range) = ranges.pop() {
-            let parts = range.split(FANOUT);
-            let summarize = |part: &BucketRange| self.node.records.index.summarize_ranges(&[*part]);
+            let parts = range.split(if std::mem::take(&mut is_small) { 1 } else { FANOUT });
             let earlier_summaries: Vec<_> = parts.iter().map(summarize).collect();
             let request = PeerRequest::GetSummaries(parts.clone());
             let summaries = match self.call(request, SHORT_TIMEOUT).await? {

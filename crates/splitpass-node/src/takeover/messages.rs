@@ -54,6 +54,8 @@ pub enum PeerResponse {
         owner: NodeId,
         /// Whether another node of the receiver's operator is about to fence it.
         is_leaving: bool,
+        /// The receiver's records in the partition. It only sets how many copies run at once.
+        record_count: u64,
         /// The claims that the receiver has recorded.
         claims: Box<PartitionClaims>,
     },

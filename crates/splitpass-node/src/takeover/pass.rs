@@ -8,10 +8,11 @@
 //! After an accepted loss, all four peers take the place of the three: see [`SourceRule`].
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::future::{join, join_all, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
@@ -26,10 +27,15 @@ use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim, SourceRule};
 use crate::{Node, PeerError};
 
-/// The most partitions that are copied at once.
-const PRECOPY_PARALLELISM: usize = 8;
-/// The most partitions that are claimed, and so unavailable at this operator, at once.
-const MAX_CLAIM_PARTITION_COUNT: usize = 16;
+/// The records that a pass copies at once, unless that is too few partitions.
+const WINDOW_RECORD_COUNT: u64 = 8192;
+/// The least and the most partitions that are copied at once.
+const MIN_WINDOW: usize = 8;
+const MAX_WINDOW: usize = 1024;
+/// The most partitions that are claimed from another node, and so become unavailable at this
+/// operator, at once.
+const MAX_MOVING_PARTITION_COUNT: usize = 16;
+pub(super) const PROBE_STEP: &str = "probe";
 /// How long a step waits for the fourth peer after three have completed it.
 const FOURTH_PEER_TIMEOUT: Duration = Duration::from_millis(250);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,6 +44,9 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Takeovers {
     /// By operator: how often it failed to finish a first copy in time.
     pub(super) slow_copy_counts: [AtomicU64; OPERATOR_COUNT],
+    /// Consecutive passes in which a transfer failed. Each halves the window twice, because the
+    /// transfers may have timed out by competing with each other.
+    failed_pass_count: AtomicU32,
     /// Partitions that are served, but that a power loss would make incomplete again.
     pub(super) unsynced_count: AtomicU64,
     pub(super) takeover_count: AtomicU64,
@@ -57,6 +66,17 @@ pub(super) enum TakeoverError {
     Peer(#[from] PeerError),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl TakeoverError {
+    /// Returns whether the sources were there, but did not deliver their state.
+    fn is_in_transfer(&self) -> bool {
+        match self {
+            Self::NoQuorum { step, .. } => *step != PROBE_STEP,
+            Self::Timeout(_) | Self::Peer(_) => true,
+            Self::Superseded | Self::Store(_) => false,
+        }
+    }
 }
 
 impl Takeovers {
@@ -89,34 +109,77 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     let first_index = partitions.len() * node.operator.to_offset() / OPERATOR_COUNT;
     partitions.rotate_left(first_index);
 
-    let mut last_error = None;
-    let mut batches = stream::iter(partitions)
+    let window = select_window(&node, &partitions).await;
+    let (sender, receiver) = mpsc::channel(2 * window);
+    let copies = stream::iter(partitions)
         .map(|partition| {
             let copy = run_in_task(&node, precopy::copy_partition(Arc::clone(&node), partition));
-            copy.map(move |result| (partition, result))
+            copy.map(move |result| Ok((partition, result)))
         })
-        .buffer_unordered(PRECOPY_PARALLELISM)
-        .ready_chunks(MAX_CLAIM_PARTITION_COUNT);
-    while let Some(batch) = batches.next().await {
-        let mut copied_partitions = Vec::new();
-        let mut errors = Vec::new();
-        for (partition, result) in batch {
-            match result {
-                Ok(()) => copied_partitions.push((partition, ())),
-                Err(error) => errors.push(error),
-            }
+        .buffer_unordered(window)
+        .forward(sender);
+    let takeovers = &node.takeover.takeovers;
+    let claims = async {
+        let (mut batches, mut errors) = (receiver.ready_chunks(2 * window), Vec::new());
+        while let Some(batch) = batches.next().await {
+            let batch_errors = claim_batch(&node, batch).await;
+            takeovers.failure_count.fetch_add(batch_errors.len() as u64, SeqCst);
+            errors.extend(batch_errors);
         }
-        copied_partitions.sort_unstable();
-        let ranges = PartitionRange::coalesce(copied_partitions);
-        let claims = ranges.into_iter().map(|(range, ())| claim_range(&node, range));
-        errors.extend(join_all(claims).await.into_iter().flatten());
-        node.takeover.takeovers.failure_count.fetch_add(errors.len() as u64, SeqCst);
-        last_error = errors.pop().or(last_error);
-    }
-    if let Some(error) = last_error {
+        errors
+    };
+    let (_, errors) = join(copies, claims).await;
+
+    let failed_pass_count = match errors.iter().any(TakeoverError::is_in_transfer) {
+        true => takeovers.failed_pass_count.load(SeqCst).saturating_add(1),
+        false => 0,
+    };
+    takeovers.failed_pass_count.store(failed_pass_count, SeqCst);
+    if let Some(error) = errors.last() {
         let missing_partition_count = list_missing_partitions(&node).len();
         tracing::warn!(missing_partition_count, %error, "the takeover will be retried");
     }
+}
+
+/// Returns how many of `partitions` to copy at once, so that small ones share their round trips.
+/// Accounts are spread evenly, so one partition's size stands for all.
+async fn select_window(node: &Node, partitions: &[Partition]) -> usize {
+    if partitions.len() <= MIN_WINDOW || partitions.iter().any(|it| has_other_holder(node, *it)) {
+        return MIN_WINDOW;
+    }
+    let Ok(sources) = probe_peers(node, partitions[0]).await else { return MIN_WINDOW };
+    let failed_pass_count = node.takeover.takeovers.failed_pass_count.load(SeqCst);
+    let window = ((WINDOW_RECORD_COUNT / sources.record_count.max(1)) as usize).min(MAX_WINDOW);
+    window.unbounded_shr(failed_pass_count.saturating_mul(2)).max(MIN_WINDOW)
+}
+
+/// Returns whether a claim to `partition` may fence a node that serves it, reachable or not.
+fn has_other_holder(node: &Node, partition: Partition) -> bool {
+    node.get_holder(&node.get_cluster(), node.operator, partition).id != node.id
+}
+
+/// Claims and completes the partitions whose copy succeeded. Returns all errors.
+async fn claim_batch(
+    node: &Arc<Node>,
+    copies: Vec<(Partition, Result<(), TakeoverError>)>,
+) -> Vec<TakeoverError> {
+    let (mut partitions, mut errors) = (Vec::new(), Vec::new());
+    for (partition, result) in copies {
+        match result {
+            Ok(()) => partitions.push((partition, ())),
+            Err(error) => errors.push(error),
+        }
+    }
+    // The probes may have revealed a holder that was unknown when the window was selected.
+    let is_moving = partitions.iter().any(|(partition, ())| has_other_holder(node, *partition));
+    let chunk_size = if is_moving { MAX_MOVING_PARTITION_COUNT } else { usize::MAX };
+    for chunk in partitions.chunks_mut(chunk_size) {
+        chunk.sort_unstable();
+        let ranges = PartitionRange::coalesce(chunk.to_vec());
+        let claims = ranges.into_iter().map(|(range, ())| claim_range(node, range));
+        errors.extend(join_all(claims).await.into_iter().flatten());
+    }
+    errors
 }
 
 /// Returns false if another process has this node's number, as after a replacement. Without this
@@ -193,7 +256,7 @@ async fn prepare_claim(
     }
     // A claim that a restart forgot could later fence this node.
     node.store.flush().await?;
-    Ok((signed, sources.into_iter().map(|(rule, _)| rule).collect()))
+    Ok((signed, sources.into_iter().map(|sources| sources.rule).collect()))
 }
 
 /// Runs `future` as a task of its own, so that copies use several threads.

@@ -8,7 +8,8 @@ use futures::FutureExt;
 use splitpass_protocol::{OperatorIndex, Partition};
 
 use super::pass::{
-    REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
+    PROBE_STEP, REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers,
+    record_reported_claims,
 };
 use super::{PeerRequest, PeerResponse};
 use crate::ownership::SourceRule;
@@ -21,6 +22,14 @@ const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Ends a copy that two failed peers prolong, so that the next pass can use a recovered one.
 const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The peers that would grant a claim to one partition.
+pub(super) struct Sources {
+    pub(super) rule: SourceRule,
+    peers: Vec<OperatorIndex>,
+    /// The most records that one of them reports, so that no liar can lower it.
+    pub(super) record_count: u64,
+}
+
 /// Copies the records of `partition` from enough sources that accept this node as its
 /// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
 pub(super) async fn copy_partition(
@@ -32,7 +41,7 @@ pub(super) async fn copy_partition(
         return Err(TakeoverError::Superseded);
     }
     node.lock_partition(partition).set_data_state(DataState::Incomplete)?;
-    let (rule, mut peers) = probe_peers(node, partition).await?;
+    let Sources { rule, mut peers, .. } = probe_peers(node, partition).await?;
 
     // One source first, so that each record is transferred and verified once. The others then only
     // compare digests.
@@ -56,12 +65,12 @@ pub(super) async fn copy_partition(
     result.ok_or(TakeoverError::Timeout("copy"))?.map(drop)
 }
 
-/// Returns the peers that would grant a claim and their rule, and records the claims that they hold.
+/// Returns the peers that would grant a claim, and records the claims that they hold.
 pub(super) async fn probe_peers(
     node: &Node,
     partition: Partition,
-) -> Result<(SourceRule, Vec<OperatorIndex>), TakeoverError> {
-    let probe = async |rule| Ok((rule, find_sources(node, partition, rule).await?));
+) -> Result<Sources, TakeoverError> {
+    let probe = |rule| find_sources(node, partition, rule);
     let result = probe(SourceRule::ThreeServing).await;
     if result.is_err() && node.lock_partition(partition).is_loss_accepted() {
         return probe(SourceRule::AllWithLoss).await;
@@ -73,25 +82,27 @@ async fn find_sources(
     node: &Node,
     partition: Partition,
     rule: SourceRule,
-) -> Result<Vec<OperatorIndex>, TakeoverError> {
+) -> Result<Sources, TakeoverError> {
     let peers = list_reachable_peers(node, partition);
     let probe = |peer| probe_peer(node, partition, rule, peer);
     let source_count = rule.get_source_count();
     let probes =
-        collect_quorum(node, "probe", &peers, probe, |done| done.len() >= source_count).await?;
-    let mut peers: Vec<_> = probes.into_iter().map(|(peer, ())| peer).collect();
+        collect_quorum(node, PROBE_STEP, &peers, probe, |done| done.len() >= source_count).await?;
+    let record_count = probes.iter().map(|(_, count)| *count).max().unwrap_or_default();
+    let mut peers: Vec<_> = probes.into_iter().map(|(peer, _)| peer).collect();
     peers.sort_unstable();
-    Ok(peers)
+    Ok(Sources { rule, peers, record_count })
 }
 
+/// Returns the number of records that `peer` reports, if it qualifies as a source.
 async fn probe_peer(
     node: &Node,
     partition: Partition,
     rule: SourceRule,
     peer: OperatorIndex,
-) -> Result<(), PeerError> {
+) -> Result<u64, PeerError> {
     let request = crate::PeerRequest::Takeover(PeerRequest::Probe(partition, rule));
-    let PeerResponse::Probe { owner, is_leaving, claims } =
+    let PeerResponse::Probe { owner, is_leaving, record_count, claims } =
         node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
     else {
         return Err(build_variant_error());
@@ -107,5 +118,5 @@ async fn probe_peer(
             owner.0
         )));
     }
-    Ok(())
+    Ok(record_count)
 }

@@ -9,6 +9,7 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
 use super::{ExportRequest, PeerResponse};
 use crate::ownership::{PartitionRange, SignedClaim, SourceRule};
+use crate::records::BucketRange;
 use crate::{Node, login, paxos};
 
 /// The number of instances in a full page.
@@ -26,12 +27,15 @@ pub(super) async fn answer_probe(
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
     PartitionRange::from_partition(partition).validate(&cluster)?;
+    let range = BucketRange::from_partition(partition, cluster.get_settings().partition_count);
+    let record_count = node.records.index.summarize_ranges(&[range]).record_count;
     let response = {
         let guard = node.lock_partition(partition);
         guard.check_source(rule)?;
         PeerResponse::Probe {
             owner: cluster.get_owner(sender, partition).id,
             is_leaving: guard.is_leaving(),
+            record_count,
             claims: Box::new(guard.get_row().claims.clone()),
         }
     };

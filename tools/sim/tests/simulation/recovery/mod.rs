@@ -8,6 +8,7 @@ mod outdated_clients;
 mod peers;
 mod rebuild;
 mod resharding;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
