@@ -7,9 +7,10 @@ pub mod node;
 mod peer;
 mod threshold;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
+use cpu_time::ThreadTime;
 use serde::Serialize;
 use splitpass_crypto::{Backend, OPERATOR_COUNT};
 
@@ -168,9 +169,9 @@ impl Case {
     }
 }
 
-/// Runs `function` and adds its duration to `total`.
+/// Runs `function` and adds its thread's CPU time to `total`, which excludes time spent preempted.
 fn add_elapsed<T>(total: &mut Duration, function: impl FnOnce() -> Result<T>) -> Result<T> {
-    let start = Instant::now();
+    let start = ThreadTime::now();
     let result = function();
     *total += start.elapsed();
     result
