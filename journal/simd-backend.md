@@ -90,7 +90,7 @@ idle lanes were only reasoned about: splitting a scalar saves no doubling, becau
 
 ## The portable path
 
-Without IFMA both cryptography targets are missed: on an idle Zen 3 (AVX2 only), six runs gave 1.0 to 1.2x for the
+The portable path misses both cryptography targets: on an idle Zen 3 (AVX2 only), six runs gave 1.0 to 1.2x for the
 operator and 1.6 to 1.9x for the client.
 
 An operator needs three variable-base products and one of two terms, where `opaque-ke` needs four single ones. In a
@@ -104,10 +104,8 @@ reach 2x, and the target is 4x.
 | AWS-LC's Ed25519 signing | 10.8 us against 21.1, which is 4% of a login. Shipped. |
 | Shared doublings for the two products of the client's key share | Not built: dalek exposes no doubling on its AVX2 path |
 | Tables for the operators' static keys in the client | Not built: a device logs in once, and a table costs more than one product |
-| A four-lane AVX2 back end | Only reasoned about: dalek already keeps the same multipliers busy, so about 1.5x is left |
+| A four-lane AVX2 back end | Estimated at 1.5x. Built later, it gained 2.6x: see [avx2-lanes.md](avx2-lanes.md) |
 
 ## Not tried
 
-- Encoding five outputs with one inversion would save four of eleven exponentiations, about 3% of a
-  login, and needs a second encoder.
 - Keeping the SHA-512 states that two hashes or HMACs share would save about 10 of one login's 55 compressions.
