@@ -2,8 +2,8 @@
 
 use crate::{PlatformFuture, ThreadSafe};
 
-/// A way for a sealed packet to reach an operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A way for a sealed packet to reach an operator. A client tries them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Carrier {
     /// An HTTP request to [`crate::ClientConfig::relay`], with the packets for all operators.
     Relay,
@@ -11,6 +11,11 @@ pub enum Carrier {
     Datagram,
     /// An HTTPS request to the node.
     Https,
+}
+
+impl Carrier {
+    /// Every carrier, in ascending order.
+    pub const ALL: [Self; 3] = [Self::Relay, Self::Datagram, Self::Https];
 }
 
 /// One operation's access to the network. Its futures may outlive it.

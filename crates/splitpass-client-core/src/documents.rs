@@ -23,6 +23,8 @@ pub(super) struct Documents {
     /// How many updates of each operator's chain three operators have confirmed to this client.
     confirmed_counts: [usize; OPERATOR_COUNT],
     sources: [Source; OPERATOR_COUNT],
+    /// The adopted document merged with an unsealed one in each operator's name. It only routes.
+    unsealed: [Option<Arc<Cluster>>; OPERATOR_COUNT],
 }
 
 /// What the client has from one operator.
@@ -47,6 +49,7 @@ impl Documents {
             view: Arc::new(ClusterView { cluster, routes }),
             confirmed_counts: [0; OPERATOR_COUNT],
             sources: Default::default(),
+            unsealed: Default::default(),
         }
     }
 
@@ -104,6 +107,27 @@ impl Documents {
         Ok(())
     }
 
+    /// Routes by the updates in `document` that chain. It counts as no operator's report.
+    pub fn record_unsealed_document(
+        &mut self,
+        operator: OperatorIndex,
+        document: &ClusterDocument,
+    ) {
+        let get_revision = |cluster: &Cluster| cluster.get_operator(operator).get_revision();
+        let known = self.unsealed.iter().flatten().find(|it| it.get_document() == document);
+        if let Some(merged) = known.cloned().or_else(|| self.merge(document)) {
+            let entry = &mut self.unsealed[operator.to_offset()];
+            if entry.as_deref().is_none_or(|it| get_revision(it) <= get_revision(&merged)) {
+                *entry = Some(merged);
+                self.select_routes();
+            }
+        }
+    }
+
+    fn merge(&self, document: &ClusterDocument) -> Option<Arc<Cluster>> {
+        self.view.cluster.merge(document).ok()?.map(Arc::new)
+    }
+
     fn iter_documents(&self) -> impl Iterator<Item = &Arc<Cluster>> {
         let served = self.sources.iter().filter_map(|source| source.served.as_ref());
         std::iter::once(&self.view.cluster).chain(served)
@@ -147,6 +171,8 @@ impl Documents {
                 let served = self.sources[offset].served.as_ref();
                 self.sources[offset].provisional =
                     served.and_then(|it| self.merge_provisionally(it));
+                let unsealed = self.unsealed[offset].take();
+                self.unsealed[offset] = unsealed.and_then(|it| self.merge(it.get_document()));
             }
         }
         self.select_routes();
@@ -157,14 +183,15 @@ impl Documents {
             source.served.as_deref().is_some_and(|other| std::ptr::eq(other, served))
         };
         let known = self.sources.iter().filter(has_served).find_map(|it| it.provisional.clone());
-        known.or_else(|| self.view.cluster.merge(served.get_document()).ok()?.map(Arc::new))
+        known.or_else(|| self.merge(served.get_document()))
     }
 
     fn select_routes(&mut self) {
         let cluster = &self.view.cluster;
         let routes = OperatorIndex::ALL.map(|operator| {
             // The last of equal elements is the maximum.
-            let candidates = self.iter_provisional().chain([cluster]);
+            let unsealed = self.unsealed.iter().flatten();
+            let candidates = unsealed.chain(self.iter_provisional()).chain([cluster]);
             let route = candidates.max_by_key(|it| it.get_operator(operator).get_revision());
             Arc::clone(route.unwrap_or(cluster))
         });

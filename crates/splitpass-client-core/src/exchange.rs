@@ -7,19 +7,20 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::transport::Hint;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::operation::{Failure, Operation};
-use super::{ChannelError, ClientError, PlatformFuture, ThreadSafe};
+use super::router::{RequestKind, RouteError, Router, RouterEvent, Urgency};
+use super::{ClientError, PlatformFuture, ThreadSafe};
 
 /// How long after the third operator's reply the client waits for the others before it retries.
-pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
-/// The time after which an unanswered request is sent again. It doubles with each repetition.
+const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
+/// The time after which an unanswered request is replaced by a new one. It doubles with each repetition.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the time until a client notices that a silent operator is reachable again.
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -32,17 +33,17 @@ const LINGER_DURATION: Duration = Duration::from_millis(500);
 /// One phase of an [`Operation`]. `T` tells the caller which request a reply belongs to.
 pub(super) struct Exchange<T> {
     pub operation: Operation,
-    requests: FuturesUnordered<PlatformFuture<Completion<T>>>,
+    router: Router,
+    /// The number and the tag of each request whose reply the caller will see.
+    tags: Vec<(u32, T)>,
     replies: VecDeque<OperatorReply<T>>,
     statuses: [Status; OPERATOR_COUNT],
-    request_count: u32,
     /// Since when three operators have replied to their latest requests.
     settled_since: Option<Duration>,
     retry_time: Option<Duration>,
     backoff: Duration,
     /// How often nodes other than the account's owners were asked for `cluster.json`.
     discovery_count: usize,
-    timer: Option<(Duration, PlatformFuture<()>)>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
@@ -63,12 +64,12 @@ pub(super) struct OperatorReply<T> {
 /// What the transport knows about the latest request to one operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum RequestStatus {
-    /// No request is pending. An interrupted request is like one whose reply was lost.
+    /// No request is pending. One that seems to be shed is like one whose reply was lost.
     #[default]
     Idle,
     /// The request may be repeated from `due_time` on.
     Pending { due_time: Duration },
-    /// No route delivered the request.
+    /// See [`Router::is_unreachable`].
     Unreachable,
 }
 
@@ -81,13 +82,6 @@ impl RequestStatus {
     }
 }
 
-struct Completion<T> {
-    operator: OperatorIndex,
-    /// `None` for a request whose reply the caller does not see.
-    request: Option<(u32, T)>,
-    result: Result<Vec<u8>, ChannelError>,
-}
-
 /// The state of the latest request to one operator.
 #[derive(Default)]
 enum Status {
@@ -98,6 +92,8 @@ enum Status {
         timeout: Duration,
         due_time: Duration,
     },
+    /// An unsealed hint says that the request was not served.
+    Shed(u32, Hint),
     Answered,
     Failed(Failure),
 }
@@ -105,25 +101,36 @@ enum Status {
 impl<T: ThreadSafe + 'static> Exchange<T> {
     pub fn new(operation: Operation) -> Self {
         Self {
+            router: Router::new(operation.get_operators()),
             operation,
-            requests: FuturesUnordered::new(),
+            tags: Vec::new(),
             replies: VecDeque::new(),
             statuses: Default::default(),
-            request_count: 0,
             settled_since: None,
             retry_time: None,
             backoff: MIN_BACKOFF,
             discovery_count: 0,
-            timer: None,
         }
     }
 
     pub fn get_time(&self) -> Duration {
-        self.operation.get_platform().get_monotonic_time()
+        self.operation.get_monotonic_time()
     }
 
     /// Sends an encoded request, whose reply becomes an [`Event::Reply`] with `tag`.
-    pub fn send(&mut self, operator: OperatorIndex, request: Vec<u8>, tag: T) {
+    pub fn send(&mut self, operator: OperatorIndex, request: &[u8], tag: T) {
+        let sequence = self.send_to_owner(operator, request, RequestKind::Awaited);
+        self.track_request(operator, sequence, tag);
+    }
+
+    /// As [`Self::send`], for [`Request::GetCluster`].
+    pub fn request_document(&mut self, operator: OperatorIndex, tag: T) {
+        let request = encode(&Request::GetCluster);
+        let sequence = self.send_to_owner(operator, &request, RequestKind::Document);
+        self.track_request(operator, sequence, tag);
+    }
+
+    fn track_request(&mut self, operator: OperatorIndex, sequence: u32, tag: T) {
         let now = self.get_time();
         let status = &mut self.statuses[operator.to_offset()];
         let timeout = match status {
@@ -132,16 +139,19 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             }
             _ => REQUEST_TIMEOUT,
         };
-        self.request_count += 1;
-        let sequence = self.request_count;
         *status = Status::Outstanding { sequence, timeout, due_time: now + timeout };
         self.update_settled_since();
-        self.push_request(operator, request, Some((sequence, tag)));
+        self.tags.push((sequence, tag));
     }
 
-    /// Sends a request that is never repeated and whose reply does not matter.
+    /// Sends a request that is never replaced and whose reply does not matter.
     pub fn notify(&mut self, operator: OperatorIndex, request: &Request) {
-        self.push_request(operator, encode(request), None);
+        self.send_to_owner(operator, &encode(request), RequestKind::Notification);
+    }
+
+    /// Delays new connections to the operators that are silent so far.
+    pub fn postpone_rerouting(&mut self) {
+        self.router.postpone_rerouting(self.get_time());
     }
 
     /// Returns the next reply or timer event. Replies take precedence.
@@ -156,12 +166,13 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     /// As [`Self::wait_for_event`], but returns `None` if no event occurs by `wake_time`.
     pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event<T>> {
         poll_fn(|context| {
-            self.poll_requests(context);
+            let get_wake_time = |exchange: &Self| exchange.select_timer().0.min(wake_time);
+            let poll = self.poll_requests(context, Urgency::Waiting, &get_wake_time);
             if let Some(reply) = self.replies.pop_front() {
                 return Poll::Ready(Some(Event::Reply(reply)));
             }
+            std::task::ready!(poll);
             let (time, event) = self.select_timer();
-            std::task::ready!(self.poll_timer(context, time.min(wake_time)));
             if wake_time < time {
                 return Poll::Ready(None);
             }
@@ -170,6 +181,9 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                 Event::Retry => {
                     self.retry_time = None;
                     self.settled_since = self.settled_since.map(|_| self.get_time());
+                    if !self.list_shed().is_empty() {
+                        self.operation.channels.lock().reset_shedding_tag();
+                    }
                     self.operation.adopt_cluster();
                     self.discover_nodes();
                 }
@@ -190,11 +204,17 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         poll_fn(|context| {
             let poll = future.poll_unpin(context);
             if poll.is_pending() {
-                self.poll_requests(context);
+                let _ = self.poll_requests(context, Urgency::Idle, &|_| Duration::MAX);
             }
             poll
         })
         .await
+    }
+
+    /// Waits for `duration` while the requests use every route. Their replies are queued.
+    pub async fn sleep(&mut self, duration: Duration) {
+        let wake_time = self.get_time() + duration;
+        poll_fn(|context| self.poll_requests(context, Urgency::Waiting, &|_| wake_time)).await;
     }
 
     /// Limits the wait for the remaining replies, because the result is known.
@@ -204,23 +224,31 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     /// Returns the next reply, or `None` at the deadline or when no request is outstanding.
     pub async fn wait_for_reply(&mut self) -> Option<OperatorReply<T>> {
-        poll_fn(|context| {
-            self.poll_requests(context);
-            if self.replies.is_empty() && !self.requests.is_empty() {
-                std::task::ready!(self.poll_timer(context, self.operation.deadline));
-            }
-            Poll::Ready(self.replies.pop_front())
-        })
-        .await
+        self.wait_for_late_reply(Urgency::Lingering).await
     }
 
-    /// Lets the outstanding requests complete in the background, which keeps their connections.
+    /// Lets the outstanding requests complete in the background. The relay is not asked again.
     pub fn linger(mut self) {
-        if !self.requests.is_empty() {
+        if !self.router.is_idle() {
             self.begin_linger();
             let client = self.operation.client.clone();
-            client.spawn(async move { while self.wait_for_reply().await.is_some() {} });
+            client.spawn(async move {
+                while self.wait_for_late_reply(Urgency::Idle).await.is_some() {}
+            });
         }
+    }
+
+    async fn wait_for_late_reply(&mut self, urgency: Urgency) -> Option<OperatorReply<T>> {
+        poll_fn(|context| {
+            let poll = self.poll_requests(context, urgency, &|exchange| {
+                if exchange.router.is_idle() { Duration::ZERO } else { exchange.operation.deadline }
+            });
+            match self.replies.pop_front() {
+                None => poll.map(|()| None),
+                reply => Poll::Ready(reply),
+            }
+        })
+        .await
     }
 
     /// Records that the reply of `operator` decodes but cannot be used.
@@ -261,8 +289,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     pub fn get_status(&self, operator: OperatorIndex) -> RequestStatus {
         match &self.statuses[operator.to_offset()] {
+            Status::Outstanding { .. } if self.router.is_unreachable(operator, self.get_time()) => {
+                RequestStatus::Unreachable
+            }
             &Status::Outstanding { due_time, .. } => RequestStatus::Pending { due_time },
-            Status::Failed(failure) if failure.is_not_sent() => RequestStatus::Unreachable,
             _ => RequestStatus::Idle,
         }
     }
@@ -275,13 +305,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
     }
 
-    /// Fails if fewer than three operators could ever serve the request, or if three shed it.
+    /// Fails if fewer than three operators could ever serve the request.
     pub fn check_permanent_failures(&self) -> Result<(), ClientError> {
         let has_quorum = self.operation.has_quorum_without(self.list_failed(Failure::is_permanent));
-        let shedding = self.list_failed(|failure| *failure == Failure::Channel(ChannelError::Shed));
-        (has_quorum && shedding.count() < THRESHOLD)
-            .then_some(())
-            .ok_or_else(|| self.build_unavailable_error())
+        has_quorum.then_some(()).ok_or_else(|| self.build_unavailable_error())
     }
 
     /// Returns the error for an operation that ends without a quorum and has changed nothing.
@@ -300,7 +327,8 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         let descriptions = self.operation.get_operators().iter().map(|operator| {
             let text = match &self.statuses[operator.to_offset()] {
                 Status::NotContacted => "not contacted".to_owned(),
-                Status::Outstanding { .. } => "no reply".to_owned(),
+                Status::Outstanding { .. } => self.router.describe_silence(operator),
+                Status::Shed(_, hint) => hint.to_string(),
                 Status::Answered => "answered".to_owned(),
                 Status::Failed(failure) => failure.to_string(),
             };
@@ -317,42 +345,58 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         operators.filter(|operator| predicate(&self.statuses[operator.to_offset()])).collect()
     }
 
-    fn push_request(&mut self, operator: OperatorIndex, bytes: Vec<u8>, request: Option<(u32, T)>) {
-        let reply = self.operation.send(operator, bytes);
-        self.push_reply(operator, reply, request);
+    fn list_shed(&self) -> OperatorSet {
+        self.list_operators(|status| matches!(status, Status::Shed(..)))
     }
 
-    fn push_reply(
+    fn send_to_owner(&mut self, operator: OperatorIndex, request: &[u8], kind: RequestKind) -> u32 {
+        let node = self.operation.get_owner(operator).id;
+        self.router.send(&self.operation, (operator, node), request, kind)
+    }
+
+    /// Queues the replies that have arrived. Is ready from the time that `get_wake_time` returns.
+    fn poll_requests(
         &mut self,
-        operator: OperatorIndex,
-        reply: PlatformFuture<Result<Vec<u8>, ChannelError>>,
-        request: Option<(u32, T)>,
-    ) {
-        self.requests.push(Box::pin(reply.map(move |result| Completion {
-            operator,
-            request,
-            result,
-        })));
+        context: &mut Context<'_>,
+        urgency: Urgency,
+        get_wake_time: &dyn Fn(&Self) -> Duration,
+    ) -> Poll<()> {
+        loop {
+            // The queued replies may suffice.
+            let urgency = if self.replies.is_empty() { urgency } else { Urgency::Idle };
+            let wake_time = get_wake_time(self);
+            let poll = self.router.poll_event(&self.operation, context, urgency, wake_time);
+            match std::task::ready!(poll) {
+                Some(RouterEvent::Reply(operator, sequence, reply)) => {
+                    self.handle_reply(operator, sequence, &reply);
+                }
+                Some(RouterEvent::Shed(operator, sequence, hint)) => {
+                    self.update_status(operator, sequence, Status::Shed(sequence, hint));
+                }
+                Some(RouterEvent::NewRoute) => self.expire_requests(),
+                None => return Poll::Ready(()),
+            }
+        }
     }
 
-    fn poll_requests(&mut self, context: &mut Context<'_>) {
-        while let Poll::Ready(Some(completion)) = self.requests.poll_next_unpin(context) {
-            let Completion { operator, request, result } = completion;
-            let result = (result.map_err(Failure::from))
-                .and_then(|bytes| self.operation.read_reply(operator, &bytes));
-            let Some((sequence, tag)) = request else {
-                self.finish_discovery();
-                continue;
-            };
-            self.request_cluster_update(operator);
+    fn handle_reply(&mut self, operator: OperatorIndex, sequence: u32, reply: &[u8]) {
+        let result = self.operation.read_reply(operator, reply);
+        let Some(index) = self.tags.iter().position(|it| it.0 == sequence) else { return };
+        let (_, tag) = self.tags.swap_remove(index);
+        self.request_cluster_update(operator);
+        let status = result.as_ref().err().cloned().map_or(Status::Answered, Status::Failed);
+        self.update_status(operator, sequence, status);
+        self.replies.push_back(OperatorReply { operator, tag, result });
+    }
 
-            let status = &mut self.statuses[operator.to_offset()];
-            if matches!(status, Status::Outstanding { sequence: latest, .. } if *latest == sequence)
-            {
-                *status = result.as_ref().err().cloned().map_or(Status::Answered, Status::Failed);
-                self.update_settled_since();
-            }
-            self.replies.push_back(OperatorReply { operator, tag, result });
+    /// Replaces the status of `operator` if `sequence` is its latest request.
+    fn update_status(&mut self, operator: OperatorIndex, sequence: u32, new_status: Status) {
+        let status = &mut self.statuses[operator.to_offset()];
+        if let Status::Outstanding { sequence: latest, .. } | Status::Shed(latest, _) = *status
+            && latest == sequence
+        {
+            *status = new_status;
+            self.update_settled_since();
         }
     }
 
@@ -361,7 +405,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         if self.operation.has_cluster_update(operator)
             && self.operation.client.shared.begin_cluster_update(operator)
         {
-            self.notify(operator, &Request::GetCluster);
+            self.send_to_owner(operator, &encode(&Request::GetCluster), RequestKind::Document);
         }
     }
 
@@ -379,39 +423,33 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             Status::Outstanding { timeout, due_time, .. } => {
                 *timeout == REQUEST_TIMEOUT || *due_time > now
             }
-            Status::Failed(failure) => *failure == Failure::Channel(ChannelError::Shed),
-            Status::NotContacted | Status::Answered => true,
+            _ => true,
+        });
+        let refusing = OperatorSet::from_fn(|it| {
+            matches!(self.router.get_error(it), Some(RouteError::Https(_)))
         });
         let mut has_sent = false;
-        for operator in (silent - possibly_present).iter() {
-            if let Some(node) = self.operation.select_other_node(operator, self.discovery_count)
-                && self.operation.client.shared.begin_cluster_update(operator)
-            {
-                let channel = self.operation.open_channel(operator, node);
-                self.push_reply(operator, channel.send(encode(&Request::GetCluster)), None);
-                has_sent = true;
+        for operator in (silent - (possibly_present - refusing)).iter() {
+            if let Some(node) = self.operation.select_other_node(operator, self.discovery_count) {
+                has_sent |= self.router.fetch_document(&self.operation, (operator, node.id));
             }
         }
         self.discovery_count += usize::from(has_sent);
     }
 
-    /// Makes the requests to silent nodes due, if [`Self::discover_nodes`] has found an update.
-    fn finish_discovery(&mut self) {
-        if self.discovery_count > 0 && self.operation.has_newer_cluster() {
-            let now = self.get_time();
-            for status in &mut self.statuses {
-                if let Status::Outstanding { due_time, .. } = status {
-                    *due_time = now;
-                }
+    /// Makes the outstanding requests due, because they may have used an old key or node.
+    fn expire_requests(&mut self) {
+        let now = self.get_time();
+        for status in &mut self.statuses {
+            if let Status::Outstanding { due_time, .. } = status {
+                *due_time = now;
             }
         }
     }
 
     fn update_settled_since(&mut self) {
-        let settled = self.statuses.iter().filter(|status| match status {
-            Status::Failed(failure) => !matches!(failure, Failure::Channel(_)),
-            status => matches!(status, Status::Answered),
-        });
+        let settled =
+            self.statuses.iter().filter(|it| matches!(it, Status::Answered | Status::Failed(_)));
         self.settled_since = (settled.count() >= THRESHOLD)
             .then(|| self.settled_since.unwrap_or_else(|| self.get_time()));
     }
@@ -437,29 +475,18 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
     }
 
-    fn poll_timer(&mut self, context: &mut Context<'_>, time: Duration) -> Poll<()> {
-        let remaining = time.saturating_sub(self.get_time());
-        if !remaining.is_zero() {
-            let sleep = match &mut self.timer {
-                Some((timer_time, sleep)) if *timer_time == time => sleep,
-                timer => {
-                    &mut timer.insert((time, self.operation.get_platform().sleep(remaining))).1
-                }
-            };
-            std::task::ready!(sleep.poll_unpin(context));
-        }
-        self.timer = None;
-        Poll::Ready(())
-    }
-
     fn schedule_retry(&mut self) {
-        let shedding = self.list_failed(|failure| failure.is_overload() || failure.is_not_sent());
-        if !self.operation.has_quorum_without(shedding) {
+        let now = self.get_time();
+        let (overloaded, shed) = (self.list_failed(Failure::is_overload), self.list_shed());
+        let unavailable = OperatorSet::from_fn(|it| {
+            overloaded.contains(it) || shed.contains(it) || self.router.is_unreachable(it, now)
+        });
+        if !self.operation.has_quorum_without(unavailable) {
             self.backoff = self.backoff.max(MIN_OVERLOAD_BACKOFF);
         }
         let [random] = self.operation.client.shared.platform.generate_bytes();
         let delay = self.backoff * (256 + u32::from(random)) / 512;
-        self.retry_time = Some(self.get_time() + delay);
+        self.retry_time = Some(now + delay);
         self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
     }
 }

@@ -15,7 +15,9 @@ mod options;
 mod platform;
 mod policy;
 mod quorum;
+mod raw;
 mod recovery_code;
+mod router;
 mod shared;
 mod storage;
 mod unicode;
@@ -31,13 +33,14 @@ pub use error::{ClientError, InputError};
 pub use grant::Grant;
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
-pub use platform::{Channel, ChannelError, Platform, PlatformFuture, PlatformRng, ThreadSafe};
+use parking_lot::Mutex;
+pub use platform::{Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use policy::{PasswordCheck, PasswordPolicy};
+pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
 use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
 use splitpass_protocol::account::{WriteValue, is_outdated};
 use splitpass_protocol::cluster::{Cluster, Settings};
-use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
 use splitpass_protocol::session::{Challenge, Token, derive_session_key};
 use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
@@ -47,6 +50,7 @@ pub use storage::{Storage, StorageError};
 use self::exchange::{Event, Exchange};
 use self::login::{Handshake, Proof, prove_password};
 use self::operation::Operation;
+use self::router::RouteCache;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword, Write};
 
@@ -55,6 +59,7 @@ use self::write::{Authority, NewPassword, Write};
 pub struct Client {
     shared: Arc<Shared>,
     config: Arc<ClientConfig>,
+    routes: Arc<Mutex<RouteCache>>,
     storage: Option<Arc<dyn Storage>>,
     password_check: Option<Arc<dyn PasswordCheck>>,
     /// See `for_legacy_accounts`.
@@ -158,6 +163,7 @@ impl Client {
         Self {
             shared: Arc::new(Shared::new(cluster, platform)),
             config: Arc::new(config),
+            routes: Arc::default(),
             storage,
             password_check: None,
             is_legacy: false,
@@ -167,6 +173,12 @@ impl Client {
     /// Returns a client with other options that shares this one's state.
     pub fn with_config(&self, config: ClientConfig) -> Self {
         Self { config: Arc::new(config), ..self.clone() }
+    }
+
+    /// Returns a client that has measured no round trip, holds no cookie and knows of no blocked
+    /// carrier, as on a device that has just started. It shares the remaining state.
+    pub fn with_empty_route_cache(&self) -> Self {
+        Self { routes: Arc::default(), ..self.clone() }
     }
 
     /// Returns a client that backs up new recovery codes in `storage`, and not in the platform's.
@@ -223,22 +235,29 @@ impl Client {
         let account = AccountId(self.shared.platform.generate_bytes());
         let mut exchange = Exchange::new(Operation::new(self, account));
         loop {
+            let view = self.shared.get_view();
+            exchange.operation.adopt_cluster();
             for operator in exchange.operation.list_silent_operators().iter() {
-                exchange.send(operator, encode(&Request::GetCluster), ());
+                exchange.request_document(operator, ());
             }
-            while let Event::Reply(_) = exchange.wait_for_event().await {}
-            // One reply may have shown where the others' nodes are now.
-            let operation = &mut exchange.operation;
+            while let Event::Reply(_) | Event::Retry = exchange.wait_for_event().await {}
+            // One reply may have shown the others' keys, or where their nodes are now.
+            let operation = &exchange.operation;
             if operation.has_quorum_without(operation.list_silent_operators())
-                || !operation.has_newer_cluster()
-                || self.shared.platform.get_monotonic_time() >= operation.deadline
+                || Arc::ptr_eq(&view, &self.shared.get_view())
+                || operation.get_monotonic_time() >= operation.deadline
             {
                 break;
             }
-            operation.adopt_cluster();
         }
         exchange.linger();
         self.get_cluster()
+    }
+
+    /// Begins to connect to the relay, or to the nodes of `username` if a login would need that.
+    pub fn preconnect(&self, username: &Username) {
+        let account = username.derive_account(self.get_cluster().get_id());
+        router::preconnect(&Operation::new(self, account), false);
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `grant`.
@@ -370,7 +389,7 @@ impl Client {
             Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
             _ => None,
         });
-        let result = result.await.map_err(|_| {
+        let result = result.await.ok_or_else(|| {
             match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
                 true => ClientError::InvalidCredentials,
                 false => exchange.build_unavailable_error(),

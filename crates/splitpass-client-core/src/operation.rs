@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use splitpass_crypto::Digest;
 use splitpass_protocol::EpochSelector;
 use splitpass_protocol::cluster::{AcceptedEpochs, Cluster, NodeAddress};
@@ -12,7 +13,8 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use super::documents::ClusterView;
-use super::{Channel, ChannelError, Client, Platform, PlatformFuture};
+use super::router::Channels;
+use super::{Client, Platform};
 
 /// How far ahead a client proposes an authorization's expiry. The remainder of
 /// [`MAX_AUTHORIZATION_LIFETIME`] tolerates operators whose clocks are behind.
@@ -28,8 +30,6 @@ const MAX_EXTENSION_COUNT: usize = 3;
 pub(super) enum Failure {
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error(transparent)]
-    Channel(#[from] ChannelError),
     #[error("the reply is undecodable: {0}")]
     Undecodable(#[from] DecodeError),
     #[error("the reply {0}")]
@@ -51,14 +51,13 @@ pub(super) struct Operation {
     /// The three operators whose answers last opened the envelope. A write that logs in again tries
     /// them first, because each other subset costs an Argon2id run.
     pub opening_subset: Option<OperatorSet>,
+    pub channels: Arc<Mutex<Channels>>,
     /// How often [`Self::extend_deadline`] has moved `deadline`.
     extension_count: usize,
-    id: u32,
     epoch_selector: EpochSelector,
     /// The source of `cluster`, and of the routes to the operators.
     view: Arc<ClusterView>,
     is_clock_refused: bool,
-    channels: [Option<Arc<dyn Channel>>; OPERATOR_COUNT],
     reports: [Report; OPERATOR_COUNT],
 }
 
@@ -84,7 +83,6 @@ impl Operation {
             sync: false,
             opening_subset: None,
             extension_count: 0,
-            id: u32::from_le_bytes(platform.generate_bytes()),
             epoch_selector: EpochSelector::default(),
             is_clock_refused: false,
             channels: Default::default(),
@@ -94,6 +92,10 @@ impl Operation {
 
     pub fn get_platform(&self) -> &dyn Platform {
         &*self.client.shared.platform
+    }
+
+    pub fn get_monotonic_time(&self) -> Duration {
+        self.get_platform().get_monotonic_time()
     }
 
     /// Postpones the deadline so that `remaining` is left, at most [`MAX_EXTENSION_COUNT`] times.
@@ -115,27 +117,12 @@ impl Operation {
         (self.get_operators() - excluded).count() >= THRESHOLD
     }
 
-    /// Sends `request` to the node that owns the account at `operator`.
-    pub fn send(
-        &mut self,
-        operator: OperatorIndex,
-        request: Vec<u8>,
-    ) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
-        let channel = (self.channels[operator.to_offset()].take())
-            .unwrap_or_else(|| self.open_channel(operator, self.get_owner(operator)).into());
-        self.channels[operator.to_offset()].insert(channel).send(request)
-    }
-
-    pub fn open_channel(&self, operator: OperatorIndex, node: &NodeAddress) -> Box<dyn Channel> {
-        self.get_platform().open_channel(self.get_route(operator), operator, node, self.id)
-    }
-
     /// Returns a node of `operator` that does not own the account. Successive values of `index`
-    /// give all such nodes, starting at a random one.
+    /// give all such nodes, starting at one that depends on the account.
     pub fn select_other_node(&self, operator: OperatorIndex, index: usize) -> Option<&NodeAddress> {
         let owner = self.get_owner(operator).id;
         let nodes = self.get_route(operator).get_operator(operator).iter_nodes();
-        let index = (self.id as usize).wrapping_add(index).checked_rem(nodes.len() - 1)?;
+        let index = (usize::from(self.account.0[31]) + index).checked_rem(nodes.len() - 1)?;
         nodes.filter(|node| node.id != owner).nth(index)
     }
 
@@ -143,13 +130,6 @@ impl Operation {
     pub fn list_silent_operators(&self) -> OperatorSet {
         let is_silent = |it: &OperatorIndex| self.reports[it.to_offset()].cluster_digest.is_none();
         self.get_operators().iter().filter(is_silent).collect()
-    }
-
-    /// Drops the channels to all but `operators`. Requests that were sent on them continue.
-    pub fn retain_channels(&mut self, operators: OperatorSet) {
-        for operator in OperatorIndex::ALL.into_iter().filter(|it| !operators.contains(*it)) {
-            self.channels[operator.to_offset()] = None;
-        }
     }
 
     /// Decodes a reply and records the time, the epochs and the `cluster.json` in it.
@@ -246,15 +226,15 @@ impl Operation {
         if self.has_newer_cluster() {
             self.view = self.client.shared.get_view();
             self.cluster = Arc::clone(&self.view.cluster);
-            self.channels = Default::default();
         }
     }
 
-    fn get_route(&self, operator: OperatorIndex) -> &Arc<Cluster> {
+    /// Returns the document by which to reach `operator` and seal to it.
+    pub fn get_route(&self, operator: OperatorIndex) -> &Arc<Cluster> {
         &self.view.routes[operator.to_offset()]
     }
 
-    fn get_owner(&self, operator: OperatorIndex) -> &NodeAddress {
+    pub fn get_owner(&self, operator: OperatorIndex) -> &NodeAddress {
         self.get_route(operator).get_owner(operator, self.cluster.get_partition(&self.account))
     }
 
@@ -282,11 +262,6 @@ impl Failure {
     /// Returns whether the operator is shedding load.
     pub fn is_overload(&self) -> bool {
         matches!(self, Self::Refused(Refusal::Overloaded | Refusal::RateLimited(_)))
-    }
-
-    /// Returns whether the operator certainly did not receive the request.
-    pub fn is_not_sent(&self) -> bool {
-        matches!(self, Self::Channel(ChannelError::NotSent(_) | ChannelError::Shed))
     }
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand_core::{TryCryptoRng, TryRng};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::{OperatorIndex, Timestamp};
 pub(super) use target::Task;
 pub use target::{PlatformFuture, ThreadSafe};
@@ -61,23 +60,8 @@ pub trait Platform: ThreadSafe + 'static {
         profile: Argon2Profile,
     ) -> PlatformFuture<Result<StretchedOutput, CryptoError>>;
 
-    /// Returns the channel that one operation uses for its requests to `node` of `operator`.
-    ///
-    /// The channel must authenticate the node under that operator's TLS roots in `cluster`.
-    /// `operation_id` is random and equal for all channels of one operation: overloaded nodes hash
-    /// it to shed the same connections.
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel>;
-
     /// Returns the sockets and connections of one operation.
-    fn open_carriers(&self) -> Box<dyn Carriers> {
-        unimplemented!("the platform has no carriers")
-    }
+    fn open_carriers(&self) -> Box<dyn Carriers>;
 
     /// Returns whether the operation that is being polled may send its write. If not, it waits
     /// forever. A driver that offers cancellation decides here between that and the write.
@@ -92,32 +76,6 @@ pub trait Platform: ThreadSafe + 'static {
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {
         None
     }
-}
-
-/// One operation's connection to one node.
-pub trait Channel: ThreadSafe + 'static {
-    /// Posts `request` to [`splitpass_protocol::message::REQUEST_PATH`] and returns the body of the response,
-    /// whatever its status, up to [`splitpass_protocol::message::MAX_REPLY_BYTES`].
-    ///
-    /// The future may never complete. Dropping it abandons the request. It may outlive the channel.
-    /// A request may begin while an earlier one is outstanding, and must not wait for it.
-    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>>;
-}
-
-/// A request was not answered.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ChannelError {
-    /// No byte of the request left the client. When in doubt, use [`Self::Interrupted`].
-    #[error("{0}")]
-    NotSent(String),
-    /// As [`Self::NotSent`], because the node reset the TLS handshake: it is persistently overloaded
-    /// or limits this address. Once three operators do so, a retry would only add to their load.
-    /// The client cannot distinguish this from a crash during the handshake.
-    #[error("the node reset the TLS handshake: it is overloaded, limits this address or crashed")]
-    Shed,
-    /// The node may have processed the request.
-    #[error("{0}")]
-    Interrupted(String),
 }
 
 /// Adapts [`Platform::fill_random`] to the interface of the cryptography crate.

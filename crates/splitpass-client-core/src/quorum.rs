@@ -87,39 +87,31 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
     }
 }
 
-/// The end of a vote without a quorum.
-pub(super) struct NoQuorum {
-    /// Whether any operator may have received the request.
-    pub may_be_delivered: bool,
-}
-
 /// Repeats `request` until three operators give the same answer and none has fenced another.
+///
+/// After `None`, any operator may have received the request.
 pub(super) async fn collect_votes<V: Copy + PartialEq>(
     exchange: &mut Exchange<()>,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
-) -> Result<V, NoQuorum> {
+) -> Option<V> {
     let request = encode(request);
     let mut votes = [None; OPERATOR_COUNT];
-    let mut delivery_count = 0_usize;
     let mut event = Event::Retry;
     loop {
         match event {
             Event::Retry => {
                 for operator in exchange.list_due().iter() {
-                    exchange.send(operator, request.clone(), ());
-                    delivery_count += 1;
+                    exchange.send(operator, &request, ());
                 }
             }
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
                 votes[operator.to_offset()] = read_vote(&response);
                 if let Some(vote) = find_agreement(&votes) {
-                    return Ok(vote);
+                    return Some(vote);
                 }
             }
-            Event::Reply(OperatorReply { result: Err(failure), .. }) => {
-                delivery_count -= usize::from(failure.is_not_sent());
-            }
+            Event::Reply(_) => {}
             Event::Stall => {
                 let refusing = exchange.list_failed(|failure| {
                     failure.is_permanent() || *failure == Failure::Refused(Refusal::InvalidProof)
@@ -132,7 +124,7 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
         }
         event = exchange.wait_for_event().await;
     }
-    Err(NoQuorum { may_be_delivered: delivery_count > 0 })
+    None
 }
 
 fn find_agreement<V: Copy + PartialEq>(votes: &[Option<(V, Epochs)>; OPERATOR_COUNT]) -> Option<V> {

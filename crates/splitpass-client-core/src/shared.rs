@@ -27,7 +27,8 @@ pub(super) struct Shared {
 struct State {
     /// The operators' time minus the wall clock, in milliseconds.
     clock_correction: i64,
-    next_update_times: [Duration; OPERATOR_COUNT],
+    /// For sealed and for unsealed requests.
+    next_update_times: [[Duration; OPERATOR_COUNT]; 2],
     refreshing_accounts: Vec<AccountId>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
@@ -63,8 +64,18 @@ impl Shared {
 
     /// Returns whether to ask `operator` for its `cluster.json` now.
     pub fn begin_cluster_update(&self, operator: OperatorIndex) -> bool {
+        self.begin_fetch(operator, true)
+    }
+
+    /// As [`Self::begin_cluster_update`], for a request without a seal.
+    pub fn begin_unsealed_fetch(&self, operator: OperatorIndex) -> bool {
+        self.begin_fetch(operator, false)
+    }
+
+    fn begin_fetch(&self, operator: OperatorIndex, is_sealed: bool) -> bool {
         let now = self.platform.get_monotonic_time();
-        let next_time = &mut self.state.lock().next_update_times[operator.to_offset()];
+        let next_time =
+            &mut self.state.lock().next_update_times[usize::from(is_sealed)][operator.to_offset()];
         let is_due = *next_time <= now;
         if is_due {
             *next_time = now + CLUSTER_UPDATE_INTERVAL;
@@ -89,6 +100,11 @@ impl Shared {
         if let Err(error) = self.documents.write().record_document(operator, digest, document) {
             tracing::warn!(%operator, %error, "ignoring an operator's cluster.json");
         }
+    }
+
+    /// Records a `document` that anyone may have sent in the name of `operator`.
+    pub fn record_unsealed_document(&self, operator: OperatorIndex, document: &ClusterDocument) {
+        self.documents.write().record_unsealed_document(operator, document);
     }
 
     pub fn get_clock_correction(&self) -> i64 {

@@ -18,7 +18,8 @@ use super::code_backup::CodeBackup;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
 use super::operation::Operation;
-use super::quorum::{NoQuorum, SignatureCollector, collect_votes};
+use super::quorum::{SignatureCollector, collect_votes};
+use super::router::preconnect;
 use super::{
     Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Username,
     WriteReceipt,
@@ -143,7 +144,7 @@ impl Client {
         let mut exchange = Exchange::new(Operation::new(self, account));
         collect_votes(&mut exchange, &Request::GetStatus, |_| Some(((), Epochs::default())))
             .await
-            .map_err(|_| exchange.build_unavailable_error())?;
+            .ok_or_else(|| exchange.build_unavailable_error())?;
         let mut operation = exchange.operation.clone();
         exchange.linger();
         wait_for_cluster_update(&mut operation).await?;
@@ -159,6 +160,9 @@ impl Write<'_> {
         operation: &mut Operation,
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
+        if self.value.get_credential().is_some() {
+            preconnect(operation, true);
+        }
         let mut is_first_commit = true;
         loop {
             let authorization = self.authorize(operation, device.as_deref_mut()).await?;
@@ -216,12 +220,9 @@ impl Write<'_> {
             _ => None,
         })
         .await
-        .map_err(|NoQuorum { may_be_delivered }| match may_be_delivered {
-            true => ClientError::OutcomeUnknown {
-                detail: exchange.describe_operators(),
-                recovery_code: self.recovery_code.clone(),
-            },
-            false => exchange.build_unavailable_error(),
+        .ok_or_else(|| ClientError::OutcomeUnknown {
+            detail: exchange.describe_operators(),
+            recovery_code: self.recovery_code.clone(),
         });
         exchange.linger();
 
@@ -323,7 +324,7 @@ async fn authorize_by_evidence(
                 let request = AuthorizeRequest { account, intent, expiry, epochs, sync, evidence };
                 let request = encode(&Request::Authorize(request));
                 for operator in exchange.list_due().iter() {
-                    exchange.send(operator, request.clone(), epochs);
+                    exchange.send(operator, &request, epochs);
                 }
             }
             Event::Reply(OperatorReply {
@@ -376,7 +377,7 @@ async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), Client
         for operator in exchange.operation.list_updated_operators().iter() {
             exchange.request_cluster_update(operator);
         }
-        exchange.run_concurrently(operation.get_platform().sleep(UPDATE_POLL_INTERVAL)).await;
+        exchange.sleep(UPDATE_POLL_INTERVAL).await;
     }
     operation.adopt_cluster();
     Ok(())

@@ -17,11 +17,7 @@
 //! [`NativePlatform`].
 
 mod carriers;
-mod certificate;
-mod coalescing;
-mod connection;
 mod datagrams;
-mod endpoint;
 mod file_storage;
 mod https;
 mod platform;
@@ -31,11 +27,10 @@ use std::sync::Arc;
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
-    Carrier, CarrierError, Carriers, Channel, ChannelError, Client, ClientConfig, ClientError,
-    DeviceState, Grant, InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password,
-    PasswordCheck, PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions,
-    Session, SessionRequest, Storage, StorageError, ThreadSafe, Username, WriteOptions,
-    WriteReceipt,
+    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, Grant,
+    InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck,
+    PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session,
+    SessionRequest, Storage, StorageError, ThreadSafe, Username, WriteOptions, WriteReceipt,
 };
 pub use splitpass_crypto::{
     Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,

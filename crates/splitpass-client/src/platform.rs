@@ -1,23 +1,18 @@
 //! The operating system's clocks, randomness and network.
 
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use parking_lot::RwLock;
 use rand::Rng;
-use splitpass_client_core::{Carriers, Channel, Platform, PlatformFuture, Storage};
+use splitpass_client_core::{Carriers, Platform, PlatformFuture, Storage};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
-use tokio::sync::Semaphore;
+use splitpass_protocol::Timestamp;
 use tokio::time::Instant;
 
 use crate::FileStorage;
 use crate::carriers::NativeCarriers;
 use crate::datagrams::{Datagrams, NameCache};
-use crate::endpoint::Endpoint;
 use crate::https::{Pool, RequestLimits};
 
 /// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
@@ -31,8 +26,6 @@ pub struct NativePlatform {
     names: Arc<NameCache>,
     pool: Arc<Pool>,
     limits: Arc<RequestLimits>,
-    connection_limits: [Arc<Semaphore>; OPERATOR_COUNT],
-    endpoints: RwLock<HashMap<(ClusterId, OperatorIndex, NodeId), Arc<Endpoint>>>,
 }
 
 /// The options of a [`NativePlatform`].
@@ -63,7 +56,6 @@ impl Default for NativeOptions {
 impl NativePlatform {
     /// Creates a platform without connections.
     pub fn new(options: NativeOptions) -> Self {
-        let permit_count = options.max_connections_per_operator.min(Semaphore::MAX_PERMITS);
         Self {
             options,
             start_time: Instant::now(),
@@ -71,8 +63,6 @@ impl NativePlatform {
             pool: Arc::new(Pool::new(None)),
             source_address: None,
             limits: Arc::new(RequestLimits::new(options.max_connections_per_operator)),
-            connection_limits: std::array::from_fn(|_| Arc::new(Semaphore::new(permit_count))),
-            endpoints: RwLock::default(),
         }
     }
 
@@ -80,32 +70,6 @@ impl NativePlatform {
     #[must_use]
     pub fn with_source_address(self, address: IpAddr) -> Self {
         Self { source_address: Some(address), pool: Arc::new(Pool::new(Some(address))), ..self }
-    }
-
-    /// Replaces the operator's endpoints, and with them the pools, when its entry has changed.
-    ///
-    /// A higher revision takes no precedence, because it may be a provisional one.
-    fn get_endpoint(
-        &self,
-        cluster: &Cluster,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-    ) -> Arc<Endpoint> {
-        let key = (*cluster.get_id(), operator, node.id);
-        if let Some(endpoint) = self.endpoints.read().get(&key)
-            && endpoint.head == *cluster.get_operator(operator).get_head()
-        {
-            return Arc::clone(endpoint);
-        }
-        let limit = Arc::clone(&self.connection_limits[operator.to_offset()]);
-        let endpoint = Arc::new(Endpoint::new(cluster, operator, node, self.options, limit));
-        let mut endpoints = self.endpoints.write();
-        // The idle connections to a removed node would otherwise hold their permits forever.
-        endpoints.retain(|(cluster_id, other_operator, _), other| {
-            (*cluster_id, *other_operator) != (key.0, operator) || other.head == endpoint.head
-        });
-        endpoints.insert(key, Arc::clone(&endpoint));
-        endpoint
     }
 }
 
@@ -148,16 +112,6 @@ impl Platform for NativePlatform {
                 Err(_) => std::future::pending().await,
             }
         })
-    }
-
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel> {
-        Box::new(self.get_endpoint(cluster, operator, node).open_channel(operation_id))
     }
 
     fn open_carriers(&self) -> Box<dyn Carriers> {

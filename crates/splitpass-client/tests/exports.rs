@@ -25,15 +25,15 @@ async fn use_client(client: &Client, _: &OperatorIndex) -> Result<(), ClientErro
 
 fn use_platform(
     platform: &dyn Platform,
-    cluster: &Arc<Cluster>,
     node: &NodeAddress,
     input: OprfOutput,
     profile: Argon2Profile,
 ) {
     let _: Timestamp = platform.get_wall_time();
     let _: Option<Arc<dyn Storage>> = platform.create_storage();
-    let channel: Box<dyn Channel> = platform.open_channel(cluster, OperatorIndex::ALL[0], node, 0);
-    let _reply: PlatformFuture<Result<Vec<u8>, ChannelError>> = channel.send(Vec::new());
+    let carriers: Box<dyn Carriers> = platform.open_carriers();
+    let _reply: PlatformFuture<Result<Vec<u8>, CarrierError>> =
+        carriers.post(&node.client_address, Vec::new());
     let _output: PlatformFuture<Result<StretchedOutput, CryptoError>> =
         platform.stretch(input, profile);
 }

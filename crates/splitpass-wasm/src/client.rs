@@ -109,20 +109,10 @@ impl Core {
         Ok(Username::parse(username)?.derive_account(cluster.get_id()).to_string())
     }
 
-    /// Sends a status request to the nodes of `username`, which opens the connections to them.
+    /// Calls [`Client::preconnect`], if `username` is valid.
     pub fn preconnect(&self, username: &str) {
-        let (cluster, Ok(username)) = (self.client.get_cluster(), Username::parse(username)) else {
-            return;
-        };
-        let partition = cluster.get_partition(&username.derive_account(cluster.get_id()));
-        let platform: &dyn Platform = &self.platform;
-        let operation_id = u32::from_le_bytes(platform.generate_bytes());
-        for &operator in &self.config.operators {
-            let node = cluster.get_owner(operator, partition);
-            let channel = platform.open_channel(&cluster, operator, node, operation_id);
-            let reply = channel.send(encode(&Request::GetStatus));
-            let timeout = platform.sleep(PRECONNECT_TIMEOUT);
-            platform.spawn(Box::pin(async { drop(select(reply, timeout).await) }));
+        if let Ok(username) = Username::parse(username) {
+            self.client.preconnect(&username);
         }
     }
 

@@ -7,19 +7,18 @@ use std::time::Duration;
 
 use js_sys::{Promise, Uint8Array};
 use splitpass_client_core::{
-    Carriers, Channel, ChannelError, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture,
-    Storage, StorageError, Username,
+    Carriers, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture, Storage, StorageError,
+    Username,
 };
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
-use splitpass_protocol::cluster::{Cluster, NodeAddress, build_operator_tls_name};
-use splitpass_protocol::message::{MAX_REPLY_BYTES, REQUEST_PATH};
+use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::{JsFuture, spawn_local};
 
 use crate::carriers::WebCarriers;
 use crate::operation::Cancellation;
-use crate::values::{build_object, read_secret};
+use crate::values::read_secret;
 
 // `sdk/src/host.ts` defines and documents these interfaces.
 #[wasm_bindgen]
@@ -29,8 +28,6 @@ extern "C" {
     pub type Host;
     #[wasm_bindgen(method)]
     fn sleep(this: &Host, duration_ms: f64) -> Task;
-    #[wasm_bindgen(method, js_name = postRequest)]
-    fn post_request(this: &Host, target: &JsValue, body: Uint8Array) -> Task;
     #[wasm_bindgen(method, js_name = reportReply)]
     fn report_reply(this: &Host, operator: u8, duration_ms: f64, error: Option<&str>);
     #[wasm_bindgen(method)]
@@ -50,12 +47,6 @@ extern "C" {
     #[wasm_bindgen(method)]
     fn cancel(this: &Task);
 
-    type TransportError;
-    #[wasm_bindgen(method, getter)]
-    fn message(this: &TransportError) -> String;
-    #[wasm_bindgen(method, getter, js_name = isNotSent)]
-    fn is_not_sent(this: &TransportError) -> bool;
-
     #[wasm_bindgen(js_name = String)]
     pub fn describe_exception(error: &JsValue) -> String;
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
@@ -70,11 +61,6 @@ pub struct WebPlatform {
     host: Host,
     /// The cancellation state of the operation that is being polled.
     pub current_operation: Rc<RefCell<Option<Rc<Cancellation>>>>,
-}
-
-struct WebChannel {
-    platform: WebPlatform,
-    target: JsValue,
 }
 
 /// Releases the timer, request or queue entry of a task whose future is dropped.
@@ -130,26 +116,6 @@ impl Platform for WebPlatform {
         })
     }
 
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel> {
-        let roots = cluster.get_operator(operator).iter_tls_roots().map(Uint8Array::from);
-        let target = build_object(&[
-            ("operator", u8::from(operator).into()),
-            ("address", node.client_address.as_str().into()),
-            ("path", REQUEST_PATH.into()),
-            ("tlsName", build_operator_tls_name(operator).into()),
-            ("tlsRoots", roots.collect::<js_sys::Array>().into()),
-            ("operationId", operation_id.into()),
-            ("maxReplyBytes", (MAX_REPLY_BYTES as u32).into()),
-        ]);
-        Box::new(WebChannel { platform: self.clone(), target })
-    }
-
     fn open_carriers(&self) -> Box<dyn Carriers> {
         Box::new(WebCarriers::new(&self.host))
     }
@@ -194,19 +160,6 @@ impl Storage for Host {
 
     fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
         wait_for_storage(self.remove(key), drop)
-    }
-}
-
-impl Channel for WebChannel {
-    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
-        let task = run_task(self.platform.host.post_request(&self.target, request[..].into()));
-        Box::pin(async {
-            match task.await.map_err(JsValue::unchecked_into::<TransportError>) {
-                Ok(reply) => Ok(reply.unchecked_into::<Uint8Array>().to_vec()),
-                Err(error) if error.is_not_sent() => Err(ChannelError::NotSent(error.message())),
-                Err(error) => Err(ChannelError::Interrupted(error.message())),
-            }
-        })
     }
 }
 

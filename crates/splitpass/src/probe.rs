@@ -1,13 +1,12 @@
-//! Unauthenticated queries to the nodes' client ports.
+//! Queries to the nodes' client ports.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
-use splitpass_client::{NativeOptions, NativePlatform, Platform};
+use splitpass_client::{ClientConfig, create_client};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress, Reports};
-use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Reply, Request, Response};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -33,12 +32,10 @@ pub async fn query_nodes(
     targets: &[Target<'_>],
     request: &Request,
 ) -> Vec<Result<Reply>> {
-    let (platform, cluster) =
-        (NativePlatform::new(NativeOptions::default()), Arc::new(cluster.clone()));
+    let config = ClientConfig { timeout: TIMEOUT, ..ClientConfig::default() };
+    let client = create_client(Arc::new(cluster.clone()), config);
     let query_node = async |&(operator, node): &Target<'_>| {
-        let channel = platform.open_channel(&cluster, operator, node, rand::random());
-        let body = tokio::time::timeout(TIMEOUT, channel.send(encode(request))).await;
-        Ok(decode(&body.ok().with_context(|| format!("no reply within {TIMEOUT:?}"))??)?)
+        Ok(client.send_request(operator, Some(node.id), request).await?)
     };
     let mut replies: Vec<_> = futures::stream::iter(targets.iter().enumerate())
         .map(async |(index, target)| (index, query_node(target).await))

@@ -7,25 +7,29 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use splitpass_client::{Cluster, NativeOptions, NativePlatform, Platform};
-use splitpass_protocol::message::{MAX_REQUEST_BYTES, REQUEST_PATH};
-use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_protocol::transport::{
+    MAX_RELAY_REQUEST_BYTES, PACKET_PATH, RELAY_PATH, RelayRequest, RelayResponse, ReplyPacket,
+    RequestPacket,
+};
 use tokio::net::TcpListener;
 
-/// Serves `POST /OPERATOR/v1/request` in a task, and returns the relay's URL.
+/// Serves [`RELAY_PATH`] in a task, and returns the relay's URL.
 pub async fn start_relay(cluster: Arc<Cluster>, port: u16) -> Result<String> {
     let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await)
         .with_context(|| format!("the browser relay cannot listen on port {port}"))?;
     let url = format!("http://{}", listener.local_addr()?);
     let router = Router::new()
-        .route(&format!("/{{operator}}{REQUEST_PATH}"), post(forward_request))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .route(RELAY_PATH, post(forward_request))
+        .layer(DefaultBodyLimit::max(MAX_RELAY_REQUEST_BYTES))
         .layer(middleware::from_fn(require_loopback))
         .with_state((cluster, Arc::new(NativePlatform::new(NativeOptions::default()))));
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -48,18 +52,21 @@ pub async fn require_loopback(request: Request, next: Next) -> Response {
     }
 }
 
-/// Any node forwards a request to the account's owner. A failure aborts the response, which a page
-/// sees as the network error that it would get from the node itself.
+/// Forwards the packets by HTTPS, and responds once enough of them have replies.
 async fn forward_request(
     State((cluster, platform)): State<(Arc<Cluster>, Arc<NativePlatform>)>,
-    Path(operator): Path<OperatorIndex>,
     request: Bytes,
-) -> impl IntoResponse {
-    let node = cluster.get_owner(operator, Partition(0));
-    let channel = platform.open_channel(&cluster, operator, node, rand::random());
-    let body = match channel.send(request.into()).await {
-        Ok(reply) => Body::from(reply),
-        Err(error) => Body::from_stream(futures::stream::iter([Err::<Bytes, _>(error)])),
+) -> Result<impl IntoResponse, StatusCode> {
+    let request = RelayRequest::decode(&request).map_err(|_| StatusCode::BAD_REQUEST)?;
+    let carriers = platform.open_carriers();
+    let forward_packet = |packet: &RequestPacket| {
+        let node = cluster.get_operator(packet.operator).get_node(packet.node)?;
+        let url = format!("https://{}{PACKET_PATH}", node.client_address);
+        Some(tokio::spawn(carriers.post(&url, packet.encode(0))))
     };
-    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], body)
+    let responses: FuturesUnordered<_> =
+        request.packets.iter().filter_map(forward_packet).collect();
+    let replies = responses.filter_map(async |it| ReplyPacket::decode(&it.ok()?.ok()?).ok());
+    let response = RelayResponse(replies.take(request.reply_count.into()).collect().await);
+    Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response.encode()))
 }

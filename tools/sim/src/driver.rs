@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use futures::future::{BoxFuture, ready};
-use futures::{FutureExt as _, TryFutureExt as _};
 use rand::Rng as _;
-use splitpass_client_core::{Channel, ChannelError, Platform};
+use splitpass_client_core::{Carriers, Platform};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_node::{Environment, NetworkError, PeerRequestClass};
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
-use crate::{Call, Clock, Host, Network, NodeName, ProcessId, ResponseFuture, Scheduler};
+use crate::carriers::SimulatedCarriers;
+use crate::{Call, Clock, Host, Network, NodeName, ProcessId, Scheduler, Udp};
 
 /// The time, randomness, tasks and network of one simulated process.
 #[derive(Clone)]
@@ -27,17 +28,8 @@ pub struct Driver {
     pub process: ProcessId,
     /// The source of the process's requests.
     pub host: Host,
-}
-
-struct SimulatedChannel {
-    driver: Driver,
-    destination: NodeName,
-}
-
-impl Driver {
-    fn send(&self, destination: NodeName, request: Vec<u8>) -> ResponseFuture {
-        self.network.send(Call { source: self.host, destination, request })
-    }
+    /// What happens to a client's datagrams.
+    pub udp: Udp,
 }
 
 /// Implements the methods that [`Environment`] and [`Platform`] share.
@@ -76,7 +68,8 @@ impl Environment for Driver {
         _: PeerRequestClass,
         request: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
-        self.send(NodeName { operator, id: node.id }, request)
+        let destination = NodeName { operator, id: node.id };
+        self.network.send(Call { source: self.host, destination, request })
     }
 }
 
@@ -91,24 +84,7 @@ impl Platform for Driver {
         ready(stretch(&oprf_output, &profile)).boxed()
     }
 
-    fn open_channel(
-        &self,
-        _: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        _: u32,
-    ) -> Box<dyn Channel> {
-        let destination = NodeName { operator, id: node.id };
-        Box::new(SimulatedChannel { driver: self.clone(), destination })
-    }
-}
-
-impl Channel for SimulatedChannel {
-    fn send(&self, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, ChannelError>> {
-        let convert_error = |error: NetworkError| match error.0 == Network::CONNECTION_REFUSED {
-            true => ChannelError::NotSent(error.0),
-            false => ChannelError::Interrupted(error.0),
-        };
-        self.driver.send(self.destination, request).map_err(convert_error).boxed()
+    fn open_carriers(&self) -> Box<dyn Carriers> {
+        Box::new(SimulatedCarriers::new(&self.network, self.udp))
     }
 }

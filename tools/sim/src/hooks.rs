@@ -1,12 +1,11 @@
-//! A [`Platform`] that lets a test or a load generator intercept another one's Argon2 runs and channels.
+//! A [`Platform`] that lets a test or a load generator intercept another one's Argon2 runs and carriers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_client_core::{Channel, Platform, PlatformFuture};
+use splitpass_client_core::{Carriers, Platform, PlatformFuture};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::{OperatorIndex, Timestamp};
+use splitpass_protocol::Timestamp;
 
 /// The result of [`Platform::stretch`].
 pub type StretchFuture = PlatformFuture<Result<StretchedOutput, CryptoError>>;
@@ -23,9 +22,9 @@ pub trait PlatformHooks: Send + Sync + 'static {
         inner.stretch(oprf_output, profile)
     }
 
-    /// Replaces each channel that the client opens.
-    fn wrap_channel(&self, channel: Box<dyn Channel>) -> Box<dyn Channel> {
-        channel
+    /// Replaces the carriers that the client opens.
+    fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
+        carriers
     }
 }
 
@@ -62,13 +61,7 @@ impl<H: PlatformHooks> Platform for HookedPlatform<H> {
         self.hooks.stretch(&self.inner, oprf_output, profile)
     }
 
-    fn open_channel(
-        &self,
-        cluster: &Arc<Cluster>,
-        operator: OperatorIndex,
-        node: &NodeAddress,
-        operation_id: u32,
-    ) -> Box<dyn Channel> {
-        self.hooks.wrap_channel(self.inner.open_channel(cluster, operator, node, operation_id))
+    fn open_carriers(&self) -> Box<dyn Carriers> {
+        self.hooks.wrap_carriers(self.inner.open_carriers())
     }
 }

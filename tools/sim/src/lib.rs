@@ -4,6 +4,7 @@
 //! in-memory network and in-memory disks. Everything derives from one seed, so a failure repeats.
 
 pub mod attack;
+mod carriers;
 mod clock;
 mod disk;
 mod driver;
@@ -12,14 +13,17 @@ pub mod guesser;
 pub mod hooks;
 pub mod malicious;
 mod network;
+mod relay;
 pub mod scenario;
 mod scheduler;
 mod simulation;
 pub mod workload;
 
+pub use carriers::{PacketFuture, PacketInterceptor, Transmission, Udp};
 pub use clock::Clock;
 pub use disk::{Disk, DiskImage};
 pub use driver::Driver;
 pub use network::{Call, Host, Interceptor, Network, NetworkConditions, NodeName, ResponseFuture};
+pub use relay::RelayBehavior;
 pub use scheduler::{ProcessId, Scheduler, Sleep};
 pub use simulation::{Simulation, SimulationConfig};

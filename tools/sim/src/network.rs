@@ -9,10 +9,11 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, pending, select};
 use parking_lot::Mutex;
 use splitpass_node::{NetworkError, Node};
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
-use crate::{ProcessId, Scheduler};
+use crate::{PacketFuture, PacketInterceptor, ProcessId, RelayBehavior, Scheduler, Transmission};
 
 /// The address of a node's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +33,8 @@ pub enum Host {
     Node(NodeName),
 }
 
-/// A request in transit: a client `Request` if `source` is [`Host::Client`], else a `PeerRequest`.
+/// A `PeerRequest` in transit, or, if `source` is [`Host::Client`], a `Request` that a node has just
+/// opened. The latter crosses no link, so an [`Interceptor`] acts on it as the operator could.
 #[derive(Clone, Debug)]
 pub struct Call {
     /// The authenticated sender.
@@ -61,11 +63,13 @@ pub struct NetworkConditions {
     pub loss_probability: f64,
     /// The probability that a request is delivered again, up to two seconds later.
     pub duplication_probability: f64,
+    /// The probability that a packet is replayed to all nodes of its operator, up to 90 s later.
+    pub replay_probability: f64,
 }
 
 /// Connects clients and nodes.
 pub struct Network {
-    scheduler: Arc<Scheduler>,
+    pub(crate) scheduler: Arc<Scheduler>,
     state: Mutex<State>,
 }
 
@@ -76,6 +80,10 @@ struct State {
     blocked_links: BTreeMap<(Host, Host), usize>,
     client_delays: BTreeMap<OperatorIndex, Duration>,
     interceptor: Option<Interceptor>,
+    packet_interceptor: Option<PacketInterceptor>,
+    /// The client address of every node that has run.
+    addresses: BTreeMap<String, NodeName>,
+    relays: BTreeMap<String, RelayBehavior>,
 }
 
 impl NodeName {
@@ -99,6 +107,7 @@ impl Default for NetworkConditions {
             maximum_delay: Duration::from_millis(3),
             loss_probability: 0.0,
             duplication_probability: 0.0,
+            replay_probability: 0.0,
         }
     }
 }
@@ -129,10 +138,28 @@ impl Network {
         self.state.lock().interceptor = Some(Arc::new(interceptor));
     }
 
-    /// Removes the interceptor.
+    /// Replaces the packet interceptor.
+    pub fn set_packet_interceptor(
+        &self,
+        interceptor: impl Fn(&Arc<Self>, Transmission) -> PacketFuture + Send + Sync + 'static,
+    ) {
+        self.state.lock().packet_interceptor = Some(Arc::new(interceptor));
+    }
+
+    /// Removes both interceptors.
     pub fn clear_interceptor(&self) {
-        let interceptor = self.state.lock().interceptor.take();
-        drop(interceptor);
+        let mut state = self.state.lock();
+        let interceptors = (state.interceptor.take(), state.packet_interceptor.take());
+        drop(state);
+        drop(interceptors);
+    }
+
+    /// Starts a relay, and returns its URL.
+    pub fn add_relay(&self, behavior: RelayBehavior) -> String {
+        let relays = &mut self.state.lock().relays;
+        let url = format!("https://relay-{}.invalid", relays.len());
+        relays.insert(url.clone(), behavior);
+        url
     }
 
     /// Silently drops every message from `source` to `destination`, in that direction only.
@@ -167,7 +194,7 @@ impl Network {
     /// which cancels the handler one network delay later.
     pub fn transmit(self: &Arc<Self>, call: Call) -> ResponseFuture {
         let duplication_probability = self.state.lock().conditions.duplication_probability;
-        if self.scheduler.draw_bool(duplication_probability) {
+        if call.source != Host::Client && self.scheduler.draw_bool(duplication_probability) {
             let delay = self
                 .scheduler
                 .sleep(self.scheduler.draw_duration(Duration::ZERO, Duration::from_secs(2)));
@@ -198,6 +225,8 @@ impl Network {
 
     pub(crate) fn set_listener(&self, name: NodeName, listener: Option<(ProcessId, Arc<Node>)>) {
         let mut state = self.state.lock();
+        let address = NodeAddress::build_placeholder(name.operator, name.id).client_address;
+        state.addresses.insert(address, name);
         let previous_listener = match listener {
             Some(listener) => state.listeners.insert(name, listener),
             None => state.listeners.remove(&name),
@@ -206,11 +235,38 @@ impl Network {
         drop(previous_listener);
     }
 
+    pub(crate) fn get_listener(&self, name: NodeName) -> Option<(ProcessId, Arc<Node>)> {
+        self.state.lock().listeners.get(&name).cloned()
+    }
+
+    pub(crate) fn get_conditions(&self) -> NetworkConditions {
+        self.state.lock().conditions
+    }
+
+    pub(crate) fn has_interceptor(&self) -> bool {
+        self.state.lock().interceptor.is_some()
+    }
+
+    pub(crate) fn get_packet_interceptor(&self) -> Option<PacketInterceptor> {
+        self.state.lock().packet_interceptor.clone()
+    }
+
+    pub(crate) fn find_relay(&self, url: &str) -> RelayBehavior {
+        self.state.lock().relays[url]
+    }
+
+    pub(crate) fn resolve_address(&self, address: &str) -> Option<NodeName> {
+        self.state.lock().addresses.get(address).copied()
+    }
+
+    pub(crate) fn list_addressed_nodes(&self, operator: OperatorIndex) -> Vec<NodeName> {
+        self.state.lock().addresses.values().copied().filter(|it| it.operator == operator).collect()
+    }
+
     async fn exchange(self: Arc<Self>, call: Call) -> Result<Vec<u8>, NetworkError> {
         let (source, destination) = (call.source, Host::Node(call.destination));
         self.traverse_link(source, destination).await;
-        let listener = self.state.lock().listeners.get(&call.destination).cloned();
-        let response = match listener {
+        let response = match self.get_listener(call.destination) {
             None => Err(NetworkError(Self::CONNECTION_REFUSED.to_owned())),
             Some((process, node)) => {
                 let (mut sender, receiver) = oneshot::channel();
@@ -231,17 +287,20 @@ impl Network {
         response
     }
 
-    /// Completes after a delay, or never if the message is lost.
+    /// Completes after a delay, or never if the [`Call`] or its response is lost.
     async fn traverse_link(&self, source: Host, destination: Host) {
-        self.wait_for_delay(source, destination).await;
-        let is_lost = {
-            let state = self.state.lock();
-            state.blocked_links.get(&(source, destination)).is_some_and(|count| *count > 0)
-                || self.scheduler.draw_bool(state.conditions.loss_probability)
-        };
-        if is_lost {
+        let is_local = source == Host::Client || destination == Host::Client;
+        if !is_local && !self.cross_link(source, destination).await {
             pending::<()>().await;
         }
+    }
+
+    /// Returns after a delay whether a message has arrived.
+    pub(crate) async fn cross_link(&self, source: Host, destination: Host) -> bool {
+        self.wait_for_delay(source, destination).await;
+        let state = self.state.lock();
+        state.blocked_links.get(&(source, destination)).is_none_or(|count| *count == 0)
+            && !self.scheduler.draw_bool(state.conditions.loss_probability)
     }
 
     async fn wait_for_delay(&self, source: Host, destination: Host) {

@@ -15,7 +15,7 @@ use splitpass_protocol::cluster::{
 };
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
-use crate::{Clock, Disk, DiskImage, Driver, Host, Network, NodeName, ProcessId, Scheduler};
+use crate::{Clock, Disk, DiskImage, Driver, Host, Network, NodeName, ProcessId, Scheduler, Udp};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -356,6 +356,7 @@ impl Simulation {
             clock,
             process: self.scheduler.create_process(),
             host,
+            udp: Udp::Open,
         })
     }
 

@@ -273,7 +273,7 @@ impl Login {
             owner_proof,
         }));
         for operator in operators.iter() {
-            self.exchange.send(operator, request.clone(), Step::Start(context));
+            self.exchange.send(operator, &request, Step::Start(context));
         }
     }
 
@@ -285,40 +285,35 @@ impl Login {
             let outcome = match (tag, result) {
                 (Step::Start(context), Ok(Response::Start(response))) => {
                     let result = self.handle_start_response(operator, context, *response);
-                    result.map(|()| Some(Reply::Accepted))
+                    result.map(|()| Reply::Accepted)
                 }
                 (Step::Finish(session_key), Ok(Response::Finish(ciphertext))) => {
                     let result = self.handle_finish_response(operator, &session_key, &ciphertext);
-                    result.map(|()| Some(Reply::Accepted))
+                    result.map(|()| Reply::Accepted)
                 }
                 (_, Ok(_)) => Err("does not answer the request"),
                 (_, Err(failure)) => Ok(self.handle_failure(operator, &failure, is_outdated)),
             };
             let reply = outcome.unwrap_or_else(|reason| {
                 self.exchange.reject_reply(operator, reason);
-                Some(Reply::Unusable)
+                Reply::Unusable
             });
             // A reply under an earlier context replaces none, but shows that the operator is there.
             let latest = &mut self.state.get_operator_mut(operator).reply;
-            *latest = if is_outdated { latest.or(reply) } else { reply.or(*latest) };
+            *latest = latest.filter(|_| is_outdated).or(Some(reply));
             next = self.exchange.pop_reply();
         }
     }
 
-    /// Returns `None` if `failure` is not the operator's reply.
     fn handle_failure(
         &mut self,
         operator: OperatorIndex,
         failure: &Failure,
         is_outdated: bool,
-    ) -> Option<Reply> {
+    ) -> Reply {
         let state = self.state.get_operator_mut(operator);
         state.offer.take_if(|offer| matches!(offer.stage, Stage::Reserved | Stage::Claimed));
-        Some(match failure {
-            Failure::Channel(_) => {
-                state.may_hold_capacity |= !failure.is_not_sent();
-                return None;
-            }
+        match failure {
             &Failure::Refused(Refusal::Throttled { retry_after_s, version_tag }) => {
                 // Without an owner proof, the refusal does not depend on the version.
                 if !is_outdated && self.state.context.owner_key.is_some() {
@@ -334,7 +329,7 @@ impl Login {
             | Failure::Unusable(_) => Reply::Unusable,
             failure if failure.is_overload() => Reply::Overloaded,
             _ => Reply::Refused,
-        })
+        }
     }
 
     fn handle_start_response(
@@ -407,7 +402,10 @@ impl Login {
             (self.state.list_candidates(members), self.exchange.get_time());
         match self.handshake.search(&mut self.exchange, profile, &candidates).await? {
             SearchResult::Opened(envelope, sessions) => {
-                self.opened = Some((envelope, profile_index));
+                if self.opened.replace((envelope, profile_index)).is_none() {
+                    // The second round probably succeeds without the silent operators.
+                    self.exchange.postpone_rerouting();
+                }
                 (self.state.is_opened, self.state.rejection) = (true, None);
                 self.send_finish(members, sessions);
             }
@@ -455,7 +453,7 @@ impl Login {
                     ke3,
                     expiry: self.expiry,
                 });
-                self.exchange.send(operator, encode(&request), Step::Finish(session_key));
+                self.exchange.send(operator, &encode(&request), Step::Finish(session_key));
             }
         }
     }
@@ -483,11 +481,6 @@ impl Login {
             for operator in (holders - self.exchange.list_outstanding()).iter() {
                 self.state.get_operator_mut(operator).may_hold_capacity = false;
                 self.exchange.notify(operator, &request);
-            }
-            if matches!(request, Request::Confirm(_)) {
-                // A silent operator must not keep the connections to the others open.
-                let outstanding = self.exchange.list_outstanding();
-                self.exchange.operation.retain_channels(outstanding);
             }
             let Some(reply) = self.exchange.wait_for_reply().await else { return };
             self.handle_replies(reply);

@@ -10,7 +10,8 @@ mod relay;
 pub use self::channel::{ClientChannel, NodeChannel, build_channel_info};
 pub use self::packet::{
     Cookie, Hint, MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION,
-    ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket, SealedRequest,
+    PADDED_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
+    SealedRequest,
 };
 pub use self::relay::{
     MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,

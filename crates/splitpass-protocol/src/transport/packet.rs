@@ -13,6 +13,8 @@ pub const PACKET_VERSION: u8 = 2;
 pub const PACKET_PATH: &str = "/v2/packet";
 /// The largest UDP payload in either direction. It fits the smallest IPv6 MTU.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
+/// The length to which a client pads a datagram. Every reply but `cluster.json` is shorter.
+pub const PADDED_DATAGRAM_BYTES: usize = 900;
 /// The largest encoded [`RequestPacket`].
 pub const MAX_REQUEST_PACKET_BYTES: usize = MAX_REQUEST_BYTES + 256;
 
@@ -128,7 +130,9 @@ impl RequestPacket {
     ///
     /// A node never sends an unvalidated address more bytes than it received.
     pub fn encode(&self, min_length: usize) -> Vec<u8> {
-        let mut bytes = encode_packet(self);
+        let mut bytes = Vec::with_capacity(min_length.max(PADDED_DATAGRAM_BYTES));
+        borsh::to_writer(&mut bytes, &(PACKET_VERSION, self))
+            .expect("writing to a Vec cannot fail");
         bytes.resize(bytes.len().max(min_length), 0);
         bytes
     }

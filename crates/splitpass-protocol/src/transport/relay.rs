@@ -19,6 +19,8 @@ pub const MAX_RELAY_REQUEST_BYTES: usize = MAX_RELAY_PACKET_COUNT * MAX_REQUEST_
 pub struct RelayRequest {
     /// The relay responds once it has this many sealed replies, or expects no more.
     pub reply_count: u8,
+    /// Only the replies to this many leading `packets` count towards `reply_count`.
+    pub awaited_count: u8,
     /// At most [`MAX_RELAY_PACKET_COUNT`].
     pub packets: Vec<RequestPacket>,
 }

@@ -1,13 +1,12 @@
-//! The native client library: connections, and crashes during writes.
+//! The native client library: crashes during writes.
 
 use std::sync::{Arc, Mutex};
 
 use splitpass_client::*;
 use splitpass_crypto::SigningKey;
+use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::{SignUp, parse_registrar_key};
-use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::Request;
-use splitpass_protocol::{NodeId, OperatorIndex, Timestamp};
+use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks};
 use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster, wait_until};
 
@@ -32,7 +31,7 @@ struct Crasher {
 
 struct CrashHooks(Arc<Crasher>);
 
-struct CrashingChannel(Box<dyn Channel>, Arc<Crasher>);
+struct CrashingCarriers(Box<dyn Carriers>, Arc<Crasher>);
 
 impl Crasher {
     fn schedule_crash(&self, point: CrashPoint) {
@@ -51,15 +50,28 @@ impl Crasher {
 }
 
 impl PlatformHooks for CrashHooks {
-    fn wrap_channel(&self, channel: Box<dyn Channel>) -> Box<dyn Channel> {
-        Box::new(CrashingChannel(channel, Arc::clone(&self.0)))
+    fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
+        Box::new(CrashingCarriers(carriers, Arc::clone(&self.0)))
     }
 }
 
-impl Channel for CrashingChannel {
-    fn send(&self, request: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, ChannelError>> {
-        let is_write = matches!(decode(&request), Ok(Request::Write(_)));
-        let (reply, crasher) = (self.0.send(request), Arc::clone(&self.1));
+impl Carriers for CrashingCarriers {
+    fn has_datagrams(&self) -> bool {
+        self.0.has_datagrams()
+    }
+
+    fn send_datagram(&self, address: &str, datagram: &[u8]) {
+        self.0.send_datagram(address, datagram);
+    }
+
+    fn receive_datagram(&self) -> PlatformFuture<Vec<u8>> {
+        self.0.receive_datagram()
+    }
+
+    fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        // No other request is this large.
+        let is_write = body.len() > MAX_DATAGRAM_BYTES;
+        let (reply, crasher) = (self.0.post(url, body), Arc::clone(&self.1));
         if !is_write {
             return reply;
         }
@@ -67,7 +79,7 @@ impl Channel for CrashingChannel {
         Box::pin(async move {
             let reply = reply.await?;
             match crasher.crash_at(CrashPoint::AfterFirstAcknowledgement) {
-                true => Err(ChannelError::Interrupted("the node was killed".to_owned())),
+                true => Err(CarrierError("the node was killed".to_owned())),
                 false => Ok(reply),
             }
         })
@@ -76,10 +88,6 @@ impl Channel for CrashingChannel {
 
 fn build_config() -> ClientConfig {
     ClientConfig { timeout: TIMEOUT, ..ClientConfig::default() }
-}
-
-async fn request_status(channel: &dyn Channel) -> Result<Vec<u8>, ChannelError> {
-    channel.send(encode(&Request::GetStatus)).await
 }
 
 fn start_crashing_cluster(options: ClusterOptions) -> (Arc<Crasher>, Client) {
@@ -184,55 +192,4 @@ async fn each_write_takes_effect_once_when_all_nodes_crash_midway_and_one_stays_
         );
         assert_eq!(get_version("third password").await, Err(ClientError::InvalidCredentials));
     }
-}
-
-#[tokio::test]
-async fn channels_share_connections_only_if_reused_and_respect_the_limit() {
-    let test_cluster = TestCluster::start();
-    let (cluster, operator) = (test_cluster.read_cluster(), OperatorIndex::ALL[0]);
-    let node = cluster.get_operator(operator).get_node(NodeId(1)).unwrap();
-    for connections in [ConnectionMode::Fresh, ConnectionMode::Reused] {
-        let platform =
-            NativePlatform::new(NativeOptions { connections, max_connections_per_operator: 1 });
-        let [first, second] = [1, 2].map(|id| platform.open_channel(&cluster, operator, node, id));
-        request_status(&*first).await.unwrap();
-        request_status(&*first).await.unwrap();
-        let result = request_status(&*second).await;
-        let is_refused = matches!(result, Err(ChannelError::NotSent(_)));
-        assert_eq!(is_refused, connections == ConnectionMode::Fresh, "{result:?}");
-        drop(first);
-        request_status(&*second).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn idle_connections_to_a_removed_node_do_not_count_against_the_limit() {
-    let node_counts = [2, 1, 1, 1, 1];
-    let test_cluster =
-        TestCluster::start_with(ClusterOptions { node_counts, ..Default::default() });
-    let platform = NativePlatform::new(NativeOptions {
-        connections: ConnectionMode::Reused,
-        max_connections_per_operator: 1,
-    });
-    let request_status_of = async |node| {
-        let cluster = Arc::new(test_cluster.open_operator(1).get_cluster().clone());
-        let operator = OperatorIndex::ALL[0];
-        let node = cluster.get_operator(operator).get_node(NodeId(node)).unwrap();
-        request_status(&*platform.open_channel(&cluster, operator, node, 0)).await
-    };
-    request_status_of(1).await.unwrap();
-    test_cluster.run_operator(1, &["reshard", "--remove", "1"]).assert_success();
-    request_status_of(2).await.unwrap();
-}
-
-#[tokio::test]
-async fn another_operators_certificate_is_refused_before_the_request_is_sent() {
-    let test_cluster = TestCluster::start();
-    let (cluster, [first, second, ..]) = (test_cluster.read_cluster(), OperatorIndex::ALL);
-    let node = cluster.get_operator(second).get_node(NodeId(1)).unwrap();
-    let channel = NativePlatform::new(Default::default()).open_channel(&cluster, first, node, 0);
-    let result = request_status(&*channel).await;
-    let is_refused =
-        matches!(&result, Err(ChannelError::NotSent(text)) if text.contains("certificate"));
-    assert!(is_refused, "{result:?}");
 }

@@ -62,7 +62,6 @@ fn a_flood_of_requests_gets_a_bounded_share_and_other_sources_log_in() {
 }
 
 #[tokio::test]
-#[ignore = "the client does not seal yet"]
 async fn logins_over_the_limit_cost_no_guess_budget_and_name_the_limit() {
     let cluster = TestCluster::start();
     let usernames: Vec<_> = (0..20).map(|index| format!("user{index}")).collect();

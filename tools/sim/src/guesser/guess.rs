@@ -1,6 +1,5 @@
 //! One blinded password and the evaluations collected for it.
 
-use futures::future::join_all;
 use itertools::Itertools as _;
 use splitpass_crypto::{
     Answer, ClientLogin, Digest, OpenedEnvelope, OprfOutput, SigningKey, SymmetricKey,
@@ -68,8 +67,7 @@ impl Guess {
         operators: &[OperatorIndex],
     ) -> Vec<Result<StartResponse, Refusal>> {
         let request = Request::Start(self.request.clone());
-        let send = |operator: &OperatorIndex| self.guesser.send_request(*operator, &request);
-        let results = join_all(operators.iter().map(send)).await;
+        let results = self.guesser.broadcast_request(operators, &request).await;
         let record_result = |(operator, result): (&OperatorIndex, Result<Response, Refusal>)| {
             let Response::Start(response) = result? else {
                 return Err(Refusal::InvalidRequest("the response is not a start".to_owned()));
@@ -91,7 +89,7 @@ impl Guess {
         } else {
             let request =
                 Request::Release { account: self.request.account, attempt: self.get_attempt() };
-            join_all(operators.iter().map(|it| self.guesser.send_request(*it, &request))).await;
+            self.guesser.broadcast_request(operators, &request).await;
         }
     }
 
@@ -109,7 +107,7 @@ impl Guess {
 
     /// Tries every three evaluations, whatever their version tags, with one Argon2id run each.
     pub async fn test_password(&mut self) -> Verdict {
-        let Guesser { cluster, platform } = &self.guesser;
+        let Guesser { cluster, platform, .. } = &self.guesser;
         let settings = cluster.get_settings();
         let answers: Vec<_> =
             OperatorIndex::ALL.iter().filter_map(|operator| self.get_answer(*operator)).collect();

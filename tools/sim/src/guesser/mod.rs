@@ -9,13 +9,15 @@ mod guess;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
-use splitpass_client_core::{ClientError, Password, Platform, PlatformRng, Username};
+use splitpass_client_core::{
+    Carrier, Client, ClientConfig, ClientError, Password, Platform, PlatformRng, RequestError,
+    Username,
+};
 use splitpass_crypto::{ClientLogin, Element};
 use splitpass_protocol::cluster::{Cluster, Settings};
-use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Purpose, Refusal, Reply, Request, Response, StartRequest};
-use splitpass_protocol::{Nonce, OperatorIndex, Partition, THRESHOLD};
+use splitpass_protocol::transport::Hint;
+use splitpass_protocol::{Nonce, OperatorIndex, THRESHOLD};
 
 pub use self::guess::{Guess, Verdict};
 
@@ -45,12 +47,16 @@ pub const SUBSETS: [[OperatorIndex; THRESHOLD]; 10] = {
 pub struct Guesser {
     cluster: Arc<Cluster>,
     platform: Arc<dyn Platform>,
+    client: Client,
 }
 
 impl Guesser {
-    /// Returns a guesser that reaches the nodes of `cluster` through `platform`.
+    /// Returns a guesser that reaches the nodes of `cluster` by datagrams of `platform`.
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
-        Self { cluster, platform }
+        let transport = Some(Carrier::Datagram);
+        let config = ClientConfig { timeout: REQUEST_TIMEOUT, transport, ..Default::default() };
+        let client = Client::new(Arc::clone(&cluster), Arc::clone(&platform), config);
+        Self { cluster, platform, client }
     }
 
     /// Blinds `password` and builds a start request with the current time. Sends nothing.
@@ -74,21 +80,34 @@ impl Guesser {
         Ok(Guess::new(self.clone(), login, request))
     }
 
-    /// Sends `request` to the owner of its account at `operator`, on a new channel. A transport
-    /// error or a timeout becomes [`Refusal::NotReady`].
+    /// Sends `request` to the owner of its account at `operator`, on a new channel. A timeout
+    /// becomes [`Refusal::NotReady`], and a hint the refusal of the same name.
     pub async fn send_request(
         &self,
         operator: OperatorIndex,
         request: &Request,
     ) -> Result<Response, Refusal> {
-        let partition = request.get_account().map(|account| self.cluster.get_partition(&account));
-        let node = self.cluster.get_owner(operator, partition.unwrap_or(Partition(0)));
-        let channel = self.platform.open_channel(&self.cluster, operator, node, 0);
-        match select(channel.send(encode(request)), self.platform.sleep(REQUEST_TIMEOUT)).await {
-            Either::Left((Ok(bytes), _)) => decode::<Reply>(&bytes)?.result,
-            Either::Left((Err(error), _)) => Err(Refusal::NotReady(error.to_string())),
-            Either::Right(_) => Err(Refusal::NotReady(format!("no reply in {REQUEST_TIMEOUT:?}"))),
-        }
+        convert_result(self.client.send_request(operator, None, request).await)
+    }
+
+    /// As [`Self::send_request`] to each of `operators`, with one batched key exchange.
+    pub async fn broadcast_request(
+        &self,
+        operators: &[OperatorIndex],
+        request: &Request,
+    ) -> Vec<Result<Response, Refusal>> {
+        let results = self.client.broadcast_request(operators, request).await;
+        results.into_iter().map(convert_result).collect()
+    }
+}
+
+fn convert_result(result: Result<Reply, RequestError>) -> Result<Response, Refusal> {
+    match result {
+        Ok(reply) => reply.result,
+        Err(RequestError::Shed(Hint::Overloaded)) => Err(Refusal::Overloaded),
+        Err(RequestError::Shed(hint)) => Err(Refusal::RateLimited(hint.to_string())),
+        Err(RequestError::NoReply(detail)) => Err(Refusal::NotReady(detail)),
+        Err(RequestError::Undecodable(error)) => Err(error.into()),
     }
 }
 

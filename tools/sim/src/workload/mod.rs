@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use rand::{Rng, RngExt as _};
 use splitpass_client_core::{
-    Client, ClientError, DeviceState, LoginOptions, Platform, PlatformRng, RecoveryCode,
+    Carrier, Client, ClientError, DeviceState, LoginOptions, Platform, PlatformRng, RecoveryCode,
     RegisterOptions, Session, SessionRequest, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::SigningKey;
@@ -59,6 +59,10 @@ pub struct Caller {
     pub refresh_at_login: bool,
     /// The client's timeout, or `None` for the default.
     pub timeout: Option<Duration>,
+    /// As [`splitpass_client_core::ClientConfig::relay`].
+    pub relay: Option<String>,
+    /// As [`splitpass_client_core::ClientConfig::transport`].
+    pub transport: Option<Carrier>,
 }
 
 /// What a client's call returned.
@@ -96,6 +100,8 @@ impl Caller {
             has_device_state: true,
             refresh_at_login: true,
             timeout: None,
+            relay: None,
+            transport: None,
         }
     }
 }
@@ -206,6 +212,7 @@ impl Workload {
         let mut config = Simulation::build_client_config(&caller.operators);
         config.refresh_at_login = caller.refresh_at_login;
         config.timeout = caller.timeout.unwrap_or(config.timeout);
+        (config.relay, config.transport) = (caller.relay.clone(), caller.transport);
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
         let challenge = match action {
             Action::Login { .. } => Some(self.draw_challenge(&caller).await),

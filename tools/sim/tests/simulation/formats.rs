@@ -12,7 +12,7 @@ use splitpass_client_core::{
 };
 use splitpass_fixtures::{check_encoding, get_path, is_updating};
 use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, takeover};
-use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorKeys};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange, OperatorKeys};
 use splitpass_protocol::message::{FinishPayload, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Mutation, Store, Table, WriteBatch};
@@ -51,11 +51,18 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
     let simulation = Simulation::new(1);
     let names = simulation.list_nodes();
     names.iter().for_each(|name| simulation.crash(*name));
-    simulation.set_cluster(Arc::new(Cluster::from_json(&read_text("cluster.json")).unwrap()));
-    simulation.advance_time(Duration::from_secs(120));
+    let mut cluster = Cluster::from_json(&read_text("cluster.json")).unwrap();
     for name in &names {
         let keys = OperatorKeys::from_file_text(&read_text(&format!("{}.key", name.operator)));
-        simulation.set_keys(&Arc::new(keys.unwrap()));
+        let keys = Arc::new(keys.unwrap());
+        let key = keys.get_transport_key(0).unwrap().get_public_key();
+        let change = OperatorChange::AddTransportKey { key_epoch: 0, key };
+        cluster = cluster.change_own_entry(&keys, change).unwrap();
+        simulation.set_keys(&keys);
+    }
+    simulation.set_cluster(Arc::new(cluster));
+    simulation.advance_time(Duration::from_secs(120));
+    for name in &names {
         let options = StoreOptions::new(directory.path().join(name.operator.to_string()));
         let store = DiskStore::open(&options).unwrap();
         assert_eq!(store.get_origin() == StoreOrigin::Intact, !is_backup(name.operator.get()));

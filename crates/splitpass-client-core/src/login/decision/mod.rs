@@ -12,12 +12,14 @@ use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::OperatorSet;
 
 use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
-use crate::exchange::{RequestStatus, STRAGGLER_DELAY};
+use crate::exchange::RequestStatus;
 
 /// How long after the third evaluation a rejection waits for an operator that has never replied.
 /// It covers a start that waits for capacity, for a slow disk, or for its repetition after a loss,
 /// and leaves 250 ms for the first round of a verdict within 2 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
+/// How long it waits after a slow search. Only then do the silent operators get a connection.
+const REROUTING_DELAY: Duration = Duration::from_millis(500);
 /// It also stands for [`Reply::Busy`], which names no delay.
 const MIN_RETRY_AFTER_S: u32 = 1;
 
@@ -100,12 +102,11 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
 /// if two operators lie, and their lies can be consistent.
 fn select_rejection_action(state: &State, rejection: Rejection, now: Duration) -> Option<Action> {
     let absent = state.contacted - rejection.members;
-    let is_silent = |it: &OperatorState| {
-        it.reply.is_none() && it.request != RequestStatus::Unreachable && rejection.is_consistent
-    };
+    let is_silent = |it: &OperatorState| it.reply.is_none() && rejection.is_consistent;
     let silent = state.list_operators(is_silent) - rejection.members;
+    let unreachable = state.list_operators(|it| it.request == RequestStatus::Unreachable);
     if (absent - silent).iter().any(|it| may_answer(state, state.get_operator(it), rejection))
-        || state.requires_all_answers && !silent.is_empty()
+        || state.requires_all_answers && !(silent - unreachable).is_empty()
     {
         return None;
     }
@@ -117,9 +118,8 @@ fn select_rejection_action(state: &State, rejection: Rejection, now: Duration) -
         if !overdue.is_empty() {
             return Some(Action::Repeat(overdue));
         }
-        // A search may block the thread that receives replies.
         let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
-            .max(rejection.end_time + STRAGGLER_DELAY);
+            .max(rejection.end_time + REROUTING_DELAY);
         if now < end_time {
             return Some(Action::Wait(
                 due_times.filter_map(|it| it.1).fold(end_time, Duration::min),

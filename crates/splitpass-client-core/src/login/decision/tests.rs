@@ -182,7 +182,7 @@ fn rejection_follows_a_repetition_to_each_silent_operator_and_a_pause_after_the_
     }
     state.operators[4].request = PENDING;
     state.rejection.as_mut().unwrap().end_time = Duration::from_secs(5);
-    assert_eq!(select_at(&state, 5000), wait_until(5100));
+    assert_eq!(select_at(&state, 5000), wait_until(5500));
 }
 
 #[test]
@@ -254,7 +254,7 @@ fn rejection_is_throttled_if_an_absent_operator_is_at_its_guess_limit() {
     for (others, owner_key_count, phase, expected) in [
         ([THROTTLES, Throttles(0, 90)], 0, Phase::Waiting, fail_as_throttled(60)),
         ([EVALUATES, THROTTLES], 1, Phase::Waiting, fail_as_throttled(1)),
-        ([Unreachable, THROTTLES], 0, Phase::Waiting, fail_as_throttled(1)),
+        ([Unreachable, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
         ([Silent, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
         ([THROTTLES, THROTTLES], 2, Phase::Waiting, back_off(&[], Some(KeyChange::Discard))),
         // A stale operator does not know the device key.

@@ -23,19 +23,6 @@ fn login_takes_two_round_trips_with_any_two_operators_paused() {
 }
 
 #[test]
-fn a_paused_operator_does_not_keep_the_channels_to_the_others_open() {
-    let fixture = Fixture::new(0);
-    let driver = fixture.create_client_driver();
-    let client = Client::new(fixture.get_cluster(), driver.clone(), ClientConfig::default());
-    // Each channel and each timer holds the driver's clock.
-    let idle_count = Arc::strong_count(&driver.clock);
-    fixture.pause(get_name(1));
-    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
-    fixture.advance_time(2 * ROUND_TRIP);
-    assert_eq!(Arc::strong_count(&driver.clock) - idle_count, 2, "one channel and one timer");
-}
-
-#[test]
 fn late_operators_replace_two_that_stop_between_the_rounds() {
     let fixture = Fixture::new(1);
     fixture.delay_requests(|operator, request| match is_finish(request) {
@@ -145,26 +132,18 @@ fn rejection_by_exactly_three_operators_waits_for_one_that_is_busy() {
 
 #[test]
 fn wrong_password_with_two_silent_operators_is_reported_within_two_seconds() {
-    let fixture = Fixture::new(25);
-    [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
-    let (result, duration) = fixture.log_in("wrong");
-    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-    assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
-    assert_eq!(fixture.list_receivers(|_| true)[5..], [4, 5], "each is asked a second time");
+    // A refused connection is no faster, because anyone on the path can forge it.
+    for stop_node in [Simulation::pause, Simulation::crash] {
+        let fixture = Fixture::new(25);
+        [4, 5].into_iter().for_each(|operator| stop_node(&fixture, get_name(operator)));
+        let (result, duration) = fixture.log_in("wrong");
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
+    }
 }
 
 #[test]
-fn wrong_password_with_two_refused_connections_is_reported_at_once() {
-    let fixture = Fixture::new(27);
-    [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
-    let (result, duration) = fixture.log_in("wrong");
-    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-    assert!(duration < LOGIN_TIME, "{duration:?}");
-}
-
-/// A browser reports a refused connection as an interrupted request.
-#[test]
-fn wrong_password_with_two_interrupted_operators_waits_as_for_silent_ones() {
+fn second_wrong_password_with_two_silent_operators_waits_until_the_timeout() {
     let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
     fixture.network.set_interceptor(|network, call| {
         match call.source == Host::Client && call.destination.operator.get() >= 4 {
@@ -356,10 +335,9 @@ fn two_operators_that_lie_about_epochs_do_not_block_three_that_need_reconciling(
 fn unknown_format_version_is_named_and_never_a_wrong_password() {
     for (newer_count, expected) in [(2, None), (3, Some(ClientError::UnknownFormatVersion(9)))] {
         let fixture = Fixture::new(15);
-        fixture.network.set_interceptor(move |network, call| {
-            match call.source == Host::Client && call.destination.operator.get() <= newer_count {
-                true => futures::future::ok::<_, NetworkError>(vec![9, 0, 0]).boxed(),
-                false => network.transmit(call),
+        fixture.edit_replies(move |operator, reply| {
+            if operator <= newer_count {
+                reply.result = Err(Refusal::UnknownFormatVersion(9));
             }
         });
         let (result, duration) = fixture.log_in(PASSWORD);
@@ -387,6 +365,7 @@ fn logins_survive_loss_duplication_and_long_delays() {
             maximum_delay,
             loss_probability: if maximum_delay < SECOND { 0.1 } else { 0.0 },
             duplication_probability: 0.2,
+            replay_probability: 0.2,
         });
         (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
     }

@@ -118,7 +118,7 @@ fn aborted_write_is_authorized_again() {
 }
 
 #[test]
-fn write_that_reached_nobody_is_unavailable() {
+fn refused_connections_do_not_show_that_a_write_reached_nobody() {
     let fixture = Fixture::new(6);
     let signature_count = Arc::new(AtomicUsize::new(0));
     let counter = Arc::clone(&signature_count);
@@ -136,8 +136,7 @@ fn write_that_reached_nobody_is_unavailable() {
     let change =
         fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     let (result, ()) = fixture.block_on(futures::future::join(change, crash_all));
-    assert!(!fixture.list_receivers(is_write).is_empty());
-    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
 
 #[test]

@@ -194,8 +194,10 @@ fn start_that_arrives_after_its_confirmation_records_nothing() {
 fn start_abandoned_before_its_answer_records_nothing() {
     let fixture = Fixture::new(10);
     fixture.simulation.get_disk(ALL[0].into()).set_sync_latency(SECOND);
-    let mut guess = fixture.prepare_guess(PASSWORD);
-    let mut round = guess.request_evaluations(&ALL[..1]).boxed_local();
+    let request =
+        splitpass_protocol::message::Request::Start(fixture.prepare_guess(PASSWORD).request);
+    let node = fixture.simulation.get_node(ALL[0].into());
+    let mut round = node.handle_request(request).boxed_local();
     assert!((&mut round).now_or_never().is_none());
     fixture.sleep(SECOND / 10);
     assert_eq!(fixture.count_attempts()[0], 1);

@@ -156,6 +156,7 @@ fn second_process_with_the_same_node_number_does_not_take_the_partitions_back() 
                 clock: Clock::new(&simulation.scheduler),
                 process: simulation.scheduler.create_process(),
                 host: Host::Node(name),
+                udp: Default::default(),
             }),
         });
         let old_process = old_process.expect("the disk works");

@@ -1,0 +1,250 @@
+//! The simulated carriers of sealed packets: datagrams and HTTPS to a node.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, pending};
+use parking_lot::Mutex;
+use splitpass_client_core::{Carrier, CarrierError, Carriers};
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::transport::{
+    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, ReplyBody, ReplyPacket, RequestPacket,
+};
+
+use crate::{Call, Host, Network, NodeName, ProcessId, RelayBehavior};
+
+/// A node drops a packet that has waited this long for it to resume.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
+/// The longest delay of a duplicate, and of a replay.
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
+const MAX_REPLAY_DELAY: Duration = Duration::from_secs(90);
+
+/// What happens to a client's datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Udp {
+    /// They are subject to the network's conditions.
+    #[default]
+    Open,
+    /// A firewall drops them.
+    Blocked,
+    /// The client has none, like a browser.
+    Absent,
+}
+
+/// A packet on its way to a node.
+#[derive(Clone, Debug)]
+pub struct Transmission {
+    /// The client's carrier.
+    pub carrier: Carrier,
+    /// The receiver.
+    pub destination: NodeName,
+    /// The packet.
+    pub packet: RequestPacket,
+}
+
+/// A node's reply, `None` for silence, or the error of a connection.
+pub type PacketFuture = BoxFuture<'static, Result<Option<ReplyPacket>, CarrierError>>;
+
+/// Sees every packet that leaves a client or a relay. It may change it, answer it itself, or pass
+/// it to [`Network::transmit_packet`] and change the reply.
+pub type PacketInterceptor = Arc<dyn Fn(&Arc<Network>, Transmission) -> PacketFuture + Send + Sync>;
+
+pub(crate) struct SimulatedCarriers {
+    network: Arc<Network>,
+    udp: Udp,
+    socket: Arc<Mutex<Socket>>,
+}
+
+#[derive(Default)]
+struct Socket {
+    datagrams: VecDeque<Vec<u8>>,
+    waker: Option<Waker>,
+}
+
+impl SimulatedCarriers {
+    pub(crate) fn new(network: &Arc<Network>, udp: Udp) -> Self {
+        Self { network: Arc::clone(network), udp, socket: Arc::default() }
+    }
+
+    fn send(&self, carrier: Carrier, address: &str, bytes: &[u8]) -> PacketFuture {
+        let packet = RequestPacket::decode(bytes).expect("clients send valid packets");
+        match self.network.resolve_address(address) {
+            Some(destination) => {
+                self.network.send_packet(Transmission { carrier, destination, packet })
+            }
+            None => async { Err(CarrierError("the host is unknown".to_owned())) }.boxed(),
+        }
+    }
+}
+
+impl Carriers for SimulatedCarriers {
+    fn has_datagrams(&self) -> bool {
+        self.udp != Udp::Absent
+    }
+
+    fn send_datagram(&self, address: &str, datagram: &[u8]) {
+        assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "a datagram has {} bytes", datagram.len());
+        if self.udp != Udp::Open {
+            return;
+        }
+        let (reply, request_length) =
+            (self.send(Carrier::Datagram, address, datagram), datagram.len());
+        let (network, socket) = (Arc::clone(&self.network), Arc::clone(&self.socket));
+        self.network.spawn(async move {
+            let Ok(Some(reply)) = reply.await else { return };
+            let mut datagram = reply.encode();
+            if datagram.len() > request_length {
+                datagram = ReplyPacket { body: ReplyBody::Hint(Hint::TooLarge), ..reply }.encode();
+            }
+            let duplicate = network.sample_duplicate_delay().map(|delay| (delay, datagram.clone()));
+            socket.lock().push_datagram(datagram);
+            if let Some((delay, datagram)) = duplicate {
+                network.scheduler.sleep(delay).await;
+                socket.lock().push_datagram(datagram);
+            }
+        });
+    }
+
+    fn receive_datagram(&self) -> BoxFuture<'static, Vec<u8>> {
+        let socket = Arc::clone(&self.socket);
+        Box::pin(poll_fn(move |context| {
+            let mut socket = socket.lock();
+            socket.waker = Some(context.waker().clone());
+            socket.datagrams.pop_front().map_or(Poll::Pending, Poll::Ready)
+        }))
+    }
+
+    fn post(&self, url: &str, body: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, CarrierError>> {
+        let Some(origin) = url.strip_suffix(PACKET_PATH) else {
+            return self.network.run_detached(RelayBehavior::serve(&self.network, url, &body));
+        };
+        let address = origin.strip_prefix("https://").expect("nodes have TLS");
+        let reply = self.send(Carrier::Https, address, &body);
+        self.network.run_detached(async move {
+            match reply.await? {
+                Some(reply) => Ok(reply.encode()),
+                None => pending().await,
+            }
+        })
+    }
+}
+
+impl Socket {
+    fn push_datagram(&mut self, datagram: Vec<u8>) {
+        self.datagrams.push_back(datagram);
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Network {
+    /// Sends `transmission` through the packet interceptor, if there is one.
+    pub fn send_packet(self: &Arc<Self>, transmission: Transmission) -> PacketFuture {
+        match self.get_packet_interceptor() {
+            Some(interceptor) => interceptor(self, transmission),
+            None => self.transmit_packet(transmission),
+        }
+    }
+
+    /// Sends `transmission` once the result is polled. Duplicates and replays follow by themselves.
+    pub fn transmit_packet(self: &Arc<Self>, transmission: Transmission) -> PacketFuture {
+        let Transmission { destination, packet, .. } = transmission;
+        if let Some(delay) = self.sample_duplicate_delay() {
+            self.replay_packet(destination, packet.clone(), delay);
+        }
+        if self.scheduler.draw_bool(self.get_conditions().replay_probability) {
+            let delay = self.scheduler.draw(|rng| {
+                crate::workload::draw_duration(rng, 0.001, MAX_REPLAY_DELAY.as_secs_f64())
+            });
+            for name in self.list_addressed_nodes(destination.operator) {
+                self.replay_packet(name, packet.clone(), delay);
+            }
+        }
+        Arc::clone(self).exchange_packet(destination, packet).boxed()
+    }
+
+    fn replay_packet(self: &Arc<Self>, name: NodeName, packet: RequestPacket, delay: Duration) {
+        let exchange = Arc::clone(self).exchange_packet(name, packet);
+        self.spawn(self.scheduler.sleep(delay).then(|()| exchange).map(drop));
+    }
+
+    fn sample_duplicate_delay(&self) -> Option<Duration> {
+        (self.scheduler.draw_bool(self.get_conditions().duplication_probability))
+            .then(|| self.scheduler.draw_duration(Duration::ZERO, MAX_DUPLICATE_DELAY))
+    }
+
+    async fn exchange_packet(
+        self: Arc<Self>,
+        destination: NodeName,
+        packet: RequestPacket,
+    ) -> Result<Option<ReplyPacket>, CarrierError> {
+        if !self.cross_link(Host::Client, Host::Node(destination)).await {
+            return Ok(None);
+        }
+        let reply = match self.get_listener(destination) {
+            None => Err(CarrierError(Self::CONNECTION_REFUSED.to_owned())),
+            Some((process, node)) => {
+                let (sender, receiver) = oneshot::channel();
+                let (network, arrival_time) =
+                    (Arc::clone(&self), self.scheduler.get_elapsed_time());
+                let handler = async move {
+                    if network.scheduler.get_elapsed_time() > arrival_time + MAX_QUEUE_DURATION {
+                        return drop(sender.send(None));
+                    }
+                    let serve = async |request| {
+                        if !network.has_interceptor() {
+                            return Ok(node.handle_request(request).await);
+                        }
+                        let call =
+                            Call { source: Host::Client, destination, request: encode(&request) };
+                        match network.send(call).await {
+                            Ok(reply) => Ok(decode(&reply).expect("interceptors return a Reply")),
+                            Err(_) => pending().await,
+                        }
+                    };
+                    // The caller may have gone.
+                    let _ = sender.send(node.handle_packet(&packet, serve).await);
+                };
+                self.scheduler.spawn(process, handler.boxed());
+                receiver.await.map_err(|_| CarrierError("connection reset".to_owned()))
+            }
+        };
+        match self.cross_link(Host::Node(destination), Host::Client).await {
+            true => reply,
+            false => Ok(None),
+        }
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.scheduler.spawn(ProcessId::ROOT, task.boxed());
+    }
+
+    /// Runs `future` whether or not the result is polled. Dropping the result does not recall what
+    /// is already on the wire, so `future` continues for a while.
+    pub(crate) fn run_detached<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let (mut sender, receiver) = oneshot::channel();
+        let scheduler = Arc::clone(&self.scheduler);
+        self.spawn(async move {
+            let cancellation = sender.cancellation().then(|()| scheduler.sleep(MAX_QUEUE_DURATION));
+            let output = futures::select_biased! {
+                output = future.fuse() => output,
+                () = cancellation.fuse() => return,
+            };
+            let _ = sender.send(output);
+        });
+        async move {
+            match receiver.await {
+                Ok(output) => output,
+                Err(_) => pending().await,
+            }
+        }
+        .boxed()
+    }
+}
