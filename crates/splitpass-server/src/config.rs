@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use splitpass_crypto::{PublicSealingKey, validate_sealing_key};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 use crate::ServerError;
@@ -36,6 +37,9 @@ pub struct NodeConfig {
     /// Bounds on each source address.
     #[serde(default)]
     pub rate_limit: RateLimitConfig,
+    /// The relays that may name their clients' addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<ListedRelayConfig>,
     /// Memory and group commit of the store.
     #[serde(default)]
     pub storage: StorageConfig,
@@ -130,6 +134,17 @@ pub struct RateLimitConfig {
     pub back_ends: Vec<IpNet>,
 }
 
+/// A relay whose clients are limited one by one. Any other relay is one source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListedRelayConfig {
+    /// From `splitpass relay-key`.
+    pub public_key: PublicSealingKey,
+    /// The operations that all relays with this key may begin on this node.
+    #[serde(default = "require_nonzero::<50_000>")]
+    pub operations_per_second: NonZeroU32,
+}
+
 /// Memory and group commit of the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -178,6 +193,7 @@ impl NodeConfig {
             public_certificate: None,
             limits: LimitConfig::default(),
             rate_limit: RateLimitConfig::default(),
+            relays: Vec::new(),
             storage: StorageConfig::default(),
             log: LogConfig::default(),
         }
@@ -229,6 +245,10 @@ impl NodeConfig {
                     path.display()
                 ));
             }
+        }
+        for ListedRelayConfig { public_key, .. } in &self.relays {
+            validate_sealing_key(public_key)
+                .map_err(|error| format!("relays.public_key {public_key}: {error}"))?;
         }
         let ListenConfig { client, peer, metrics } = self.listen;
         let addresses: Vec<_> = [client, peer].into_iter().chain(metrics).collect();

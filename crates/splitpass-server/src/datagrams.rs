@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use splitpass_protocol::transport::link::LINK_VERSION;
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
 };
@@ -15,6 +16,7 @@ use tokio::net::UdpSocket;
 use crate::ingress::{Origin, SourceClass};
 use crate::monitoring::PacketResult;
 use crate::overload::requeue_task;
+use crate::relay_link::LinkCarrier;
 use crate::server::Server;
 
 /// Holds the datagrams of one source that the kernel has coalesced.
@@ -88,6 +90,10 @@ pub(crate) async fn serve_datagrams(server: Arc<Server>, socket: Arc<DatagramSoc
 }
 
 fn handle_datagram(server: &Arc<Server>, bytes: &[u8], path: ReturnPath, is_stale: bool) {
+    if bytes.first() == Some(&LINK_VERSION) && bytes.len() <= MAX_DATAGRAM_BYTES {
+        let (address, carrier) = (path.remote_address.ip(), LinkCarrier::Datagram { is_stale });
+        return server.serve_link_message(bytes, address, carrier, move |reply| path.send(&reply));
+    }
     let packet = (bytes.len() <= MAX_DATAGRAM_BYTES).then(|| RequestPacket::decode(bytes).ok());
     let Some(packet) = packet.flatten() else {
         return server.metrics.record_packet(SourceClass::Unvalidated, PacketResult::Malformed);

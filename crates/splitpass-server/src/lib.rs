@@ -25,6 +25,7 @@ mod monitoring;
 mod overload;
 mod peer;
 mod rate_limit;
+mod relay_link;
 mod runtimes;
 mod server;
 mod shutdown;
@@ -34,7 +35,7 @@ mod tls;
 pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
 pub use self::check::{check_config, check_credentials};
 pub use self::config::{
-    FileConfig, LimitConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
+    FileConfig, LimitConfig, ListedRelayConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
     PublicCertificateConfig, RateLimitConfig, StorageConfig,
 };
 pub use self::error::ServerError;
@@ -42,3 +43,18 @@ pub use self::files::{force_rebuild, initialize_data_directory, read_private_fil
 pub use self::peer::PeerClient;
 pub use self::server::run;
 pub use self::sockets::reserve_descriptors;
+
+/// The threads, sockets, limits and monitoring that a relay has in common with a node.
+pub mod service {
+    pub use crate::https::proxy::identify_source;
+    pub use crate::logging::install_diagnostic_log;
+    pub use crate::monitoring::{Monitored, serve_monitoring};
+    pub use crate::rate_limit::{RateLimiter, RateTable, Source, SourcePermit, contains_address};
+    pub use crate::runtimes::{Executors, Runtimes};
+    pub use crate::shutdown::{InFlightRequest, Shutdown};
+    pub use crate::sockets::{
+        ConnectionLimit, ConnectionPermit, accept_connection, bind_listener, bind_listeners,
+        reserve_client_descriptors,
+    };
+    pub use crate::tls::load_certified_key;
+}

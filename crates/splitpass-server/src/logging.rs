@@ -16,10 +16,15 @@ const LEVEL_VARIABLE: &str = "SPLITPASS_LOG";
 /// Beyond this backlog, diagnostic lines are dropped.
 const MAX_BUFFERED_LINES: usize = 16_384;
 
+/// Installs a subscriber without an audit log. Dropping the result flushes the log.
+pub fn install_diagnostic_log(config: &LogConfig) -> Result<WorkerGuard, ServerError> {
+    install_subscriber(config, None)
+}
+
 /// Installs the process's subscriber. Dropping the result flushes the diagnostic log.
 pub(crate) fn install_subscriber(
     config: &LogConfig,
-    audit_log: Arc<AuditLog>,
+    audit_log: Option<Arc<AuditLog>>,
 ) -> Result<WorkerGuard, ServerError> {
     let filter = parse_filter(config)?;
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
@@ -29,11 +34,12 @@ pub(crate) fn install_subscriber(
         LogFormat::Json => fmt::layer().json().flatten_event(true).with_writer(writer).boxed(),
         LogFormat::Text => fmt::layer().with_writer(writer).boxed(),
     };
-    let audit_layer =
-        fmt::layer().json().flatten_event(true).with_target(false).with_writer(audit_log);
-    let subscriber = tracing_subscriber::registry()
-        .with(diagnostic_layer.with_filter(filter))
-        .with(audit_layer.with_filter(Targets::new().with_target("audit", Level::INFO)));
+    let audit_layer = audit_log.map(|audit_log| {
+        let layer = fmt::layer().json().flatten_event(true).with_target(false);
+        layer.with_writer(audit_log).with_filter(Targets::new().with_target("audit", Level::INFO))
+    });
+    let subscriber =
+        tracing_subscriber::registry().with(diagnostic_layer.with_filter(filter)).with(audit_layer);
     tracing::subscriber::set_global_default(subscriber)
         .map_err(|error| ServerError::Runtime(std::io::Error::other(error)))?;
     Ok(guard)

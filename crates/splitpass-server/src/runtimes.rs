@@ -16,15 +16,17 @@ use crate::moderation::PollModerator;
 ///
 /// Workers serve clients and short peer requests. Rebuilds, repair and administration run on the
 /// background runtime, where a long computation or a cold read delays no login.
-pub(crate) struct Runtimes {
+pub struct Runtimes {
     workers: Vec<Worker>,
-    pub(crate) background: Runtime,
+    /// For everything but the hot path.
+    pub background: Runtime,
 }
 
 /// Spawns tasks on [`Runtimes`].
 #[derive(Clone)]
-pub(crate) struct Executors {
-    pub(crate) workers: Arc<[Handle]>,
+pub struct Executors {
+    /// One runtime per worker thread.
+    pub workers: Arc<[Handle]>,
     pub(crate) background: Handle,
     next_worker_index: Arc<AtomicUsize>,
 }
@@ -36,7 +38,8 @@ struct Worker {
 }
 
 impl Runtimes {
-    pub(crate) fn start(worker_count: usize, poll_interval: Duration) -> io::Result<Self> {
+    /// Starts the threads. A busy worker wakes at most once per `poll_interval`.
+    pub fn start(worker_count: usize, poll_interval: Duration) -> io::Result<Self> {
         // With two threads, one computation cannot delay the heartbeats.
         let background = Builder::new_multi_thread()
             .worker_threads(worker_count.clamp(2, 16))
@@ -49,7 +52,8 @@ impl Runtimes {
         Ok(Self { workers, background })
     }
 
-    pub(crate) fn get_executors(&self) -> Executors {
+    /// Returns handles to all runtimes.
+    pub fn get_executors(&self) -> Executors {
         Executors {
             workers: self.workers.iter().map(|worker| worker.handle.clone()).collect(),
             background: self.background.handle().clone(),
@@ -58,7 +62,7 @@ impl Runtimes {
     }
 
     /// Drops every task and joins the workers. A backup in progress is abandoned.
-    pub(crate) fn stop(self) {
+    pub fn stop(self) {
         for worker in self.workers {
             drop(worker.stop_sender);
             let _ = worker.thread.join();
@@ -79,7 +83,7 @@ impl Executors {
     }
 
     /// Returns the workers in rotation.
-    pub(crate) fn select_worker(&self) -> &Handle {
+    pub fn select_worker(&self) -> &Handle {
         &self.workers[self.next_worker_index.fetch_add(1, Ordering::Relaxed) % self.workers.len()]
     }
 }

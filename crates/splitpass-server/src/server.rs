@@ -21,6 +21,7 @@ use crate::monitoring::{Metrics, serve_monitoring};
 use crate::overload::OverloadControl;
 use crate::peer::serve_peers;
 use crate::rate_limit::RateLimiter;
+use crate::relay_link::RelayLinks;
 use crate::runtimes::{Executors, Runtimes};
 use crate::shutdown::Shutdown;
 use crate::sockets::{
@@ -45,6 +46,7 @@ pub(crate) struct Server {
     pub(crate) cookies: Arc<Cookies>,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
     pub(crate) overload: Arc<OverloadControl>,
+    pub(crate) relay_links: RelayLinks,
     pub(crate) shutdown: Shutdown,
     pub(crate) metrics: Metrics,
     pub(crate) audit_log: Arc<AuditLog>,
@@ -59,7 +61,7 @@ pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
         memory::apply_memory_limit(&mut config, limit_bytes);
     }
     let audit_log = AuditLog::open(&config.files.audit_log)?;
-    let _log_guard = crate::logging::install_subscriber(&config.log, Arc::clone(&audit_log))?;
+    let _log_guard = crate::logging::install_subscriber(&config.log, Some(Arc::clone(&audit_log)))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
     let runtimes = Runtimes::start(worker_count, config.limits.get_busy_poll_interval())
@@ -152,6 +154,7 @@ impl Server {
                 config.limits.get_target_queueing_delay(),
             ),
             shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
+            relay_links: RelayLinks::new(&config, node.get_cluster().get_id())?,
             metrics: Metrics::default(),
             audit_log,
             config,
@@ -172,7 +175,8 @@ impl Server {
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
-            background.spawn(serve_monitoring(Arc::clone(&server), listener));
+            let timeout = server.config.limits.get_request_timeout();
+            background.spawn(serve_monitoring(Arc::clone(&server), listener, timeout));
         }
 
         let NodeConfig { operator, node, listen, storage, .. } = &server.config;

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-pub(crate) struct Shutdown {
+/// The requests in progress, and whether the process is stopping.
+pub struct Shutdown {
     start_time: Instant,
     /// How long after its start request a client may still be running Argon2id.
     grace_period: Duration,
@@ -19,10 +20,11 @@ pub(crate) struct Shutdown {
 }
 
 /// One request that the node is serving.
-pub(crate) struct InFlightRequest<'a>(&'a Shutdown);
+pub struct InFlightRequest<'a>(&'a Shutdown);
 
 impl Shutdown {
-    pub(crate) fn new(grace_period: Duration) -> Self {
+    /// `grace_period` is how long after an admitted start its finish is awaited.
+    pub fn new(grace_period: Duration) -> Self {
         Self {
             start_time: Instant::now(),
             grace_period,
@@ -32,7 +34,8 @@ impl Shutdown {
         }
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
+    /// Returns whether [`Self::drain`] has begun.
+    pub fn is_draining(&self) -> bool {
         self.is_draining.load(Relaxed)
     }
 
@@ -46,7 +49,8 @@ impl Shutdown {
         is_admitted
     }
 
-    pub(crate) fn track_request(&self) -> InFlightRequest<'_> {
+    /// Delays the end of [`Self::drain`] until the result is dropped.
+    pub fn track_request(&self) -> InFlightRequest<'_> {
         self.in_flight_count.fetch_add(1, Relaxed);
         InFlightRequest(self)
     }
@@ -56,7 +60,7 @@ impl Shutdown {
     }
 
     /// Refuses further starts, and completes when those admitted have had time to finish.
-    pub(crate) async fn drain(&self) {
+    pub async fn drain(&self) {
         self.is_draining.store(true, Relaxed);
         let wait_until_idle = async {
             while self.get_in_flight_count() > 0

@@ -22,30 +22,34 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const RESERVED_DESCRIPTOR_COUNT: u64 = 4096;
 
 /// Bounds a number of open connections.
-pub(crate) struct ConnectionLimit {
+pub struct ConnectionLimit {
     open_count: AtomicUsize,
     max_count: usize,
 }
 
 /// One open connection in a [`ConnectionLimit`].
-pub(crate) struct ConnectionPermit(Arc<ConnectionLimit>);
+pub struct ConnectionPermit(Arc<ConnectionLimit>);
 
 impl ConnectionLimit {
-    pub(crate) fn new(max_count: usize) -> Arc<Self> {
+    /// Allows `max_count` connections.
+    pub fn new(max_count: usize) -> Arc<Self> {
         Arc::new(Self { open_count: AtomicUsize::new(0), max_count })
     }
 
-    pub(crate) fn try_acquire(self: &Arc<Self>) -> Option<ConnectionPermit> {
+    /// Returns `None` at the limit.
+    pub fn try_acquire(self: &Arc<Self>) -> Option<ConnectionPermit> {
         let previous_count = self.open_count.fetch_add(1, Ordering::Relaxed);
         let permit = ConnectionPermit(Arc::clone(self));
         (previous_count < self.max_count).then_some(permit)
     }
 
-    pub(crate) fn get_open_count(&self) -> usize {
+    /// Returns the number of permits that exist.
+    pub fn get_open_count(&self) -> usize {
         self.open_count.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn get_max_count(&self) -> usize {
+    /// Returns the limit.
+    pub fn get_max_count(&self) -> usize {
         self.max_count
     }
 
@@ -75,7 +79,7 @@ pub fn reserve_descriptors(count: u64) -> io::Result<u64> {
 }
 
 /// Returns how many client connections the descriptor limit allows, at most `max_connections`.
-pub(crate) fn reserve_client_descriptors(max_connections: usize) -> io::Result<usize> {
+pub fn reserve_client_descriptors(max_connections: usize) -> io::Result<usize> {
     let count =
         reserve_descriptors(RESERVED_DESCRIPTOR_COUNT * 4 + max_connections.min(1 << 20) as u64)?;
     Ok(max_connections.min((count - RESERVED_DESCRIPTOR_COUNT.min(count / 4)) as usize))
@@ -101,7 +105,7 @@ pub(crate) fn bind_datagram_sockets(
 }
 
 /// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.
-pub(crate) fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, ServerError> {
+pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, ServerError> {
     create_socket(address)
         .and_then(|socket| listen(socket, address))
         .map_err(|reason| ServerError::Listen { address, reason })
@@ -109,7 +113,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener
 
 /// Binds `count` listeners, among which the kernel distributes the connections to `address`.
 #[cfg(target_os = "linux")]
-pub(crate) fn bind_listeners(
+pub fn bind_listeners(
     address: SocketAddr,
     count: usize,
 ) -> Result<Vec<std::net::TcpListener>, ServerError> {
@@ -152,7 +156,7 @@ fn defer_accepts(listener: &std::net::TcpListener) -> io::Result<()> {
 
 /// Returns `count` descriptors of one listener: only Linux balances `SO_REUSEPORT` sockets.
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn bind_listeners(
+pub fn bind_listeners(
     address: SocketAddr,
     count: usize,
 ) -> Result<Vec<std::net::TcpListener>, ServerError> {
@@ -172,7 +176,7 @@ pub(crate) fn register_listener(
 }
 
 /// Returns the next connection, retrying after errors.
-pub(crate) async fn accept_connection<T, F>(accept: impl Fn() -> F) -> T
+pub async fn accept_connection<T, F>(accept: impl Fn() -> F) -> T
 where
     F: Future<Output = io::Result<T>>,
 {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey};
+use splitpass_crypto::{Argon2Profile, ExchangeKey, SealingKey, SigningKey};
 use splitpass_protocol::cluster::{
-    Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key,
+    Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key, encode_relay_key,
 };
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::{NodeConfig, initialize_data_directory};
@@ -122,6 +123,21 @@ impl DevelopmentDirectory {
         self.0.join("registrar.key")
     }
 
+    /// Returns the path of the private key of the relay that every node lists.
+    pub fn get_relay_key_path(&self) -> PathBuf {
+        self.0.join("relay.key")
+    }
+
+    /// Returns `program relay` with this cluster's files. One of release 0.1.0 has no relay key.
+    pub fn build_relay_command(&self, program: &Path) -> Command {
+        let mut command = Command::new(program);
+        command.args(["relay", "--cluster"]).arg(self.get_cluster_path());
+        if self.get_relay_key_path().exists() {
+            command.arg("--relay-key").arg(self.get_relay_key_path());
+        }
+        command
+    }
+
     /// Returns the directory of `operator`.
     pub fn get_operator_path(&self, operator: OperatorIndex) -> PathBuf {
         self.0.join(format!("operator-{operator}"))
@@ -137,7 +153,9 @@ impl DevelopmentDirectory {
         let addresses = options.placement.assign_addresses(options.base_port)?;
         options.settings.validate()?;
         create_empty_directory(&self.0)?;
-        let template = build_template(options, addresses.iter().map(Vec::len).sum());
+        let relay_key = SealingKey::generate(&mut rand::rng());
+        create_file(&self.get_relay_key_path(), Access::Private, &encode_relay_key(&relay_key))?;
+        let template = build_template(options, addresses.iter().map(Vec::len).sum(), &relay_key);
         let entry_paths = map_operators(|operator| {
             let nodes = addresses[operator.to_offset()].clone();
             generate_keys(&self.get_operator_path(operator), operator, nodes, &template)
@@ -201,11 +219,18 @@ impl DevelopmentDirectory {
     }
 }
 
-fn build_template(options: &DevelopmentOptions, node_count: usize) -> toml::Table {
+fn build_template(
+    options: &DevelopmentOptions,
+    node_count: usize,
+    relay_key: &SealingKey,
+) -> toml::Table {
+    let public_key = relay_key.get_public_key().to_string();
     let mut template = toml::toml! {
         cors_origins = ["*"]
         [rate_limit]
         enabled = false
+        [[relays]]
+        public_key = public_key
     };
     if let Placement::Loopback(_) = options.placement {
         // The nodes share this machine's cores.

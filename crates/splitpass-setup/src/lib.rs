@@ -20,6 +20,6 @@ pub use backup::{BackupPassphrase, restore_keys};
 pub use directory::OperatorDirectory;
 pub use node_directory::{parse_node_address, parse_node_template};
 pub use ports::PortRange;
-pub use process::{NodeProcess, terminate_at_end_of_input};
+pub use process::{NodeProcess, RelayProcess, terminate_at_end_of_input};
 pub use proposal::Proposal;
 pub use rustix::process::Signal;

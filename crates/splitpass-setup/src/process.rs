@@ -1,37 +1,72 @@
-//! A `splitpass serve` child process.
+//! Child processes of `splitpass serve` and `splitpass relay`.
 
 use std::fs::OpenOptions;
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, getpid, kill_process};
-use splitpass_server::{ListenConfig, NodeConfig};
+use splitpass_server::NodeConfig;
 
 /// A running node. Dropping it kills the process, and so does the death of its parent.
 #[derive(Debug)]
 pub struct NodeProcess {
     child: Child,
     log_path: PathBuf,
-    listen: ListenConfig,
+    metrics_address: Option<SocketAddr>,
+}
+
+/// A running relay on loopback.
+#[derive(Debug)]
+pub struct RelayProcess {
+    /// `http://127.0.0.1:PORT`.
+    pub url: String,
+    /// The process, which is controlled as a node's is.
+    pub process: NodeProcess,
+}
+
+impl RelayProcess {
+    /// Runs `command`, which is `splitpass relay` without its addresses.
+    pub fn start(
+        mut command: Command,
+        port: u16,
+        metrics_port: u16,
+        log_path: PathBuf,
+    ) -> Result<Self> {
+        let [address, metrics_address] =
+            [port, metrics_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        command
+            .args([format!("--listen={address}"), format!("--metrics-listen={metrics_address}")]);
+        let process = NodeProcess::spawn(command, address, Some(metrics_address), log_path)?;
+        Ok(Self { url: format!("http://{address}"), process })
+    }
 }
 
 impl NodeProcess {
     /// Runs `command`, the `splitpass` program, on `config_path`. Appends its output to `node.log`.
     pub fn start(mut command: Command, config_path: &Path) -> Result<Self> {
         let listen = NodeConfig::load(config_path)?.listen;
+        command.args(["serve", "--config"]).arg(config_path);
+        Self::spawn(command, listen.client, listen.metrics, config_path.with_file_name("node.log"))
+    }
+
+    fn spawn(
+        mut command: Command,
+        client_address: SocketAddr,
+        metrics_address: Option<SocketAddr>,
+        log_path: PathBuf,
+    ) -> Result<Self> {
         // Otherwise the other process could answer this one's readiness probe.
-        ensure!(TcpStream::connect(listen.client).is_err(), "{} is already in use", listen.client);
-        let log_path = config_path.with_file_name("node.log");
+        ensure!(TcpStream::connect(client_address).is_err(), "{client_address} is already in use");
         let log = OpenOptions::new().create(true).append(true).open(&log_path);
         let log = log.with_context(|| log_path.display().to_string())?;
-        command.args(["serve", "--stop-at-end-of-input", "--config"]).arg(config_path);
+        command.arg("--stop-at-end-of-input");
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
-        Ok(Self { child, log_path, listen })
+        Ok(Self { child, log_path, metrics_address })
     }
 
     /// Returns the process identifier.
@@ -57,7 +92,7 @@ impl NodeProcess {
     /// Returns the whole HTTP response to `GET path` on the node's metrics port.
     pub fn fetch_page(&self, path: &str) -> Result<String> {
         let mut stream =
-            TcpStream::connect(self.listen.metrics.context("listen.metrics is not set")?)?;
+            TcpStream::connect(self.metrics_address.context("listen.metrics is not set")?)?;
         stream.set_read_timeout(Some(Duration::from_secs(10)))?;
         let request =
             format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
@@ -77,7 +112,7 @@ impl NodeProcess {
             self.ensure_running()?;
             ensure!(
                 start.elapsed() < timeout,
-                "a node is not ready after {timeout:?}; see {}",
+                "a process is not ready after {timeout:?}; see {}",
                 self.log_path.display()
             );
             std::thread::sleep(Duration::from_millis(20));

@@ -1,15 +1,17 @@
-//! `splitpass dev`: a cluster whose nodes are child processes.
+//! `splitpass dev`: a cluster whose nodes and relay are child processes.
 
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use splitpass_protocol::cluster::{Cluster, Settings, SignUp};
+use anyhow::{Context, Result, bail};
+use splitpass_protocol::cluster::{NodeAddress, Settings, SignUp};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
-use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Placement};
-use splitpass_setup::files::{Access, parse_file};
-use splitpass_setup::{NodeProcess, OperatorDirectory, Signal};
+use splitpass_setup::development::{
+    DevelopmentDirectory, DevelopmentOptions, PORTS_PER_NODE, Placement,
+};
+use splitpass_setup::files::{Access, parse_file, read_cluster, write_file};
+use splitpass_setup::{NodeProcess, OperatorDirectory, RelayProcess, Signal};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::get_default_dev_directory;
@@ -31,9 +33,9 @@ pub struct DevArguments {
     /// Write the files and start nothing
     #[arg(long)]
     init_only: bool,
-    /// Also relay browsers' requests from this plain HTTP port, so that they need no certificate
-    #[arg(long, value_name = "PORT", conflicts_with = "init_only")]
-    browser_relay: Option<u16>,
+    /// The relay's plain HTTP port [default: the first after the nodes' ports]
+    #[arg(long, value_name = "PORT", alias = "browser-relay", conflicts_with = "init_only")]
+    relay_port: Option<u16>,
     /// Place the nodes on other machines: one line `OPERATOR HOST` per node
     #[arg(
         long,
@@ -68,11 +70,9 @@ pub fn run(arguments: DevArguments) -> Result<()> {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let mut nodes = start_nodes(&directory)?;
-        if let Some(port) = arguments.browser_relay {
-            let cluster = parse_file(&cluster_path, Access::Public, Cluster::from_json)?;
-            let url = crate::relay::start_relay(cluster.into(), port).await?;
-            println!("Browsers need the option developmentRelay: \"{url}\"");
-        }
+        let RelayProcess { url, process } = start_relay(&directory, arguments.relay_port)?;
+        let mut relay = Some(process);
+        println!("Browsers need the option relay: \"{url}\"");
         println!("{} nodes are ready. Press Ctrl-C to stop them.", nodes.len());
         println!("In another terminal:");
         if arguments.dir != get_default_dev_directory() {
@@ -86,9 +86,11 @@ pub fn run(arguments: DevArguments) -> Result<()> {
                 _ = terminations.recv() => break,
                 () = tokio::time::sleep(Duration::from_millis(250)) => {}
             }
-            nodes.retain_mut(|node| {
-                node.ensure_running().inspect_err(|error| eprintln!("warning: {error}")).is_ok()
-            });
+            let is_running = |process: &mut NodeProcess| {
+                process.ensure_running().inspect_err(|error| eprintln!("warning: {error}")).is_ok()
+            };
+            nodes.retain_mut(is_running);
+            relay.take_if(|relay| !is_running(relay));
             if nodes.is_empty() {
                 bail!("all nodes have exited");
             }
@@ -110,6 +112,25 @@ pub fn start_nodes(directory: &DevelopmentDirectory) -> Result<Vec<NodeProcess>>
     }
     nodes.iter_mut().try_for_each(|node| node.wait_until_ready(Duration::from_secs(120)))?;
     Ok(nodes)
+}
+
+/// Starts the relay of `directory`, waits until it is ready, and writes its URL to `relay.url`.
+pub fn start_relay(directory: &DevelopmentDirectory, port: Option<u16>) -> Result<RelayProcess> {
+    let cluster = read_cluster(&directory.get_cluster_path())?;
+    let mut last_node_port = 0;
+    for (_, node) in crate::probe::list_targets(&cluster, usize::MAX) {
+        last_node_port =
+            NodeAddress::split_host_and_port(&node.client_address)?.1.max(last_node_port);
+    }
+    let metrics_port = (last_node_port.checked_add(PORTS_PER_NODE + 1))
+        .context("no port is left for the relay; lower --base-port")?;
+    let mut command = directory.build_relay_command(&std::env::current_exe()?);
+    command.args(["--no-rate-limit", "--trusted-proxy", "127.0.0.1", "--worker-threads", "2"]);
+    let (port, log_path) = (port.unwrap_or(metrics_port - 1), directory.0.join("relay.log"));
+    let mut relay = RelayProcess::start(command, port, metrics_port, log_path)?;
+    relay.process.wait_until_ready(Duration::from_secs(120))?;
+    write_file(&directory.0.join("relay.url"), Access::Public, &relay.url)?;
+    Ok(relay)
 }
 
 fn build_options(arguments: &DevArguments) -> Result<DevelopmentOptions> {

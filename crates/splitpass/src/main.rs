@@ -15,7 +15,6 @@ mod import;
 mod node;
 mod operator;
 mod probe;
-#[cfg(feature = "development")]
 mod relay;
 mod settings;
 mod setup;
@@ -55,6 +54,10 @@ enum Command {
     UpdateCluster(arguments::ClusterFile),
     /// Run one node in the foreground
     Serve(node::ServeArguments),
+    /// Run a relay, which forwards browsers' sealed requests to the operators
+    Relay(relay::RelayArguments),
+    /// Create a relay's key, and print the lines with which an operator lists it
+    RelayKey(relay::RelayKeyArguments),
     /// Create a cluster together with four other operators
     #[command(subcommand)]
     Setup(setup::SetupCommand),
@@ -87,6 +90,8 @@ fn run_command(command: Command) -> ExitCode {
         #[cfg(feature = "development")]
         Command::Dev(arguments) => dev::run(arguments),
         Command::Serve(arguments) => node::serve(arguments),
+        Command::Relay(arguments) => relay::serve(arguments),
+        Command::RelayKey(arguments) => relay::print_key(arguments),
         Command::Setup(command) => setup::run(command),
         Command::Node(command) => node::run(command),
     };

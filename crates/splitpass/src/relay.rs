@@ -1,72 +1,107 @@
-//! Plain HTTP on loopback for browsers, which do not trust a development cluster's certificates.
-//!
-//! One relay sees all five operators' traffic, so it exists only in `dev` and `demo`.
+//! `splitpass relay` and `splitpass relay-key`.
 
-use std::net::Ipv4Addr;
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use axum::Router;
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderValue, StatusCode, Uri, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
-use axum::routing::post;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use splitpass_client::{Cluster, NativeOptions, NativePlatform, Platform};
-use splitpass_protocol::transport::{
-    MAX_RELAY_REQUEST_BYTES, PACKET_PATH, RELAY_PATH, RelayRequest, RelayResponse, ReplyPacket,
-    RequestPacket,
-};
-use tokio::net::TcpListener;
+use ipnet::IpNet;
+use splitpass_crypto::SealingKey;
+use splitpass_protocol::cluster::{encode_relay_key, parse_relay_key};
+use splitpass_relay::RelayConfig;
+use splitpass_server::{LogConfig, PublicCertificateConfig};
+use splitpass_setup::files::{Access, create_file, parse_file};
 
-/// Serves [`RELAY_PATH`] in a task, and returns the relay's URL.
-pub async fn start_relay(cluster: Arc<Cluster>, port: u16) -> Result<String> {
-    let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await)
-        .with_context(|| format!("the browser relay cannot listen on port {port}"))?;
-    let url = format!("http://{}", listener.local_addr()?);
-    let router = Router::new()
-        .route(RELAY_PATH, post(forward_request))
-        .layer(DefaultBodyLimit::max(MAX_RELAY_REQUEST_BYTES))
-        .layer(middleware::from_fn(require_loopback))
-        .with_state((cluster, Arc::new(NativePlatform::new(NativeOptions::default()))));
-    tokio::spawn(axum::serve(listener, router).into_future());
-    Ok(url)
+use crate::arguments::ClusterFile;
+
+/// The options of `splitpass relay`.
+#[derive(clap::Args)]
+pub struct RelayArguments {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The IP address and port for clients
+    #[arg(long, value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// Serve HTTPS with this certificate chain, in PEM. SIGHUP reloads it
+    #[arg(long, value_name = "FILE", requires = "certificate_key")]
+    certificate: Option<PathBuf>,
+    /// The private key of the certificate, in PEM
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+    /// The file from `splitpass relay-key`. Operators that list it limit each client separately
+    #[arg(long, value_name = "FILE")]
+    relay_key: Option<PathBuf>,
+    /// A reverse proxy whose X-Forwarded-For header names the client, such as 10.0.0.0/8
+    #[arg(long, value_name = "NETWORK", value_delimiter = ',', value_parser = parse_network)]
+    trusted_proxy: Vec<IpNet>,
+    /// A private address for /metrics, /livez and /readyz
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_listen: Option<SocketAddr>,
+    /// The logins and other operations that one client address may begin
+    #[arg(long, value_name = "N", default_value = "40")]
+    operations_per_second: NonZeroU32,
+    /// Do not limit client addresses, for development and load tests
+    #[arg(long, conflicts_with = "operations_per_second")]
+    no_rate_limit: bool,
+    /// Open client connections. The descriptor limit may lower it
+    #[arg(long, value_name = "N", default_value = "100000")]
+    max_connections: NonZeroUsize,
+    /// Threads that serve clients [default: one per core]
+    #[arg(long, value_name = "N")]
+    worker_threads: Option<NonZeroUsize>,
+    /// Shut down when standard input ends, so that a child process never outlives its parent
+    #[arg(long, hide = true)]
+    stop_at_end_of_input: bool,
 }
 
-/// Refuses the requests that another site's page can make, also through DNS rebinding.
-pub async fn require_loopback(request: Request, next: Next) -> Response {
-    let is_loopback = |value: &HeaderValue| {
-        Uri::try_from(value.as_bytes())
-            .is_ok_and(|uri| matches!(uri.host(), Some("localhost" | "127.0.0.1" | "[::1]")))
+/// The options of `splitpass relay-key`.
+#[derive(clap::Args)]
+pub struct RelayKeyArguments {
+    /// The private key. It is created if it does not exist
+    file: PathBuf,
+}
+
+/// Serves until SIGTERM or SIGINT.
+pub fn serve(arguments: RelayArguments) -> Result<()> {
+    splitpass_allocator::disable_huge_pages();
+    let certificate = arguments.certificate.zip(arguments.certificate_key);
+    let config = RelayConfig {
+        cluster: arguments.cluster.load()?,
+        listen_address: arguments.listen,
+        metrics_address: arguments.metrics_listen,
+        certificate: certificate.map(|(certificate, certificate_key)| PublicCertificateConfig {
+            certificate,
+            certificate_key,
+        }),
+        relay_key: arguments.relay_key.as_deref().map(load_key).transpose()?,
+        trusted_proxies: arguments.trusted_proxy,
+        operations_per_second: (!arguments.no_rate_limit)
+            .then_some(arguments.operations_per_second),
+        max_connections: arguments.max_connections,
+        worker_threads: arguments.worker_threads,
+        log: LogConfig::default(),
     };
-    let headers = request.headers();
-    if headers.get(header::HOST).is_some_and(is_loopback)
-        && headers.get(header::ORIGIN).is_none_or(is_loopback)
-    {
-        next.run(request).await
-    } else {
-        (StatusCode::FORBIDDEN, "Host and Origin must name localhost").into_response()
+    if arguments.stop_at_end_of_input {
+        splitpass_setup::terminate_at_end_of_input();
     }
+    Ok(splitpass_relay::run(&config)?)
 }
 
-/// Forwards the packets by HTTPS, and responds once enough of them have replies.
-async fn forward_request(
-    State((cluster, platform)): State<(Arc<Cluster>, Arc<NativePlatform>)>,
-    request: Bytes,
-) -> Result<impl IntoResponse, StatusCode> {
-    let request = RelayRequest::decode(&request).map_err(|_| StatusCode::BAD_REQUEST)?;
-    let carriers = platform.open_carriers();
-    let forward_packet = |packet: &RequestPacket| {
-        let node = cluster.get_operator(packet.operator).get_node(packet.node)?;
-        let url = format!("https://{}{PACKET_PATH}", node.client_address);
-        Some(tokio::spawn(carriers.post(&url, packet.encode(0))))
-    };
-    let responses: FuturesUnordered<_> =
-        request.packets.iter().filter_map(forward_packet).collect();
-    let replies = responses.filter_map(async |it| ReplyPacket::decode(&it.ok()?.ok()?).ok());
-    let response = RelayResponse(replies.take(request.reply_count.into()).collect().await);
-    Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response.encode()))
+/// Prints the lines of `node.toml` that list the relay.
+pub fn print_key(RelayKeyArguments { file }: RelayKeyArguments) -> Result<()> {
+    if !file.exists() {
+        let key = SealingKey::generate(&mut rand::rng());
+        create_file(&file, Access::Private, &encode_relay_key(&key))?;
+    }
+    println!("[[relays]]\npublic_key = \"{}\"", load_key(&file)?.get_public_key());
+    Ok(())
+}
+
+fn load_key(path: &Path) -> Result<SealingKey> {
+    parse_file(path, Access::Private, parse_relay_key)
+}
+
+fn parse_network(text: &str) -> Result<IpNet> {
+    let address = text.parse::<std::net::IpAddr>().map(IpNet::from);
+    address.or_else(|_| text.parse()).context("expected an IP address or ADDRESS/PREFIX_LENGTH")
 }

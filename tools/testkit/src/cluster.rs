@@ -1,6 +1,7 @@
 //! A development cluster in a temporary directory, whose nodes a test starts and stops.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
@@ -18,8 +19,8 @@ use splitpass_setup::files::read_cluster;
 use tempfile::TempDir;
 
 use crate::{
-    CommandOutput, NodeProcess, PortRange, Signal, build_command, get_binary_path, require,
-    run_command, wait_until,
+    CommandOutput, NodeProcess, PortRange, RelayProcess, Signal, build_command, get_binary_path,
+    require, run_command, wait_until,
 };
 
 /// The parameters of a [`TestCluster`].
@@ -185,6 +186,21 @@ impl TestCluster {
 
 /// Processes.
 impl TestCluster {
+    /// Starts `splitpass relay` with `arguments` and the key that the nodes list, and waits for it.
+    pub fn start_relay(&self, arguments: &[&str]) -> RelayProcess {
+        let mut command = self.directory.build_relay_command(get_binary_path().as_ref());
+        command.args(["--worker-threads", "2"]).args(arguments);
+        let address: SocketAddr = require(self.reserve_address().parse());
+        let (port, log_name) = (address.port(), format!("relay-{}.log", address.port()));
+        let log_path = self.build_path(&log_name).into();
+        let mut relay = require(RelayProcess::start(command, port, port + 1, log_path));
+        wait_until("the relay is ready", || {
+            require(relay.process.ensure_running());
+            relay.process.is_ready()
+        });
+        relay
+    }
+
     /// Starts a node that is not running, without waiting for it.
     pub fn spawn_node(&self, operator: u8, node: u16) {
         // With SIGXFSZ ignored, a write past the file size limit fails, as on a full disk.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 pub use cluster::{ClusterOptions, TestCluster};
 pub use command::{CommandOutput, build_command, get_binary_path, run_command};
-pub use splitpass_setup::{NodeProcess, PortRange, Signal};
+pub use splitpass_setup::{NodeProcess, PortRange, RelayProcess, Signal};
 
 /// The longest wait for anything that must happen. It is generous, for heavily loaded machines.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

@@ -53,6 +53,24 @@ struct MigrationKeyFile {
     migration_key: Seed,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RelayKeyFile {
+    format_version: u32,
+    relay_key: Seed,
+}
+
+/// Returns the text of a relay's private key file.
+pub fn encode_relay_key(key: &SealingKey) -> Zeroizing<String> {
+    let relay_key = Seed::new(key.expose_seed());
+    encode_file(&RelayKeyFile { format_version: FORMAT_VERSION, relay_key })
+}
+
+/// Reverses [`encode_relay_key`].
+pub fn parse_relay_key(text: &str) -> Result<SealingKey, ClusterError> {
+    Ok(SealingKey::from_seed(&parse_file::<RelayKeyFile>(text)?.relay_key.0))
+}
+
 /// Returns the text of an application's private key file.
 pub fn encode_application_key(key: &ExchangeKey) -> Zeroizing<String> {
     let application_key = Seed::new(key.expose_seed());

@@ -30,8 +30,8 @@ pub use self::entry::{NodeAddress, Operator, OperatorEntry, PublicKeys};
 pub use self::error::{ClusterError, SignatureError};
 pub use self::generate::{GeneratedCluster, generate_cluster};
 pub use self::key_file::{
-    encode_application_key, encode_migration_key, encode_registrar_key, parse_application_key,
-    parse_migration_key, parse_registrar_key,
+    encode_application_key, encode_migration_key, encode_registrar_key, encode_relay_key,
+    parse_application_key, parse_migration_key, parse_registrar_key, parse_relay_key,
 };
 pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
 pub use self::settings::{Settings, SignUp};

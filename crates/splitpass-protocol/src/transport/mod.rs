@@ -4,6 +4,7 @@
 //! answers through a [`NodeChannel`]. `docs/internals/transport.md` specifies the bytes.
 
 mod channel;
+pub mod link;
 mod packet;
 mod relay;
 

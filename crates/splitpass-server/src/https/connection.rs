@@ -13,12 +13,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use splitpass_protocol::transport::link::{LINK_VERSION, MAX_LINK_REQUEST_BYTES};
 use splitpass_protocol::transport::{
     Hint, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION, ReplyBody, ReplyPacket,
     RequestPacket,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::io::InspectReader;
 
@@ -31,6 +32,7 @@ use crate::ingress::{Origin, SourceClass};
 use crate::monitoring::{ConnectionResult, PacketResult};
 use crate::overload::Admission;
 use crate::rate_limit::Excess;
+use crate::relay_link::LinkCarrier;
 use crate::server::Server;
 
 /// Where clients of format version 1 post. They report the response's first byte as a version.
@@ -151,8 +153,11 @@ impl Connection<'_> {
         let origin = Origin { address, class: SourceClass::Validated };
         match (head.method, head.uri.path()) {
             (Method::POST, PACKET_PATH) => {
-                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
-                Ok(self.serve_packet(&body, origin).await)
+                let body = self.read_body(body, MAX_LINK_REQUEST_BYTES).await?;
+                match body.first() {
+                    Some(&LINK_VERSION) => self.serve_link_message(&body, origin).await,
+                    _ => Ok(self.serve_packet(&body, origin).await),
+                }
             }
             (Method::OPTIONS, PACKET_PATH) => {
                 self.limit_unsealed_request(origin).await?;
@@ -214,6 +219,22 @@ impl Connection<'_> {
             sleep(FLOOD_DELAY).await;
         }
         Err(build_error(StatusCode::TOO_MANY_REQUESTS, Hint::RateLimited).into())
+    }
+
+    async fn serve_link_message(
+        &self,
+        bytes: &[u8],
+        origin: Origin,
+    ) -> Result<Response, Box<Response>> {
+        self.peer.lock().admission = None;
+        let (sender, mut receiver) = mpsc::channel(1);
+        let send = move |reply| drop(sender.try_send(reply));
+        self.server.serve_link_message(bytes, origin.address, LinkCarrier::Https, send);
+        let Some(reply) = receiver.recv().await else {
+            sleep(FLOOD_DELAY).await;
+            return Err(build_error(StatusCode::BAD_REQUEST, "the link request was refused").into());
+        };
+        Ok(build_binary_response(StatusCode::OK, reply))
     }
 
     async fn serve_packet(&self, bytes: &[u8], origin: Origin) -> Response {

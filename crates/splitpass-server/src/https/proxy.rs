@@ -39,7 +39,7 @@ pub(crate) async fn read_proxy_header(
 ///
 /// A client can write anything at the start of `X-Forwarded-For`, so the source is the last entry
 /// that is not itself a trusted proxy.
-pub(crate) fn identify_source(
+pub fn identify_source(
     trusted_proxies: &[IpNet],
     mut address: IpAddr,
     headers: &HeaderMap,

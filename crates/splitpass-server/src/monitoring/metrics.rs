@@ -22,6 +22,8 @@ pub(crate) struct Metrics {
     packets: Family<RequestLabels, Counter>,
     /// The series of `packets` by class and result, so that a refusal takes no lock.
     packet_counters: [Vec<Counter>; 3],
+    link_messages: Family<Label<&'static str>, Counter>,
+    pub(crate) capped_relay_packets: Counter,
     pub(crate) peer_handshake_failures: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -88,6 +90,8 @@ impl Default for Metrics {
             requests: Family::default(),
             request_durations: Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_S)),
             connections: Family::default(),
+            link_messages: Family::default(),
+            capped_relay_packets: Counter::default(),
             peer_handshake_failures: Counter::default(),
             has_reload_failed: Gauge::default(),
         }
@@ -109,7 +113,14 @@ impl Metrics {
         self.connections.get_or_create(&[("result", result.into())]).inc();
     }
 
+    pub(crate) fn count_link_message(&self, result: &'static str) {
+        self.link_messages.get_or_create(&[("result", result)]).inc();
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register("link_messages", "Messages from relays", self.link_messages.clone());
+        let help = "Packets over a listed relay's operations_per_second";
+        registry.register("capped_relay_packets", help, self.capped_relay_packets.clone());
         registry.register("requests", "Client requests", self.requests.clone());
         registry.register(
             "request_duration_seconds",

@@ -5,6 +5,7 @@ mod snapshot;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, header};
@@ -13,6 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
@@ -24,8 +26,21 @@ use crate::sockets::accept_connection;
 const MAX_CONNECTIONS: usize = 32;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener) {
-    let timeout = server.config.limits.get_request_timeout();
+/// A process that has a monitoring port.
+pub trait Monitored: Send + Sync + 'static {
+    /// Returns whether it should receive requests.
+    fn is_ready(&self) -> bool;
+
+    /// Adds its current metrics to `registry`.
+    fn register_metrics(&self, registry: &mut Registry);
+}
+
+/// Serves the three paths. A connection has `timeout` for its one request.
+pub async fn serve_monitoring(
+    server: Arc<impl Monitored>,
+    listener: TcpListener,
+    timeout: Duration,
+) {
     let connections = AnonymousConnections::new(MAX_CONNECTIONS, timeout);
     loop {
         let (stream, address) = accept_connection(|| listener.accept()).await;
@@ -34,7 +49,7 @@ pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener)
         tokio::spawn(async move {
             let service = service_fn(|request| {
                 std::future::ready(Ok::<_, Infallible>(build_response(
-                    &server,
+                    &*server,
                     request.uri().path(),
                 )))
             });
@@ -46,7 +61,7 @@ pub(crate) async fn serve_monitoring(server: Arc<Server>, listener: TcpListener)
     }
 }
 
-fn build_response(server: &Server, path: &str) -> Response<Full<Bytes>> {
+fn build_response(server: &impl Monitored, path: &str) -> Response<Full<Bytes>> {
     let (status, body) = match path {
         "/metrics" => (StatusCode::OK, render_metrics(server)),
         "/livez" => (StatusCode::OK, "live\n".to_owned()),
@@ -61,13 +76,25 @@ fn build_response(server: &Server, path: &str) -> Response<Full<Bytes>> {
     response
 }
 
-fn render_metrics(server: &Server) -> String {
+fn render_metrics(server: &impl Monitored) -> String {
     let mut registry = Registry::with_prefix("splitpass");
-    server.metrics.register(&mut registry);
-    snapshot::register_snapshot(server, &mut registry);
+    let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("build", "The program's version", version);
+    server.register_metrics(&mut registry);
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
     text
+}
+
+impl Monitored for Server {
+    fn is_ready(&self) -> bool {
+        Server::is_ready(self)
+    }
+
+    fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+        snapshot::register_snapshot(self, registry);
+    }
 }
 
 impl Server {

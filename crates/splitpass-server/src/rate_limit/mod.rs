@@ -26,7 +26,7 @@ use splitpass_protocol::message::{Refusal, Request};
 
 use self::credits::{Credits, FollowUp};
 use self::table::SLOT_COUNT;
-pub(crate) use self::table::{RateTable, Source};
+pub use self::table::{RateTable, Source};
 use crate::RateLimitConfig;
 use crate::config::require_nonzero;
 use crate::ingress::{Origin, SourceClass};
@@ -41,7 +41,7 @@ const PACKETS_PER_CHANNEL: NonZeroU32 = require_nonzero::<4>();
 const SHORT_BURST_SECONDS: NonZeroU32 = NonZeroU32::MIN;
 
 /// The limits of [`RateLimitConfig`].
-pub(crate) struct RateLimiter {
+pub struct RateLimiter {
     start_time: Instant,
     back_ends: Vec<IpNet>,
     /// By [`SourceClass`].
@@ -62,7 +62,7 @@ pub(crate) enum Excess {
 }
 
 /// One open connection of a [`Source`].
-pub(crate) struct SourcePermit {
+pub struct SourcePermit {
     limiter: Arc<RateLimiter>,
     source: Source,
 }
@@ -136,7 +136,7 @@ impl Budgets {
 
 impl RateLimiter {
     /// Returns `None` if the limits are disabled.
-    pub(crate) fn new(config: &RateLimitConfig) -> Option<Arc<Self>> {
+    pub fn new(config: &RateLimitConfig) -> Option<Arc<Self>> {
         config.enabled.then(|| {
             Arc::new(Self {
                 start_time: Instant::now(),
@@ -151,7 +151,7 @@ impl RateLimiter {
     }
 
     /// Returns `None` if `address` opens connections too fast or has too many open.
-    pub(crate) fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<SourcePermit> {
+    pub fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<SourcePermit> {
         let source = Source::new(address);
         let mut is_admitted = self.connections.admit(source, self.start_time.elapsed());
         for (slots, multiplier) in source.list_prefixes() {
@@ -255,7 +255,8 @@ impl Drop for SourcePermit {
     }
 }
 
-pub(crate) fn contains_address(networks: &[IpNet], address: IpAddr) -> bool {
+/// Returns whether any of `networks` contains `address`.
+pub fn contains_address(networks: &[IpNet], address: IpAddr) -> bool {
     networks.iter().any(|network| network.contains(&address.to_canonical()))
 }
 

@@ -19,7 +19,7 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 /// The slots of one address: for IPv6, those of its /64 and of its /48.
 #[derive(Clone, Copy, Hash)]
-pub(crate) struct Source {
+pub struct Source {
     host: Slots,
     site: Option<Slots>,
 }
@@ -27,14 +27,15 @@ pub(crate) struct Source {
 type Slots = [usize; 2];
 
 /// The generic cell rate algorithm: a slot holds the time at which its bucket is full again.
-pub(crate) struct RateTable {
+pub struct RateTable {
     full_times_ns: Box<[AtomicU64]>,
     interval_ns: u64,
     burst_ns: u64,
 }
 
 impl Source {
-    pub(crate) fn new(address: IpAddr) -> Self {
+    /// Hashes `address`.
+    pub fn new(address: IpAddr) -> Self {
         let hash_prefix = |prefix: &[u8]| {
             let hash = HASHER.hash_one(prefix);
             let row_length = SLOT_COUNT / 2;
@@ -56,7 +57,8 @@ impl Source {
 }
 
 impl RateTable {
-    pub(crate) fn new(rate_per_second: NonZeroU32, burst_seconds: NonZeroU32) -> Self {
+    /// Creates a table of 2 MiB in which every bucket is full.
+    pub fn new(rate_per_second: NonZeroU32, burst_seconds: NonZeroU32) -> Self {
         Self {
             full_times_ns: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             interval_ns: 1_000_000_000 / u64::from(rate_per_second.get()),
@@ -64,7 +66,8 @@ impl RateTable {
         }
     }
 
-    pub(crate) fn admit(&self, source: Source, now: Duration) -> bool {
+    /// Counts one event of `source` unless it is over the rate. `now` is monotonic.
+    pub fn admit(&self, source: Source, now: Duration) -> bool {
         let now_ns = now.as_nanos() as u64;
         source.list_prefixes().all(|(slots, multiplier)| {
             let cost_ns = self.interval_ns / u64::from(multiplier);

@@ -189,7 +189,8 @@ fn strip_byte_order_mark(text: &str) -> &[u8] {
     text.trim_start_matches('\u{feff}').as_bytes()
 }
 
-fn load_certified_key(
+/// Reads a certificate chain and its private key, both in PEM.
+pub fn load_certified_key(
     certificate_path: &Path,
     key_path: &Path,
 ) -> Result<Arc<CertifiedKey>, ServerError> {

@@ -13,7 +13,7 @@ use splitpass_protocol::cluster::{Cluster, Settings, SignUp, parse_application_k
 use splitpass_protocol::{OPERATOR_COUNT, Timestamp};
 use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Placement};
 use splitpass_setup::files::{Access, parse_file};
-use splitpass_setup::{NodeProcess, PortRange, Signal};
+use splitpass_setup::{NodeProcess, PortRange, RelayProcess, Signal};
 use splitpass_verifier::OfflineVerifier;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -32,10 +32,11 @@ pub struct DemoArguments {
     web_arguments: web::WebArguments,
 }
 
-/// Five running nodes, ordered by operator.
+/// Five running nodes, ordered by operator, and a relay.
 struct DemoCluster {
     cluster: Arc<Cluster>,
     nodes: Vec<NodeProcess>,
+    relay: RelayProcess,
     ports: PortRange,
 }
 
@@ -63,22 +64,21 @@ fn start_cluster(directory: &DevelopmentDirectory) -> Result<DemoCluster> {
         settings: Settings { sign_up: SignUp::Open, ..Settings::default() },
         node_template: toml::Table::new(),
     })?);
-    Ok(DemoCluster { cluster, nodes: crate::dev::start_nodes(directory)?, ports })
+    let nodes = crate::dev::start_nodes(directory)?;
+    Ok(DemoCluster { cluster, nodes, relay: crate::dev::start_relay(directory, None)?, ports })
 }
 
 async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {
     println!("1. Five operators each generate their own keys and start a node.");
-    let DemoCluster { cluster, mut nodes, ports: _ports } = start_cluster(directory)?;
+    let DemoCluster { cluster, mut nodes, relay, ports: _ports } = start_cluster(directory)?;
     for ((operator, address), node) in
         crate::probe::list_targets(&cluster, 1).into_iter().zip(&nodes)
     {
-        println!(
-            "   operator {operator}: https://{}, process {}",
-            address.client_address,
-            node.get_id()
-        );
+        println!("   operator {operator}: {}, process {}", address.client_address, node.get_id());
     }
-    let config = ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::default() };
+    println!("   a relay, which is trusted for nothing: {}", relay.url);
+    let (timeout, relay_url) = (Duration::from_secs(60), Some(relay.url.clone()));
+    let config = ClientConfig { timeout, relay: relay_url, ..ClientConfig::default() };
     // The cluster is temporary, so its recovery code needs no backup.
     let client = create_client(Arc::clone(&cluster), config).with_storage(None);
 

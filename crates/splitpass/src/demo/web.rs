@@ -6,8 +6,10 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use axum::extract::{self, State};
-use axum::http::{StatusCode, header};
+use axum::extract::{self, Request, State};
+use axum::http::{HeaderValue, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router, middleware};
 use parking_lot::Mutex;
@@ -18,7 +20,6 @@ use splitpass_setup::{NodeProcess, Signal};
 use tokio::net::TcpListener;
 
 use super::{DemoCluster, start_cluster};
-use crate::relay::{require_loopback, start_relay};
 
 /// The options of `splitpass demo --web`.
 #[derive(clap::Args)]
@@ -54,7 +55,7 @@ pub async fn serve(arguments: &WebArguments, directory: &DevelopmentDirectory) -
     let sdk_directory = locate_sdk(arguments.sdk.as_deref())?;
     let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, arguments.port)).await)
         .with_context(|| format!("cannot listen on port {}; use --port", arguments.port))?;
-    let DemoCluster { cluster, nodes, ports: _ports } = start_cluster(directory)?;
+    let DemoCluster { cluster, nodes, relay, ports: _ports } = start_cluster(directory)?;
     let operators = OperatorIndex::ALL.into_iter().zip(nodes).map(|(operator, node)| Operator {
         config_path: directory.get_config_path(operator, NodeId(1)),
         process: Some(node),
@@ -63,7 +64,7 @@ pub async fn serve(arguments: &WebArguments, directory: &DevelopmentDirectory) -
     let operators: Operators = Arc::new(Mutex::new(operators.collect()));
 
     let application = splitpass_example::build_router(splitpass_example::Config {
-        development_relay: Some(start_relay(Arc::clone(&cluster), 0).await?),
+        development_relay: Some(relay.url.clone()),
         cluster,
         sdk_directory,
         side_panel: include_str!("panel.html"),
@@ -101,6 +102,22 @@ fn locate_sdk(package: Option<&Path>) -> Result<PathBuf> {
              `sdk` directory as --sdk",
             directory.display()
         )
+    }
+}
+
+/// Refuses the requests that another site's page can make, also through DNS rebinding.
+async fn require_loopback(request: Request, next: Next) -> Response {
+    let is_loopback = |value: &HeaderValue| {
+        Uri::try_from(value.as_bytes())
+            .is_ok_and(|uri| matches!(uri.host(), Some("localhost" | "127.0.0.1" | "[::1]")))
+    };
+    let headers = request.headers();
+    if headers.get(header::HOST).is_some_and(is_loopback)
+        && headers.get(header::ORIGIN).is_none_or(is_loopback)
+    {
+        next.run(request).await
+    } else {
+        (StatusCode::FORBIDDEN, "Host and Origin must name localhost").into_response()
     }
 }
 

@@ -22,6 +22,7 @@ mod raw_http;
 mod raw_packets;
 mod recovery;
 mod recovery_codes;
+mod relay;
 mod resharding;
 mod rotation;
 mod runbook;

@@ -1,0 +1,119 @@
+//! Client connections: admission, TLS, and HTTP/1.1 or HTTP/2.
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::SingleCertAndKey;
+use splitpass_server::service::{accept_connection, contains_address, load_certified_key};
+use splitpass_server::{PublicCertificateConfig, ServerError};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::relay::Relay;
+use crate::request::serve_request;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection closes this long after its last request began. It exceeds the 60 s for which common
+/// proxies keep an idle connection, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+const MAX_HEADER_BYTES: u32 = 32 << 10;
+const MAX_STREAM_COUNT: u32 = 32;
+/// What an HTTP/2 client can send before the relay reads it.
+const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
+
+pub(crate) fn load_tls_acceptor(
+    files: &PublicCertificateConfig,
+) -> Result<TlsAcceptor, ServerError> {
+    let key = load_certified_key(&files.certificate, &files.certificate_key)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(SingleCertAndKey::from(key)));
+    // A client rarely returns to the same relay while a ticket is valid, and each costs a packet.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}
+
+pub(crate) fn configure_http() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEADER_BYTES as usize).header_read_timeout(None);
+    (builder.http2())
+        .max_concurrent_streams(MAX_STREAM_COUNT)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+        .initial_stream_window_size(RECEIVE_WINDOW_BYTES);
+    builder
+}
+
+/// Serves the connections of `listener` on the calling worker.
+pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
+    loop {
+        let (stream, address) = accept_connection(|| listener.accept()).await;
+        let address = address.ip().to_canonical();
+        let limits = relay.source_limits.as_ref();
+        let limits = limits.filter(|_| !contains_address(&relay.trusted_proxies, address));
+        let source_permit = limits.map(|limits| limits.admit_connection(address));
+        if matches!(source_permit, Some(None)) {
+            relay.metrics.count_connection("rate_limited");
+        } else if let Some(permit) = relay.connections.try_acquire() {
+            let relay = Arc::clone(&relay);
+            tokio::spawn(async move {
+                serve_connection(&relay, stream, address).await;
+                drop((permit, source_permit));
+            });
+        } else {
+            relay.metrics.count_connection("too_many");
+        }
+    }
+}
+
+async fn serve_connection(relay: &Arc<Relay>, stream: TcpStream, address: IpAddr) {
+    let acceptor = relay.tls.read().clone();
+    let Some(acceptor) = acceptor else { return serve_http(relay, stream, address).await };
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+        Ok(Ok(stream)) => serve_http(relay, stream, address).await,
+        Ok(Err(error)) => {
+            tracing::debug!(%address, %error, "TLS handshake failed");
+            relay.metrics.count_connection("handshake_failed");
+        }
+        Err(_) => relay.metrics.count_connection("handshake_timeout"),
+    }
+}
+
+async fn serve_http(
+    relay: &Arc<Relay>,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    address: IpAddr,
+) {
+    relay.metrics.count_connection("established");
+    let deadline = Mutex::new(Instant::now() + IDLE_TIMEOUT);
+    let service = service_fn(|request| {
+        *deadline.lock() = Instant::now() + IDLE_TIMEOUT;
+        let relay = Arc::clone(relay);
+        async move { Ok::<_, Infallible>(serve_request(&relay, address, request).await) }
+    });
+    let mut connection = pin!(relay.http.serve_connection(TokioIo::new(stream), service));
+    let get_deadline = || *deadline.lock();
+    while get_deadline() > Instant::now() {
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            () = sleep_until(get_deadline()) => {}
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The sockets and HTTPS connections that all links share.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+
+use splitpass_client::{NativeOptions, NativePlatform, Platform};
+use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// Sockets per address family. A node's kernel assigns each source port to one worker, so many
+/// ports spread a link over all workers, and over equal-cost paths.
+const SOCKET_COUNT: usize = 64;
+/// HTTPS requests in progress to one node. It is half of a node's default limit on one source.
+const MAX_POST_COUNT: usize = 256;
+/// Replies of up to 7 MiB that one operator can have in the relay's memory.
+const MAX_LARGE_REPLY_COUNT: usize = 16;
+
+pub(crate) struct Network {
+    /// The origin of the links' times.
+    pub(super) start_time: Instant,
+    ipv4_sockets: Vec<UdpSocket>,
+    ipv6_sockets: Vec<UdpSocket>,
+    small_reply_carriers: Box<dyn Carriers>,
+    large_reply_carriers: Box<dyn Carriers>,
+    large_reply_permits: [Arc<Semaphore>; OPERATOR_COUNT],
+}
+
+impl Network {
+    /// Fails unless the host has sockets of at least one address family.
+    pub(crate) fn bind() -> io::Result<Self> {
+        let bind_sockets = |address: SocketAddr| -> io::Result<Vec<_>> {
+            let bind_socket = |_| {
+                let socket = UdpSocket::bind(address)?;
+                socket.set_nonblocking(true).map(|()| socket)
+            };
+            (0..SOCKET_COUNT).map(bind_socket).collect()
+        };
+        let ipv6_sockets = bind_sockets((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap_or_default();
+        let ipv4_sockets = match bind_sockets((Ipv4Addr::UNSPECIFIED, 0).into()) {
+            Err(error) if ipv6_sockets.is_empty() => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        let options =
+            NativeOptions { max_connections_per_operator: MAX_POST_COUNT, ..Default::default() };
+        Ok(Self {
+            start_time: Instant::now(),
+            ipv4_sockets,
+            ipv6_sockets,
+            small_reply_carriers: NativePlatform::new(options).open_carriers(),
+            large_reply_carriers: NativePlatform::new(options).open_carriers(),
+            large_reply_permits: std::array::from_fn(|_| {
+                Arc::new(Semaphore::new(MAX_LARGE_REPLY_COUNT))
+            }),
+        })
+    }
+
+    pub(super) fn iter_sockets(&self) -> impl Iterator<Item = &UdpSocket> {
+        self.ipv4_sockets.iter().chain(&self.ipv6_sockets)
+    }
+
+    /// An error is a loss, which the link's probes and retransmissions handle.
+    pub(super) fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
+        let sockets = if address.is_ipv4() { &self.ipv4_sockets } else { &self.ipv6_sockets };
+        if let Some(socket) = sockets.get(rand::random_range(0..SOCKET_COUNT)) {
+            let _ = socket.send_to(datagram, address);
+        }
+    }
+
+    pub(super) async fn reserve_large_reply(
+        &self,
+        operator: OperatorIndex,
+    ) -> Option<OwnedSemaphorePermit> {
+        Arc::clone(&self.large_reply_permits[operator.to_offset()]).acquire_owned().await.ok()
+    }
+
+    pub(super) fn post_body(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        is_large: bool,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        match is_large {
+            true => self.large_reply_carriers.post(url, body),
+            false => self.small_reply_carriers.post(url, body),
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The node's end of the relays' links. It keeps no state per link.
+//!
+//! A cookie proves a relay's address. A relay that `node.toml` lists also gets a MAC key, sealed to
+//! its public key, and may then name its clients' addresses. Any other relay is one source.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use splitpass_crypto::{PublicSealingKey, SymmetricKey, seal};
+use splitpass_protocol::ClusterId;
+use splitpass_protocol::transport::link::{
+    ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest, LinkRequestBody,
+    PROBE_BYTES, REPLY_CAPACITY_BYTES, Welcome, build_link_key_context, group_packets,
+    measure_packet,
+};
+use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody};
+use subtle::ConstantTimeEq;
+use tokio::sync::mpsc;
+
+use crate::config::require_nonzero;
+use crate::ingress::{Origin, SourceClass};
+use crate::monitoring::PacketResult;
+use crate::rate_limit::{RateTable, Source};
+use crate::server::Server;
+use crate::{NodeConfig, ServerError};
+
+/// Also bounds how long a host on the path can replay a batch.
+const COOKIE_LIFETIME_S: u32 = 10;
+/// The first reply of a batch waits this long for the others, so that they share datagrams.
+const REPLY_DELAY: Duration = Duration::from_millis(1);
+/// The packets that a listed relay may send for each operation that it may begin.
+const PACKETS_PER_OPERATION: NonZeroU32 = require_nonzero::<8>();
+
+pub(crate) struct RelayLinks {
+    start_time: Instant,
+    cookie_key: SymmetricKey,
+    listed_relays: HashMap<PublicSealingKey, ListedRelay>,
+}
+
+/// How a link's message arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LinkCarrier {
+    /// From an address that may be forged. A stale one has waited too long in the socket.
+    Datagram { is_stale: bool },
+    /// One request has one reply.
+    Https,
+}
+
+struct ListedRelay {
+    link_key: SymmetricKey,
+    sealed_key: [u8; 80],
+    /// Packets that need a key exchange. Their limit is reached first, so that logins can finish.
+    first_packets: RateTable,
+    all_packets: RateTable,
+}
+
+/// What a valid message asks for.
+enum Accepted<'a> {
+    Probe(Welcome),
+    Batch { relay: Option<&'a ListedRelay>, packets: Vec<ForwardedPacket>, max_reply_bytes: usize },
+}
+
+impl Server {
+    /// Passes each reply to `message` to `send`, or drops `send` for silence. Needs a worker runtime.
+    pub(crate) fn serve_link_message(
+        self: &Arc<Self>,
+        message: &[u8],
+        address: IpAddr,
+        carrier: LinkCarrier,
+        mut send: impl FnMut(Vec<u8>) + Send + 'static,
+    ) {
+        let now = self.relay_links.start_time.elapsed();
+        let Some((link_id, accepted)) =
+            self.relay_links.accept_message(message, address, carrier, now)
+        else {
+            return self.metrics.count_link_message("refused");
+        };
+        let mut send = move |body| send(LinkReply { link_id, body }.encode());
+        let (relay, packets, max_reply_bytes) = match accepted {
+            Accepted::Probe(welcome) => {
+                self.metrics.count_link_message("probe");
+                return send(LinkReplyBody::Welcome(welcome));
+            }
+            Accepted::Batch { relay, packets, max_reply_bytes } => {
+                (relay, packets, max_reply_bytes)
+            }
+        };
+        self.metrics.count_link_message(if relay.is_some() { "listed" } else { "unlisted" });
+        let (sender, receiver) = mpsc::channel(packets.len().max(1));
+        for ForwardedPacket { source, packet } in packets {
+            let sender = sender.clone();
+            let respond = move |reply: Option<ReplyPacket>| {
+                if let Some(mut reply) = reply {
+                    if measure_packet(&reply) > max_reply_bytes {
+                        reply.body = ReplyBody::Hint(Hint::TooLarge);
+                    }
+                    let _ = sender.try_send(reply);
+                }
+            };
+            let origin = match relay.and(source) {
+                Some(source) => {
+                    Origin { address: source.to_canonical(), class: SourceClass::Relayed }
+                }
+                None => Origin { address: address.to_canonical(), class: SourceClass::Validated },
+            };
+            let has_channel =
+                matches!(&packet.body, RequestBody::Sealed(it) if self.node.has_channel(it));
+            if carrier == (LinkCarrier::Datagram { is_stale: true }) && !has_channel {
+                self.metrics.record_packet(origin.class, PacketResult::Stale);
+            } else if relay.is_none_or(|relay| relay.admit_packet(has_channel, now)) {
+                self.submit_packet(packet, origin, respond);
+            } else {
+                self.metrics.capped_relay_packets.inc();
+                let body = ReplyBody::Hint(Hint::RateLimited);
+                respond(Some(ReplyPacket { id: packet.get_id(), body }));
+            }
+        }
+        tokio::spawn(send_replies(receiver, send));
+    }
+}
+
+impl RelayLinks {
+    pub(crate) fn new(config: &NodeConfig, cluster: &ClusterId) -> Result<Self, ServerError> {
+        let (rng, context) =
+            (&mut rand::rng(), build_link_key_context(cluster, config.operator, config.node));
+        let mut listed_relays = HashMap::new();
+        for relay in &config.relays {
+            let link_key = SymmetricKey::generate(rng);
+            let sealed_key = seal(&relay.public_key, &context, link_key.expose_secret(), rng)
+                .map_err(|error| ServerError::Config(format!("relays.public_key: {error}")))?;
+            let build_table = |rate| RateTable::new(rate, NonZeroU32::MIN);
+            let rate = relay.operations_per_second;
+            listed_relays.insert(
+                relay.public_key,
+                ListedRelay {
+                    link_key,
+                    sealed_key: sealed_key.try_into().expect("HPKE adds 48 bytes"),
+                    first_packets: build_table(rate),
+                    all_packets: build_table(rate.saturating_mul(PACKETS_PER_OPERATION)),
+                },
+            );
+        }
+        Ok(Self {
+            start_time: Instant::now(),
+            cookie_key: SymmetricKey::generate(rng),
+            listed_relays,
+        })
+    }
+
+    fn accept_message(
+        &self,
+        message: &[u8],
+        address: IpAddr,
+        carrier: LinkCarrier,
+        now: Duration,
+    ) -> Option<(u64, Accepted<'_>)> {
+        let LinkRequest { link_id, relay_key, body } = LinkRequest::decode(message).ok()?;
+        let (relay, now_s) =
+            (relay_key.and_then(|key| self.listed_relays.get(&key)), now.as_secs() as u32);
+        let accepted = match body {
+            LinkRequestBody::Probe(_) if message.len() < PROBE_BYTES => return None,
+            LinkRequestBody::Probe(probe) => Accepted::Probe(Welcome {
+                probe,
+                cookie: self.compute_cookie(address, now_s),
+                sealed_key: relay.map(|relay| relay.sealed_key),
+            }),
+            LinkRequestBody::Batch { cookie, accepts_large_replies, packets } => {
+                let is_valid = match carrier {
+                    LinkCarrier::Datagram { .. } => self
+                        .compute_cookie(address, cookie.issue_time_s)
+                        .mac
+                        .ct_eq(&cookie.mac)
+                        .into(),
+                    // TCP has proved the address, which behind a proxy is not that of the datagrams.
+                    LinkCarrier::Https => packets.len() == 1,
+                };
+                let is_fresh = now_s.checked_sub(cookie.issue_time_s)? <= COOKIE_LIFETIME_S;
+                if !is_valid
+                    || !is_fresh
+                    || relay_key.is_some() && !LinkRequest::verify_mac(message, &relay?.link_key)
+                {
+                    return None;
+                }
+                let is_unbounded = accepts_large_replies && carrier == LinkCarrier::Https;
+                let max_reply_bytes = if is_unbounded { usize::MAX } else { REPLY_CAPACITY_BYTES };
+                Accepted::Batch { relay, packets, max_reply_bytes }
+            }
+        };
+        Some((link_id, accepted))
+    }
+
+    fn compute_cookie(&self, address: IpAddr, issue_time_s: u32) -> LinkCookie {
+        let input = borsh::to_vec(&(issue_time_s, address.to_canonical()));
+        let input = input.expect("writing to a Vec cannot fail");
+        let mac = self.cookie_key.compute_mac("splitpass/2/link-cookie", &[&input]);
+        LinkCookie { issue_time_s, mac: std::array::from_fn(|index| mac.0[index]) }
+    }
+}
+
+impl ListedRelay {
+    fn admit_packet(&self, has_channel: bool, now: Duration) -> bool {
+        // The cap is on the key, from whichever addresses it is used.
+        let source = Source::new(Ipv4Addr::UNSPECIFIED.into());
+        (has_channel || self.first_packets.admit(source, now))
+            && self.all_packets.admit(source, now)
+    }
+}
+
+/// A slow reply, such as that to a write, delays the others of its batch by [`REPLY_DELAY`] only.
+async fn send_replies(
+    mut receiver: mpsc::Receiver<ReplyPacket>,
+    mut send: impl FnMut(LinkReplyBody),
+) {
+    while let Some(reply) = receiver.recv().await {
+        let mut replies = vec![reply];
+        let collect_replies = async { while receiver.recv_many(&mut replies, 64).await > 0 {} };
+        let _ = tokio::time::timeout(REPLY_DELAY, collect_replies).await;
+        for group in group_packets(replies, REPLY_CAPACITY_BYTES) {
+            send(LinkReplyBody::Packets(group));
+        }
+    }
+}

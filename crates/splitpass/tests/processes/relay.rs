@@ -1,0 +1,245 @@
+//! `splitpass relay` in front of real nodes. `relay_link` tests the nodes' end of its links.
+
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, UdpSocket};
+use std::time::Duration;
+
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::Request;
+use splitpass_protocol::transport::{
+    ClientChannel, Hint, MAX_RELAY_REQUEST_BYTES, RelayRequest, RelayResponse, ReplyBody,
+    RequestBody, RequestId, RequestPacket,
+};
+use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_testkit::{
+    ClusterOptions, CommandOutput, RelayProcess, Signal, TestCluster, run_command, wait_until,
+};
+
+use crate::operations::{NEW_PASSWORD, PASSWORD, administer};
+use crate::raw_http::connect_from;
+
+/// Seals `request` on a new channel to node 1 of `operator`.
+pub fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> RequestPacket {
+    let (cluster, operator) = (cluster.read_cluster(), OperatorIndex::try_from(operator).unwrap());
+    let recipient = (operator, 0, *cluster.get_operator(operator).get_transport_key(0).unwrap());
+    let channels = ClientChannel::open_all(cluster.get_id(), &[recipient], &mut rand::rng());
+    let sealed = channels.into_iter().flatten().next().unwrap().seal_request(0, &encode(request));
+    RequestPacket { operator, node: NodeId(1), cookie: None, body: RequestBody::Sealed(sealed) }
+}
+
+/// Returns the value of the sample that starts with `name`, or 0.
+pub fn read_sample(page: &str, name: &str) -> u64 {
+    let line = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    line.map_or(0, |value| value.parse().unwrap())
+}
+
+fn read_metric(relay: &RelayProcess, name: &str) -> u64 {
+    read_sample(&relay.process.fetch_page("/metrics").unwrap(), &format!("splitpass_relay_{name}"))
+}
+
+/// Returns the head and the body of the response to `request_line` from `source`.
+pub fn send_request(
+    url: &str,
+    source: Ipv4Addr,
+    request_line: &str,
+    header_lines: &str,
+    body: &[u8],
+) -> (String, Vec<u8>) {
+    let address = url.trim_start_matches("http://").parse().unwrap();
+    let (mut stream, length) = (connect_from(source, address).unwrap(), body.len());
+    let head = format!(
+        "{request_line} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Content-Length: {length}\r\n{header_lines}\r\n"
+    );
+    stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response).unwrap();
+    let _ = stream.shutdown(Shutdown::Both);
+    let head_length = response.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
+    let body = response.split_off(head_length);
+    (String::from_utf8(response).unwrap().to_lowercase(), body)
+}
+
+fn post_packets(
+    relay: &RelayProcess,
+    (source, header_lines): (Ipv4Addr, &str),
+    reply_count: u8,
+    packets: &[RequestPacket],
+) -> Vec<ReplyBody> {
+    let request = RelayRequest { reply_count, awaited_count: 5, packets: packets.to_vec() };
+    let (_, body) =
+        send_request(&relay.url, source, "POST /v2/relay", header_lines, &request.encode());
+    RelayResponse::decode(&body).unwrap().0.into_iter().map(|reply| reply.body).collect()
+}
+
+const DIRECT: (Ipv4Addr, &str) = (Ipv4Addr::LOCALHOST, "");
+
+fn run_relayed(cluster: &TestCluster, url: &str, command: &str, secrets: &[&str]) -> CommandOutput {
+    cluster.run_client(&[command, "alice", "--relay", url, "--transport", "relay"], secrets)
+}
+
+#[test]
+fn every_operation_works_through_a_relay_with_two_operators_paused() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    run_relayed(&cluster, &relay.url, "register", &[PASSWORD]).assert_result("ok");
+    assert!(read_metric(&relay, r#"requests_total{result="ok"}"#) > 0);
+    cluster.pause_operator(1);
+    cluster.pause_operator(4);
+    run_relayed(&cluster, &relay.url, "login", &[PASSWORD]).assert_result("ok");
+    run_relayed(&cluster, &relay.url, "passwd", &[PASSWORD, NEW_PASSWORD]).assert_result("ok");
+    run_relayed(&cluster, &relay.url, "login", &[PASSWORD]).assert_result("invalid_credentials");
+
+    // A restarted node has new cookie and link keys.
+    cluster.resume_operator(1);
+    cluster.kill_node(2, 1);
+    cluster.start_node(2, 1);
+    cluster.pause_operator(3);
+    run_relayed(&cluster, &relay.url, "login", &[NEW_PASSWORD]).assert_result("ok");
+    assert_eq!(read_metric(&relay, r#"listed_links{operator="2"}"#), 1);
+}
+
+#[test]
+fn a_client_passes_a_paused_or_dead_relay() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let RelayProcess { url, mut process } = cluster.start_relay(&[]);
+    process.send_signal(Signal::STOP).unwrap();
+    cluster.run_client(&["login", "alice", "--relay", &url], &[PASSWORD]).assert_result("ok");
+    assert!(process.stop().unwrap().success());
+    cluster.run_client(&["login", "alice", "--relay", &url], &[PASSWORD]).assert_result("ok");
+}
+
+#[test]
+fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    let packets = [1, 2, 3, 4, 5].map(|it| seal_packet(&cluster, it, &Request::GetStatus));
+    cluster.pause_operator(4);
+    cluster.pause_operator(5);
+    let replies = post_packets(&relay, DIRECT, 3, &packets);
+    assert!(matches!(
+        replies[..],
+        [ReplyBody::Sealed(_), ReplyBody::Sealed(_), ReplyBody::Sealed(_)]
+    ));
+    assert_eq!(
+        post_packets(&relay, DIRECT, 1, &packets[4..]),
+        [ReplyBody::Hint(Hint::Unreachable)]
+    );
+    assert_eq!(read_metric(&relay, r#"pending_packets{operator="5"}"#), 0);
+    cluster.resume_operator(4);
+    wait_until("the late reply arrives", || {
+        matches!(post_packets(&relay, DIRECT, 1, &packets[3..4])[..], [ReplyBody::Sealed(_)])
+    });
+
+    // The document does not fit a datagram.
+    let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
+    let replies = post_packets(&relay, DIRECT, 1, &[RequestPacket { body, ..packets[0].clone() }]);
+    assert_eq!(replies, [ReplyBody::Cluster(encode(cluster.read_cluster().get_document()))]);
+}
+
+#[test]
+fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    let packets =
+        [RequestPacket { node: NodeId(2), ..seal_packet(&cluster, 1, &Request::GetStatus) }];
+    let address = cluster.reserve_address();
+    let sockets = (UdpSocket::bind(&address).unwrap(), TcpListener::bind(&address).unwrap());
+    sockets.1.set_nonblocking(true).unwrap();
+
+    // Only operators 1 and 2 learn of the new node.
+    (3..=5).for_each(|operator| cluster.kill_operator(operator));
+    let mut command = cluster.build_operator_command(1, &["add-node", &address]).spawn().unwrap();
+    wait_until("the node has the update", || {
+        let page = cluster.with_node(1, 1, |node| node.fetch_page("/metrics"));
+        read_sample(&page, "splitpass_cluster_revision") > 0
+    });
+    sockets.0.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    for _ in 0..6 {
+        assert_eq!(post_packets(&relay, DIRECT, 1, &packets), [ReplyBody::Hint(Hint::Unreachable)]);
+        let mut first_byte = [0];
+        let _ = sockets.0.recv(&mut first_byte);
+        assert_ne!(first_byte, [splitpass_protocol::transport::link::LINK_VERSION]);
+    }
+    let _ = command.kill();
+    command.wait().unwrap();
+    assert_eq!(read_metric(&relay, "cluster_revision"), 0);
+
+    drop(sockets);
+    cluster.start_operators(&[3, 4, 5]);
+    administer(&cluster, 1, &["status"]);
+    cluster.start_node(1, 2);
+    wait_until("the relay reaches the new node", || {
+        matches!(post_packets(&relay, DIRECT, 1, &packets)[..], [ReplyBody::Sealed(_)])
+    });
+}
+
+#[test]
+fn a_relay_believes_forwarded_addresses_only_from_listed_proxies() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&["--operations-per-second=1", "--trusted-proxy=127.0.0.2"]);
+    let packets = [1, 2, 3, 4, 5].map(|it| seal_packet(&cluster, it, &Request::GetStatus));
+    let is_limited = |host: u8, client: u8| {
+        let header_lines = format!("X-Forwarded-For: 192.0.2.1, 198.51.100.{client}\r\n");
+        let replies = post_packets(&relay, ([127, 0, 0, host].into(), &header_lines), 1, &packets);
+        replies.contains(&ReplyBody::Hint(Hint::RateLimited))
+    };
+    assert!((0..100).any(|client| is_limited(3, client)));
+    assert!((0..100).any(|_| is_limited(2, 200)));
+    assert!(!(0..100).any(|client| is_limited(2, client)));
+}
+
+#[test]
+fn bad_requests_are_refused_with_the_reason() {
+    let cluster = TestCluster::start_with(ClusterOptions::default());
+    let relay = cluster.start_relay(&[]);
+    let packets = vec![seal_packet(&cluster, 1, &Request::GetStatus); 11];
+    let too_many = RelayRequest { reply_count: 1, awaited_count: 1, packets }.encode();
+    for (request_line, body, expected_status, expected_text) in [
+        ("POST /v2/relay", &b"\x01old"[..], 400, "version"),
+        ("POST /v2/relay", &too_many, 400, "the maximum is 10"),
+        ("POST /v2/relay", &vec![2; MAX_RELAY_REQUEST_BYTES + 1], 413, "exceeds"),
+        ("POST /1/v1/request", b"", 404, "/v2/relay"),
+        ("GET /v2/relay", b"", 405, "POST"),
+        ("GET /metrics", b"", 404, "/v2/relay"),
+        ("OPTIONS /v2/relay", b"", 204, ""),
+        ("GET /readyz", b"", 200, "ready"),
+    ] {
+        let (head, body) = send_request(&relay.url, DIRECT.0, request_line, "", body);
+        assert!(head.starts_with(&format!("http/1.1 {expected_status}")), "{request_line}: {head}");
+        assert!(head.contains("access-control-allow-origin: *"), "{head}");
+        assert!(head.contains("content-type: application/octet-stream"), "{head}");
+        assert!(String::from_utf8(body).unwrap().contains(expected_text), "{request_line}");
+    }
+    (1..=3).for_each(|operator| cluster.kill_operator(operator));
+    wait_until("the relay is not ready", || !relay.process.is_ready());
+}
+
+#[test]
+fn a_relay_with_a_certificate_serves_both_http_versions() {
+    let cluster = TestCluster::start();
+    let [certificate_path, key_path] = ["relay.pem", "tls.key"].map(|it| cluster.build_path(it));
+    let write_certificate = || {
+        use splitpass_setup::files::{Access, write_file};
+        let pair = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        write_file(certificate_path.as_ref(), Access::Public, &pair.cert.pem()).unwrap();
+        write_file(key_path.as_ref(), Access::Private, &pair.signing_key.serialize_pem()).unwrap();
+    };
+    write_certificate();
+    let mut relay =
+        cluster.start_relay(&["--certificate", &certificate_path, "--certificate-key", &key_path]);
+    let url = relay.url.replace("http:", "https:");
+    run_relayed(&cluster, &url, "register", &[PASSWORD]).assert_result("ok");
+
+    write_certificate();
+    relay.process.send_signal(Signal::HUP).unwrap();
+    for (option, expected_output) in [("--http1.1", "ready\n1.1"), ("--http2", "ready\n2")] {
+        wait_until("the relay presents the new certificate", || {
+            let mut command = std::process::Command::new("curl");
+            command.args([option, "--noproxy", "*", "--write-out", "%{http_version}", "--cacert"]);
+            command.args([&certificate_path, &format!("{url}/readyz")]);
+            run_command(&mut command, "").stdout == expected_output
+        });
+    }
+}
