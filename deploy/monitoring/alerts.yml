@@ -63,6 +63,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A new write was signed with retired keys. Unless the node was down, paused or cut off during a rotation, it may be forged: see the audit log."
+      - alert: SplitpassRegistrarAtCap
+        expr: increase(splitpass_ticket_cap_refusals_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A provider's key is at its cap of resets and erasures, and may be stolen. The audit log names it. Ask the provider, and suspend it or raise the cap with `splitpass operator limit-registrar`."
       - alert: SplitpassChainForked
         expr: delta(splitpass_forked_keys[1d]) > 0
         labels: { severity: critical }

@@ -11,6 +11,7 @@ import type {
   RecoveryReceipt,
   RegisterOptions,
   Session,
+  TicketOptions,
   WriteReceipt,
 } from "./types.js";
 
@@ -80,6 +81,7 @@ export abstract class BaseClient {
         username,
         checkText("password", password),
         checkOptionalText("grant", options?.grant),
+        checkOptionalText("ticket", options?.ticket),
       ),
     );
   }
@@ -96,6 +98,7 @@ export abstract class BaseClient {
         selectAudience(options?.audience ?? this.#audience, challenge),
         challenge && checkText("challenge.nonce", challenge.nonce),
         challenge && checkText("challenge.publicKey", challenge.publicKey),
+        checkOptionalText("ticket", options?.ticket),
       ),
     );
     // An application that serializes the session must not send the code with it.
@@ -107,7 +110,7 @@ export abstract class BaseClient {
     username: string,
     oldPassword: string,
     newPassword: string,
-    options?: OperationOptions,
+    options?: TicketOptions,
   ): Promise<WriteReceipt> {
     return this.#runOperation(username, options, (device) =>
       this.#runtime.core.changePassword(
@@ -115,23 +118,44 @@ export abstract class BaseClient {
         username,
         checkText("oldPassword", oldPassword),
         checkText("newPassword", newPassword),
+        checkOptionalText("ticket", options?.ticket),
       ),
     );
   }
 
-  /** Sets a new password and a new recovery code. It can be repeated as `register` can. */
+  /**
+   * Sets a new password and a new recovery code. It can be repeated as `register` can. A `reset`
+   * ticket replaces `recoveryCode`.
+   */
   reset(
     username: string,
-    recoveryCode: string,
+    recoveryCode: string | undefined,
     newPassword: string,
-    options?: OperationOptions,
+    options?: TicketOptions,
   ): Promise<RecoveryReceipt> {
     return this.#runOperation(username, options, (device) =>
       this.#runtime.core.reset(
         device,
         username,
-        checkText("recoveryCode", recoveryCode),
+        checkSecret("recoveryCode", recoveryCode, options),
         checkText("newPassword", newPassword),
+        checkOptionalText("ticket", options?.ticket),
+      ),
+    );
+  }
+
+  /** Needs a `recovery-code` ticket. It can be repeated as `register` can. */
+  replaceRecoveryCode(
+    username: string,
+    password: string,
+    options: TicketOptions,
+  ): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (device) =>
+      this.#runtime.core.replaceRecoveryCode(
+        device,
+        username,
+        checkText("password", password),
+        checkText("ticket", options.ticket),
       ),
     );
   }
@@ -154,10 +178,22 @@ export abstract class BaseClient {
     return request as { resetKey: string; recoveryCode: string };
   }
 
-  /** Deletes the account. The username can then be registered under a new subject. */
-  delete(username: string, password: string, options?: OperationOptions): Promise<WriteReceipt> {
+  /**
+   * Deletes the account. The username can then be registered under a new subject. An `erase` ticket
+   * replaces `password`.
+   */
+  delete(
+    username: string,
+    password: string | undefined,
+    options?: TicketOptions,
+  ): Promise<WriteReceipt> {
     return this.#runOperation(username, options, (device) =>
-      this.#runtime.core.deleteAccount(device, username, checkText("password", password)),
+      this.#runtime.core.deleteAccount(
+        device,
+        username,
+        checkSecret("password", password, options),
+        checkOptionalText("ticket", options?.ticket),
+      ),
     );
   }
 
@@ -204,6 +240,11 @@ export abstract class BaseClient {
       console.warn(`splitpass: cannot save ${name}:`, error);
     }
   }
+}
+
+/** A secret may be absent beside a ticket, whose action the core checks. */
+function checkSecret(name: string, value: unknown, options?: TicketOptions): string {
+  return checkText(name, options?.ticket === undefined ? value : (value ?? ""));
 }
 
 /** A back end that chose the audience could pass on another application's challenge. */

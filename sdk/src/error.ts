@@ -1,6 +1,6 @@
 /** The `result` that the command line prints for the same failure. */
 export type ErrorCode =
-  /** A wrong password, recovery code or grant, an unknown username, or a rejected token. */
+  /** A wrong password, recovery code, grant or ticket, an unknown username, or a rejected token. */
   | "invalid_credentials"
   /** An argument was rejected, and nothing was written. */
   | "invalid_input"

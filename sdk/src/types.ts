@@ -80,12 +80,17 @@ export interface OperationOptions {
   signal?: AbortSignal;
 }
 
-export interface RegisterOptions extends OperationOptions {
-  /** The result of `Verifier.issueGrant` or `splitpass grant`. Required unless sign-up is open. */
+export interface TicketOptions extends OperationOptions {
+  /** The provider's permission, from `TicketIssuer` or `splitpass ticket`. */
+  ticket?: string | undefined;
+}
+
+export interface RegisterOptions extends TicketOptions {
+  /** The result of `Verifier.issueGrant` or `splitpass grant`. Closed sign-up needs it or `ticket`. */
   grant?: string;
 }
 
-export interface LoginOptions extends OperationOptions {
+export interface LoginOptions extends TicketOptions {
   /** From the back end. Without it, the login is for the audience's static key in `cluster.json`. */
   challenge?: Challenge;
   /** Replaces the client's `audience`. A challenge for another one is refused. */

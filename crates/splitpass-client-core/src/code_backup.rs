@@ -16,11 +16,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
 use splitpass_crypto::{Digest, ExchangeKey, SymmetricKey, compute_digest};
-use splitpass_protocol::account::{Credential, WriteValue};
+use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Purpose;
 use splitpass_protocol::statement::Statement;
+use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{AccountId, Nonce, Timestamp};
 
 use super::login::{Handshake, prove_password};
@@ -34,7 +35,7 @@ use super::{
 /// A login this long after a code was first returned removes its backup, even if it is unconfirmed.
 const RETENTION: Duration = Duration::from_secs(600);
 
-/// The new recovery code of one registration or reset.
+/// The new recovery code of one write.
 pub(super) struct CodeBackup {
     items: Items,
     /// Equal for a request and its repetitions.
@@ -81,36 +82,34 @@ impl Client {
         Ok(())
     }
 
-    /// Registers or resets with a new recovery code, which is saved before the write is sent.
+    /// Commits a write of `kind` with a new recovery code, which is saved before the write is sent.
     /// If an earlier or concurrent copy of the request has committed, returns that copy's code.
     pub(super) async fn set_password_and_code(
         &self,
         username: &Username,
         password: &Password,
+        kind: WriteKind,
         authority: Authority<'_>,
         mut device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
         let account = username.derive_account(self.get_cluster().get_id());
         let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
-        let recovery_key = code.derive_key(&account).get_public_key();
-        let old_key = match authority {
-            Authority::RecoveryKey(key) => Some(key.get_public_key()),
-            _ => None,
-        };
-        let build_value = |credential: Credential| match old_key {
-            Some(_) => WriteValue::Reset { credential, recovery_key },
-            None => WriteValue::Register { credential, recovery_key },
+        let request = match authority {
+            Authority::RecoveryKey(key, _) => encode(&(account, Some(key.get_public_key()))),
+            _ if kind == WriteKind::Register => encode(&(account, None::<()>)),
+            // A repetition may have another ticket.
+            _ => encode(&(account, kind)),
         };
         let backup = Items::open(self, account).map(|items| CodeBackup {
             items,
-            request_digest: compute_digest("splitpass/1/request", &[&encode(&(account, old_key))]),
+            request_digest: compute_digest("splitpass/1/request", &[&request]),
             code: code.clone(),
             saved_id: Mutex::default(),
         });
         let mut new_password = self.prepare_password(username, password);
         new_password.backup = backup.as_ref();
         let result = self
-            .set_password(new_password, &build_value, authority, Some(code), device.as_deref_mut())
+            .set_password(new_password, kind, authority, Some(code), device.as_deref_mut())
             .await;
 
         let Some(backup) = backup else { return result };
@@ -126,7 +125,8 @@ impl Client {
                 error @ (ClientError::UsernameTaken
                 | ClientError::Conflict
                 | ClientError::InvalidCredentials
-                | ClientError::InvalidGrant),
+                | ClientError::InvalidGrant
+                | ClientError::InvalidTicket(TicketError::Superseded)),
             ) => backup.find_earlier_write(username, password, device).await?.ok_or(error),
             Err(error) => Err(error),
         }
@@ -209,7 +209,7 @@ impl CodeBackup {
             nonce: Nonce(platform.generate_bytes()),
             client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
         };
-        let proof = match prove_password(&mut operation, handshake, purpose, device).await {
+        let proof = match prove_password(&mut operation, handshake, purpose, device, None).await {
             Err(ClientError::InvalidCredentials) => return Ok(None),
             result => result?,
         };

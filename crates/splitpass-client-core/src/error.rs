@@ -4,6 +4,7 @@ use splitpass_crypto::CryptoError;
 use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::encoding::FORMAT_VERSION;
 use splitpass_protocol::message::MAX_AUDIENCE_BYTES;
+use splitpass_protocol::ticket::TicketError;
 
 use super::input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES};
 use super::{RecoveryCode, StorageError};
@@ -17,6 +18,9 @@ pub enum ClientError {
     /// Sign-up is closed and the grant is missing, expired or for another username.
     #[error("registration requires a valid grant for this username")]
     InvalidGrant,
+    /// The ticket is missing or unusable.
+    #[error(transparent)]
+    InvalidTicket(#[from] TicketError),
     /// An argument was rejected. Only `min_password_length` and storage can fail after requests.
     #[error(transparent)]
     InvalidInput(#[from] InputError),
@@ -104,6 +108,12 @@ pub enum InputError {
     /// The text is not a registration grant.
     #[error("the registration grant is truncated or malformed")]
     MalformedGrant,
+    /// The text is not a ticket.
+    #[error("the ticket is truncated or malformed")]
+    MalformedTicket,
+    /// The registrar key may not issue tickets for this action.
+    #[error("cluster.json does not list the registrar key with the action {0}")]
+    ActionNotPermitted(splitpass_protocol::ticket::Action),
     /// The audience is too long.
     #[error("the audience has {0} bytes; the maximum is {MAX_AUDIENCE_BYTES}")]
     AudienceTooLong(usize),
@@ -132,7 +142,10 @@ impl ClientError {
     /// Returns the `result` that the command line prints, and the `code` of the JavaScript SDK.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::InvalidCredentials | Self::InvalidGrant => "invalid_credentials",
+            Self::InvalidTicket(TicketError::Suspended | TicketError::CapReached) => "unavailable",
+            Self::InvalidCredentials | Self::InvalidGrant | Self::InvalidTicket(_) => {
+                "invalid_credentials"
+            }
             Self::InvalidInput(_) => "invalid_input",
             Self::Throttled { .. } => "throttled",
             Self::Unavailable(_) | Self::UnknownFormatVersion(_) => "unavailable",

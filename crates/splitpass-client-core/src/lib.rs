@@ -20,6 +20,7 @@ mod recovery_code;
 mod router;
 mod shared;
 mod storage;
+mod ticket;
 mod unicode;
 mod write;
 
@@ -39,20 +40,22 @@ pub use policy::{PasswordCheck, PasswordPolicy};
 pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
 use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
-use splitpass_protocol::account::{WriteValue, is_outdated};
+use splitpass_protocol::account::{WriteKind, WriteValue, is_outdated};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
 use splitpass_protocol::session::{Challenge, Token, derive_session_key};
 use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
+use splitpass_protocol::ticket::{Action, TicketError};
 use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 pub use storage::{Storage, StorageError};
+pub use ticket::Ticket;
 
 use self::exchange::{Event, Exchange};
 use self::login::{Handshake, Proof, prove_password};
 use self::operation::Operation;
 use self::router::RouteCache;
 use self::shared::Shared;
-use self::write::{Authority, NewPassword, Write};
+use self::write::{Authority, NewPassword};
 
 /// A client of one cluster. Clones share their state, and operations may run concurrently.
 #[derive(Clone)]
@@ -152,7 +155,7 @@ impl Session {
 pub struct WriteReceipt {
     /// The account version that the write created.
     pub version: u64,
-    /// The new recovery code, after a registration or a reset.
+    /// The new recovery code, if the write set one.
     pub recovery_code: Option<RecoveryCode>,
 }
 
@@ -260,18 +263,19 @@ impl Client {
         router::preconnect(&Operation::new(self, account), false);
     }
 
-    /// Registers a free username. Unless sign-up is open, it needs a `grant`.
+    /// Registers a free username. Unless sign-up is open, it needs a `grant` or a `ticket`.
     ///
     /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
     pub async fn register(
         &self,
         username: &str,
         password: &str,
-        RegisterOptions { grant, device }: RegisterOptions<'_>,
+        RegisterOptions { grant, ticket, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(password, &username).await?;
-        self.set_password_and_code(&username, &password, Authority::Registration(grant), device)
+        let authority = Authority::for_registration(grant, ticket);
+        self.set_password_and_code(&username, &password, WriteKind::Register, authority, device)
             .await
     }
 
@@ -280,9 +284,10 @@ impl Client {
     pub async fn submit_registration(
         &self,
         registration: Registration,
-        RegisterOptions { grant, device }: RegisterOptions<'_>,
+        RegisterOptions { grant, ticket, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        self.commit_registration(registration, grant, device).await
+        self.commit_registration(registration, Authority::for_registration(grant, ticket), device)
+            .await
     }
 
     /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.
@@ -291,9 +296,12 @@ impl Client {
         username: &str,
         password: &str,
         request: &SessionRequest,
-        LoginOptions { device }: LoginOptions<'_>,
+        LoginOptions { device, ticket }: LoginOptions<'_>,
     ) -> Result<Session, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        if ticket.is_some_and(|it| !matches!(it.get_action(), Action::Admit | Action::Change)) {
+            return Err(TicketError::WrongAction.into());
+        }
         let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
         let application_key = request.select_application_key(&cluster)?;
         let client_key = ExchangeKey::generate(&mut PlatformRng(&**platform));
@@ -307,7 +315,7 @@ impl Client {
         let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
         let handshake = Handshake::start(&operation, &oprf_input)?;
-        let proof = prove_password(&mut operation, handshake, purpose, device).await?;
+        let proof = prove_password(&mut operation, handshake, purpose, device, ticket).await?;
         let Statement::Session(claims) = proof.certified.statement.clone() else {
             return Err(ClientError::build_wrong_statement_error());
         };
@@ -316,7 +324,14 @@ impl Client {
         let recovery_code =
             self.find_unconfirmed_code(operation.account, &proof.get_export_key()).await;
         if self.config.refresh_at_login {
-            self.spawn_refresh(&operation, username, password, &proof, &certified.statement);
+            self.spawn_refresh(
+                &operation,
+                username,
+                password,
+                &proof,
+                &certified.statement,
+                ticket,
+            );
         }
         Ok(Session { certified, session_key, recovery_code })
     }
@@ -327,14 +342,14 @@ impl Client {
         username: &str,
         old_password: &str,
         new_password: &str,
-        WriteOptions { device }: WriteOptions<'_>,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, old_password) = (Username::parse(username)?, Password::parse(old_password)?);
         let password = self.parse_new_password(new_password, &username).await?;
         let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
         let new_password = self.prepare_password(&username, &password);
-        let authority = Authority::Password(&oprf_input);
-        self.set_password(new_password, &WriteValue::Change, authority, None, device).await
+        let authority = Authority::Password(&oprf_input, ticket);
+        self.set_password(new_password, WriteKind::Change, authority, None, device).await
     }
 
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
@@ -346,12 +361,13 @@ impl Client {
         username: &str,
         recovery_code: &RecoveryCode,
         new_password: &str,
-        WriteOptions { device }: WriteOptions<'_>,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(new_password, &username).await?;
         let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
-        self.set_password_and_code(&username, &password, Authority::RecoveryKey(&key), device).await
+        let authority = Authority::RecoveryKey(&key, ticket);
+        self.set_password_and_code(&username, &password, WriteKind::Reset, authority, device).await
     }
 
     /// Deletes the account. The username can then be registered under a new subject.
@@ -359,21 +375,12 @@ impl Client {
         &self,
         username: &str,
         password: &str,
-        WriteOptions { device }: WriteOptions<'_>,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
-        let cluster_id = *self.get_cluster().get_id();
-        let oprf_input = password.build_oprf_input(&cluster_id, &username);
-        let write = Write {
-            value: WriteValue::Delete(self.shared.platform.generate_bytes()),
-            authority: Authority::Password(&oprf_input),
-            new_password: None,
-            device_key: None,
-            recovery_code: None,
-            backup: None,
-        };
-        let operation = &mut Operation::new(self, username.derive_account(&cluster_id));
-        Ok(write.run(operation, device).await?.expect("a deletion has no credential to outdate"))
+        let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
+        let authority = Authority::Password(&oprf_input, ticket);
+        self.write_tombstone(&username, WriteValue::Delete, authority, device).await
     }
 
     /// Asks three operators whether the token's password is still current.
@@ -425,17 +432,21 @@ impl Client {
         password: Password,
         proof: &Proof,
         claims: &SessionClaims,
+        ticket: Option<&Ticket>,
     ) {
         let version = claims.version;
         let cluster = self.get_cluster();
+        let ticket = ticket.filter(|ticket| ticket.get_action() == Action::Change);
         // A client with an old cluster.json would otherwise restore the old profile.
         if is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
+            && (ticket.is_some() || !cluster.get_settings().is_change_ticket_required())
             && operation.list_updated_operators().count() < THRESHOLD
             && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
             && let Some(device_key) = proof.unwrap_device_key()
             && let Some(guard) = self.shared.begin_refresh(operation.account)
         {
             let (client, handshake) = (self.clone(), proof.handshake.clone());
+            let ticket = ticket.cloned();
             self.spawn(async move {
                 let mut device = DeviceState::default();
                 device.set_device_key(Some(device_key.clone()));
@@ -445,10 +456,10 @@ impl Client {
                     device_key,
                     backup: None,
                 };
-                let authority = Authority::Refresh(&handshake, version);
-                let (build_value, device) = (WriteValue::Refresh, Some(&mut device));
+                let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
+                let device = Some(&mut device);
                 let result =
-                    client.set_password(new_password, &build_value, authority, None, device);
+                    client.set_password(new_password, WriteKind::Refresh, authority, None, device);
                 if let Err(error) = result.await {
                     tracing::debug!(%error, "the credential was not refreshed");
                 }

@@ -8,7 +8,9 @@ use splitpass_crypto::Digest;
 use splitpass_protocol::EpochSelector;
 use splitpass_protocol::cluster::{AcceptedEpochs, Cluster, NodeAddress};
 use splitpass_protocol::encoding::{DecodeError, decode};
-use splitpass_protocol::message::{MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response};
+use splitpass_protocol::message::{
+    AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response,
+};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
@@ -16,9 +18,6 @@ use super::documents::ClusterView;
 use super::router::Channels;
 use super::{Client, Platform};
 
-/// How far ahead a client proposes an authorization's expiry. The remainder of
-/// [`MAX_AUTHORIZATION_LIFETIME`] tolerates operators whose clocks are behind.
-const AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(3);
 /// An expiry that is closer than this is replaced before a retry.
 const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
 /// One each for the first search, its repetition after a concurrent refresh, and the second login of

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use splitpass_crypto::{SigningKey, SymmetricKey};
-use splitpass_protocol::account::{Credential, WriteIntent, WriteValue, is_outdated};
+use splitpass_protocol::account::{Credential, WriteIntent, WriteKind, WriteValue, is_outdated};
 use splitpass_protocol::context::{build_grant_proof_input, build_reset_proof_input};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
@@ -20,9 +20,10 @@ use super::login::{Handshake, prove_password};
 use super::operation::Operation;
 use super::quorum::{SignatureCollector, collect_votes};
 use super::router::preconnect;
+use super::ticket::check_ticket_refusals;
 use super::{
-    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Username,
-    WriteReceipt,
+    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Ticket,
+    Username, WriteReceipt,
 };
 
 /// How often a write checks whether the `cluster.json` that it waits for has arrived.
@@ -35,11 +36,12 @@ const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::fro
 #[derive(Clone, Copy)]
 pub(super) enum Authority<'a> {
     /// The OPRF input of the current password.
-    Password(&'a [u8]),
+    Password(&'a [u8], Option<&'a Ticket>),
     /// The handshake of a completed login, for a refresh of that login's version only.
-    Refresh(&'a Handshake, u64),
+    Refresh(&'a Handshake, u64, Option<&'a Ticket>),
     Registration(Option<&'a Grant>),
-    RecoveryKey(&'a SigningKey),
+    RecoveryKey(&'a SigningKey, Option<&'a Ticket>),
+    Ticket(&'a Ticket),
 }
 
 /// A write, and what the user keeps if it takes effect.
@@ -63,19 +65,25 @@ pub(super) struct NewPassword<'a> {
     pub backup: Option<&'a CodeBackup>,
 }
 
+impl<'a> Authority<'a> {
+    pub(super) fn for_registration(grant: Option<&'a Grant>, ticket: Option<&'a Ticket>) -> Self {
+        ticket.map_or(Self::Registration(grant), Self::Ticket)
+    }
+}
+
 impl Client {
-    /// Deals a credential and commits `build_value` of it. If the operators have a newer
+    /// Deals a credential and commits it in a write of `kind`. If the operators have a newer
     /// `cluster.json`, deals again: a share that is sealed to a destroyed key would be lost.
     pub(super) async fn set_password(
         &self,
         NewPassword { username, password, device_key, backup }: NewPassword<'_>,
-        build_value: &(dyn Fn(Credential) -> WriteValue + Sync),
+        kind: WriteKind,
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
         mut device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
-        // A refresh keeps the old password, whatever its length.
-        let new_password = Some(password).filter(|_| !matches!(authority, Authority::Refresh(..)));
+        // An unchanged password stays, whatever its length.
+        let new_password = Some(password).filter(|_| !kind.keeps_password());
         let mut operation = None;
         loop {
             let cluster = self.get_cluster();
@@ -86,7 +94,7 @@ impl Client {
             )
             .await?;
             let write = Write {
-                value: build_value(credential),
+                value: build_value(kind, credential, recovery_code.as_ref(), &account),
                 authority,
                 new_password,
                 device_key: Some(device_key.clone()),
@@ -104,7 +112,7 @@ impl Client {
     pub(super) async fn commit_registration(
         &self,
         registration: Registration,
-        grant: Option<&Grant>,
+        authority: Authority<'_>,
         mut device: Option<&mut DeviceState>,
     ) -> Result<WriteReceipt, ClientError> {
         let Registration { account, value, recovery_code, device_key, username, password } =
@@ -112,7 +120,7 @@ impl Client {
         let recovery_key = recovery_code.derive_key(&account).get_public_key();
         let mut write = Write {
             value,
-            authority: Authority::Registration(grant),
+            authority,
             new_password: None,
             device_key: Some(device_key.clone()),
             recovery_code: Some(recovery_code),
@@ -128,6 +136,27 @@ impl Client {
                 self.deal_credential(&cluster, &username, &password, &device_key).await?;
             write.value = WriteValue::Register { credential, recovery_key };
         }
+    }
+
+    /// Commits a deletion or an erasure.
+    pub(super) async fn write_tombstone(
+        &self,
+        username: &Username,
+        build_value: fn([u8; 16]) -> WriteValue,
+        authority: Authority<'_>,
+        device: Option<&mut DeviceState>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let write = Write {
+            value: build_value(self.shared.platform.generate_bytes()),
+            authority,
+            new_password: None,
+            device_key: None,
+            recovery_code: None,
+            backup: None,
+        };
+        let account = username.derive_account(self.get_cluster().get_id());
+        let receipt = write.run(&mut Operation::new(self, account), device).await?;
+        Ok(receipt.expect("a tombstone has no credential to outdate"))
     }
 
     /// Applies a `min_password_length` above the client's own before any request names `account`.
@@ -249,13 +278,14 @@ impl Write<'_> {
         let intent = self.value.compute_intent();
         let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
         match self.authority {
-            Authority::Password(input) => {
+            Authority::Password(input, ticket) => {
                 let handshake = Handshake::start(operation, input)?;
-                authorize_by_login(operation, handshake, intent, device).await
+                authorize_by_login(operation, handshake, intent, device, ticket).await
             }
-            Authority::Refresh(handshake, version) => {
+            Authority::Refresh(handshake, version, ticket) => {
                 let certified =
-                    authorize_by_login(operation, handshake.clone(), intent, device).await?;
+                    authorize_by_login(operation, handshake.clone(), intent, device, ticket)
+                        .await?;
                 let is_same_version = certified.statement.instance.version == version + 1;
                 is_same_version.then_some(certified).ok_or(ClientError::Conflict)
             }
@@ -267,18 +297,58 @@ impl Write<'_> {
                     }
                     None => Evidence::OpenSignUp,
                 };
-                authorize_by_evidence(operation, intent, build_evidence, ClientError::InvalidGrant)
+                authorize_by_evidence(operation, intent, &build_evidence, ClientError::InvalidGrant)
                     .await
             }
-            Authority::RecoveryKey(key) => {
+            Authority::Ticket(ticket) => {
                 let build_evidence = |expiry| {
-                    let input = build_reset_proof_input(&cluster_id, &account, &intent, expiry);
-                    Evidence::Reset(key.sign(&input))
+                    Evidence::Ticket(ticket.build_write_proof(
+                        &cluster_id,
+                        &account,
+                        &intent,
+                        expiry,
+                    ))
                 };
                 let error = ClientError::InvalidCredentials;
-                authorize_by_evidence(operation, intent, build_evidence, error).await
+                authorize_by_evidence(operation, intent, &build_evidence, error).await
+            }
+            Authority::RecoveryKey(key, ticket) => {
+                let build_evidence = |expiry| {
+                    let input = build_reset_proof_input(&cluster_id, &account, &intent, expiry);
+                    let proof = key.sign(&input);
+                    ticket.map_or(Evidence::Reset(proof), |ticket| {
+                        let ticket =
+                            ticket.build_write_proof(&cluster_id, &account, &intent, expiry);
+                        Evidence::ResetWithTicket(proof, ticket)
+                    })
+                };
+                let error = ClientError::InvalidCredentials;
+                authorize_by_evidence(operation, intent, &build_evidence, error).await
             }
         }
+    }
+}
+
+/// Returns the value of `kind`. `recovery_code` is present exactly if that kind sets one.
+fn build_value(
+    kind: WriteKind,
+    credential: Credential,
+    recovery_code: Option<&RecoveryCode>,
+    account: &AccountId,
+) -> WriteValue {
+    match (kind, recovery_code.map(|code| code.derive_key(account).get_public_key())) {
+        (WriteKind::Refresh, _) => WriteValue::Refresh(credential),
+        (_, None) => WriteValue::Change(credential),
+        (WriteKind::Register, Some(recovery_key)) => {
+            WriteValue::Register { credential, recovery_key }
+        }
+        (WriteKind::ReplaceRecoveryCode, Some(recovery_key)) => {
+            WriteValue::ReplaceRecoveryCode { credential, recovery_key }
+        }
+        (WriteKind::ProviderReset, Some(recovery_key)) => {
+            WriteValue::ProviderReset { credential, recovery_key }
+        }
+        (_, Some(recovery_key)) => WriteValue::Reset { credential, recovery_key },
     }
 }
 
@@ -287,8 +357,10 @@ async fn authorize_by_login(
     handshake: Handshake,
     intent: WriteIntent,
     device: Option<&mut DeviceState>,
+    ticket: Option<&Ticket>,
 ) -> Result<Certified<Authorization>, ClientError> {
-    let proof = prove_password(operation, handshake, Purpose::Write(intent), device).await?;
+    let proof =
+        prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await?;
     match proof.certified {
         Certified { statement: Statement::Write(statement), signatures } => {
             Ok(Certified { statement, signatures })
@@ -297,11 +369,11 @@ async fn authorize_by_login(
     }
 }
 
-/// Authorizes a registration or a reset. Returns `invalid_error` if operators reject the evidence.
+/// Authorizes a write without a login. Returns `invalid_error` if operators reject the evidence.
 async fn authorize_by_evidence(
     operation: &mut Operation,
     intent: WriteIntent,
-    build_evidence: impl Fn(Timestamp) -> Evidence,
+    build_evidence: &(dyn Fn(Timestamp) -> Evidence + Sync),
     invalid_error: ClientError,
 ) -> Result<Certified<Authorization>, ClientError> {
     let mut exchange = Exchange::new(operation.clone());
@@ -351,6 +423,8 @@ async fn authorize_by_evidence(
                 let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
                 if let Err(error) = exchange.check_permanent_failures() {
                     break Err(error);
+                } else if let Err(error) = check_ticket_refusals(&exchange) {
+                    break Err(error.into());
                 } else if is_refused(Refusal::UsernameTaken) {
                     break Err(ClientError::UsernameTaken);
                 } else if is_refused(Refusal::InvalidProof) {

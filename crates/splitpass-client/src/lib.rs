@@ -30,7 +30,8 @@ pub use splitpass_client_core::{
     Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, Grant,
     InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck,
     PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session,
-    SessionRequest, Storage, StorageError, ThreadSafe, Username, WriteOptions, WriteReceipt,
+    SessionRequest, Storage, StorageError, ThreadSafe, Ticket, Username, WriteOptions,
+    WriteReceipt,
 };
 pub use splitpass_crypto::{
     Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
@@ -40,6 +41,7 @@ pub use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
 pub use splitpass_protocol::encoding::DecodeError;
 pub use splitpass_protocol::session::{Challenge, Token};
 pub use splitpass_protocol::statement::{Certified, SessionClaims};
+pub use splitpass_protocol::ticket::{Action, TicketError};
 pub use splitpass_protocol::{AccountId, ClusterId, Nonce, OperatorIndex, Timestamp};
 
 /// Returns a client with the default [`NativeOptions`]. Its operations need a Tokio runtime.

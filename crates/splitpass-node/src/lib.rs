@@ -23,6 +23,7 @@ mod pending_resets;
 pub mod records;
 pub mod repair;
 pub mod takeover;
+mod tickets;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +83,7 @@ pub struct Node {
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
     pending_resets: pending_resets::PendingResets,
+    ticket_caps: tickets::Caps,
     leases: lease::Leases,
     endpoint: endpoint::State,
     login: login::State,
@@ -106,6 +108,7 @@ impl Node {
             records: records::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,
             pending_resets: Default::default(),
+            ticket_caps: Default::default(),
             operator: parameters.operator,
             id: parameters.id,
             cluster: RwLock::new(parameters.cluster),

@@ -1,4 +1,4 @@
-//! Resets in progress, which take precedence over writes by password.
+//! Resets and erasures in progress, which take precedence over writes by a weaker authority.
 //!
 //! A thief who writes faster than the owner's round trip would otherwise take every version that the
 //! reset is authorized for. Once three operators have seen the reset's proof, no quorum authorizes
@@ -13,49 +13,73 @@ use splitpass_protocol::AccountId;
 use splitpass_protocol::message::{MAX_AUTHORIZATION_LIFETIME, Refusal};
 
 use super::Node;
+use crate::records::History;
 
 /// The most pending resets, at about 100 bytes each. A further one gets no precedence.
 const MAX_PENDING_COUNT: usize = 1 << 16;
+/// The precedence of a ticket. It leaves time to fetch another ticket and to run Argon2id again.
+const TICKET_PRECEDENCE: Duration = Duration::from_secs(8);
 
-/// The accounts for which this node has recently verified a reset proof.
+/// The expiry of each precedence, on the monotonic clock.
 #[derive(Default)]
-pub(super) struct PendingResets(Mutex<BTreeMap<AccountId, PendingReset>>);
+pub(super) struct PendingResets(Mutex<BTreeMap<(AccountId, Precedence), Duration>>);
 
-struct PendingReset {
-    /// The key that the reset replaces, which ends its precedence.
-    recovery_key: PublicSigningKey,
-    /// On the monotonic clock.
-    expiry: Duration,
+/// The part of an account's state that a pending write replaces, which ends its precedence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Precedence {
+    /// A reset by this recovery key, or by an approval, over writes by password.
+    RecoveryKey([u8; 32]),
+    /// The provider's write after this many, over writes by password or recovery code.
+    Provider(u32),
+}
+
+impl Precedence {
+    pub(super) fn of_provider(history: Option<History>) -> Self {
+        Self::Provider(History::get_provider_writes(history).count)
+    }
 }
 
 impl Node {
-    /// Records a valid proof for the reset of `account`, whose current key is `recovery_key`.
-    pub(super) fn add_pending_reset(&self, account: AccountId, recovery_key: PublicSigningKey) {
-        let expiry = self.environment.get_monotonic_time() + MAX_AUTHORIZATION_LIFETIME;
-        let mut resets = self.pending_resets.0.lock();
-        if resets.len() < MAX_PENDING_COUNT || resets.contains_key(&account) {
-            resets.insert(account, PendingReset { recovery_key, expiry });
+    /// Records a valid proof for a reset or an erasure of `account`.
+    pub(super) fn add_pending_reset(&self, account: AccountId, precedence: Precedence) {
+        let lifetime = match precedence {
+            Precedence::RecoveryKey(_) => MAX_AUTHORIZATION_LIFETIME,
+            Precedence::Provider(_) => TICKET_PRECEDENCE,
+        };
+        let (key, mut resets) = ((account, precedence), self.pending_resets.0.lock());
+        if resets.len() < MAX_PENDING_COUNT || resets.contains_key(&key) {
+            resets.insert(key, self.environment.get_monotonic_time() + lifetime);
         }
     }
 
-    /// Fails while a reset of `account`, whose current key is `recovery_key`, is pending.
-    pub(super) fn check_no_pending_reset(
+    /// Fails while a write to `account` has `precedence`.
+    pub(super) fn check_no_precedence(
         &self,
         account: &AccountId,
-        recovery_key: &PublicSigningKey,
+        precedence: Precedence,
     ) -> Result<(), Refusal> {
-        let now = self.environment.get_monotonic_time();
-        match self.pending_resets.0.lock().get(account) {
-            Some(reset) if reset.recovery_key == *recovery_key && now < reset.expiry => {
+        match self.pending_resets.0.lock().get(&(*account, precedence)) {
+            Some(expiry) if self.environment.get_monotonic_time() < *expiry => {
                 Err(Refusal::ResetPending)
             }
             _ => Ok(()),
         }
     }
 
+    /// Fails while any write has precedence over those by the password of `account`.
+    pub(super) fn check_no_pending_reset(
+        &self,
+        account: &AccountId,
+        recovery_key: &PublicSigningKey,
+        history: Option<History>,
+    ) -> Result<(), Refusal> {
+        self.check_no_precedence(account, Precedence::RecoveryKey(recovery_key.0))?;
+        self.check_no_precedence(account, Precedence::of_provider(history))
+    }
+
     /// Frees the memory of expired resets.
     pub(super) fn remove_expired_resets(&self) {
         let now = self.environment.get_monotonic_time();
-        self.pending_resets.0.lock().retain(|_, reset| now < reset.expiry);
+        self.pending_resets.0.lock().retain(|_, expiry| now < *expiry);
     }
 }

@@ -5,6 +5,7 @@ use splitpass_crypto::{Digest, OpaqueRecord, PublicSigningKey, SealedShare, Wrap
 
 use crate::cluster::Cluster;
 use crate::encoding::hash_with_domain;
+use crate::ticket::Action;
 use crate::{AccountId, OPERATOR_COUNT, Subject};
 
 /// The part of a credential that is the same for all operators.
@@ -54,6 +55,22 @@ pub enum WriteValue {
     },
     /// Leaves a tombstone. The random bytes distinguish competing deletions.
     Delete([u8; 16]),
+    /// Sets a new recovery code, and deals the same password again. The generation stays.
+    ReplaceRecoveryCode {
+        /// The new credential, under whose export key the client backs up the code.
+        credential: Credential,
+        /// The public half of the key derived from the new recovery code.
+        recovery_key: PublicSigningKey,
+    },
+    /// As [`Self::Reset`], on a ticket alone.
+    ProviderReset {
+        /// The new credential.
+        credential: Credential,
+        /// The public half of the key derived from the new recovery code.
+        recovery_key: PublicSigningKey,
+    },
+    /// As [`Self::Delete`], on a ticket alone.
+    Erase([u8; 16]),
 }
 
 /// The variant of a [`WriteValue`].
@@ -71,6 +88,12 @@ pub enum WriteKind {
     Reset,
     /// [`WriteValue::Delete`].
     Delete,
+    /// [`WriteValue::ReplaceRecoveryCode`].
+    ReplaceRecoveryCode,
+    /// [`WriteValue::ProviderReset`].
+    ProviderReset,
+    /// [`WriteValue::Erase`].
+    Erase,
 }
 
 /// What operators see of a [`WriteValue`] when they authorize it.
@@ -118,13 +141,41 @@ pub fn is_outdated(cluster: &Cluster, argon2_profile: u8, key_epochs: &[u32]) ->
 impl WriteKind {
     /// Returns whether a write of this kind is authorized again after `winner` took its version.
     ///
-    /// A refresh keeps the password, and a change keeps the recovery key, so the proof still holds.
+    /// The winner kept the password or the recovery key that the proof needs, or the proof is a ticket.
     pub fn overrides(self, winner: Self) -> bool {
-        matches!(
-            (self, winner),
-            (Self::Change | Self::Delete | Self::Reset, Self::Refresh)
-                | (Self::Reset, Self::Change)
-        )
+        match self {
+            Self::Register | Self::Refresh => false,
+            Self::Change | Self::Delete => winner.keeps_password(),
+            Self::ReplaceRecoveryCode => winner == Self::Refresh,
+            Self::Reset => matches!(winner, Self::Refresh | Self::Change),
+            Self::ProviderReset | Self::Erase => !winner.is_by_provider(),
+        }
+    }
+
+    /// Returns whether a login with the current password authorizes this kind.
+    pub fn is_by_password(self) -> bool {
+        matches!(self, Self::Change | Self::Refresh | Self::Delete | Self::ReplaceRecoveryCode)
+    }
+
+    /// Returns whether a ticket replaces the user's secrets for this kind.
+    pub fn is_by_provider(self) -> bool {
+        matches!(self, Self::ProviderReset | Self::Erase)
+    }
+
+    /// Returns whether this kind keeps the generation, and so the sessions.
+    pub fn keeps_password(self) -> bool {
+        matches!(self, Self::Refresh | Self::ReplaceRecoveryCode)
+    }
+
+    /// Returns the action that a ticket for this kind must have.
+    pub fn get_action(self) -> Action {
+        match self {
+            Self::Register => Action::Register,
+            Self::Change | Self::Refresh | Self::Reset | Self::Delete => Action::Change,
+            Self::ReplaceRecoveryCode => Action::RecoveryCode,
+            Self::ProviderReset => Action::Reset,
+            Self::Erase => Action::Erase,
+        }
     }
 }
 
@@ -142,8 +193,21 @@ impl WriteValue {
             Self::Register { credential, .. }
             | Self::Change(credential)
             | Self::Refresh(credential)
-            | Self::Reset { credential, .. } => Some(credential),
-            Self::Delete(_) => None,
+            | Self::Reset { credential, .. }
+            | Self::ReplaceRecoveryCode { credential, .. }
+            | Self::ProviderReset { credential, .. } => Some(credential),
+            Self::Delete(_) | Self::Erase(_) => None,
+        }
+    }
+
+    /// Returns the recovery key that this value installs.
+    pub fn get_recovery_key(&self) -> Option<&PublicSigningKey> {
+        match self {
+            Self::Register { recovery_key, .. }
+            | Self::Reset { recovery_key, .. }
+            | Self::ReplaceRecoveryCode { recovery_key, .. }
+            | Self::ProviderReset { recovery_key, .. } => Some(recovery_key),
+            Self::Change(_) | Self::Refresh(_) | Self::Delete(_) | Self::Erase(_) => None,
         }
     }
 
@@ -155,6 +219,9 @@ impl WriteValue {
             Self::Refresh(_) => WriteKind::Refresh,
             Self::Reset { .. } => WriteKind::Reset,
             Self::Delete(_) => WriteKind::Delete,
+            Self::ReplaceRecoveryCode { .. } => WriteKind::ReplaceRecoveryCode,
+            Self::ProviderReset { .. } => WriteKind::ProviderReset,
+            Self::Erase(_) => WriteKind::Erase,
         };
         WriteIntent { kind, value_digest: hash_with_domain("splitpass/1/value", self) }
     }

@@ -43,8 +43,8 @@ pub fn build_share_context(
     encode_with_domain("splitpass/1/share", &(cluster_id, account, operator, credential_digest))
 }
 
-/// Returns what a device key or recovery key signs to use the reserved part of the guess limit.
-/// `attempt` binds the cluster, the account and the blinded element.
+/// Returns what a device key, a recovery key or the holder of an `admit` ticket signs to use a
+/// reserved part of the guess limit. `attempt` binds the cluster, the account and the blinded element.
 pub fn build_owner_proof_input(attempt: &AttemptId, timestamp: Timestamp) -> Vec<u8> {
     encode_with_domain("splitpass/1/reserve", &(attempt, timestamp))
 }
@@ -77,4 +77,14 @@ pub fn build_grant_proof_input(
     expiry: Timestamp,
 ) -> Vec<u8> {
     encode_with_domain("splitpass/1/grant-proof", &(cluster_id, account, intent, expiry))
+}
+
+/// Returns what a ticket's holder signs to write one value. `expiry` is the authorization's.
+pub fn build_ticket_proof_input(
+    cluster_id: &ClusterId,
+    account: &AccountId,
+    intent: &WriteIntent,
+    expiry: Timestamp,
+) -> Vec<u8> {
+    encode_with_domain("splitpass/1/ticket-proof", &(cluster_id, account, intent, expiry))
 }

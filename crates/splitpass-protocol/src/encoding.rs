@@ -1,9 +1,14 @@
 //! The encoding of every stored and transmitted value: one format version byte, then Borsh.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of every encoded value.
 pub const FORMAT_VERSION: u8 = 1;
+
+/// Precedes what format version 2 adds to a value, where version 1 has the byte 0 or 1.
+const EXTENSION_TAG: u8 = 2;
 
 /// Bytes that are not a valid encoding.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +54,31 @@ pub fn hash_with_domain(domain: &str, value: &impl BorshSerialize) -> splitpass_
     let mut bytes = Vec::with_capacity(256);
     append_borsh(&mut bytes, value);
     splitpass_crypto::compute_digest(domain, &[&bytes])
+}
+
+/// Writes a field of format version 2 before `next_field`, whose encoding starts with 0 or 1.
+///
+/// Without an `extension` the bytes are those of version 1, so its hashes and signatures still hold.
+pub fn write_extension(
+    writer: &mut impl Write,
+    extension: &Option<impl BorshSerialize>,
+    next_field: &impl BorshSerialize,
+) -> io::Result<()> {
+    if let Some(extension) = extension {
+        (EXTENSION_TAG, extension).serialize(writer)?;
+    }
+    next_field.serialize(writer)
+}
+
+/// Reverses [`write_extension`].
+pub fn read_extension<E: BorshDeserialize, F: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<(Option<E>, F)> {
+    let (extension, first_byte) = match u8::deserialize_reader(reader)? {
+        EXTENSION_TAG => (Some(E::deserialize_reader(reader)?), u8::deserialize_reader(reader)?),
+        first_byte => (None, first_byte),
+    };
+    Ok((extension, F::deserialize_reader(&mut [first_byte].chain(reader))?))
 }
 
 fn append_borsh(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {

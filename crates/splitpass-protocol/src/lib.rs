@@ -15,6 +15,7 @@ pub mod session;
 pub mod statement;
 pub mod store;
 pub mod subsets;
+pub mod ticket;
 mod time;
 pub mod transport;
 

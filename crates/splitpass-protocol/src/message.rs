@@ -11,6 +11,7 @@ use crate::account::{WriteIntent, WriteValue};
 use crate::cluster::{AcceptedEpochs, ClusterDocument};
 use crate::encoding::{DecodeError, decode, encode};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
+use crate::ticket::{TicketError, TicketProof};
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
 /// The HTTP path to which a client posts every [`Request`].
@@ -23,6 +24,9 @@ pub const MAX_REPLY_BYTES: usize = 7 << 20;
 pub const MAX_AUDIENCE_BYTES: usize = 255;
 /// The furthest that an authorization's expiry may be ahead of an operator's time.
 pub const MAX_AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(4);
+/// How far ahead a client proposes an authorization's expiry, which so dates the write. The remainder
+/// of [`MAX_AUTHORIZATION_LIFETIME`] tolerates operators whose clocks are behind.
+pub const AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A client's request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +44,7 @@ pub enum Request {
     },
     /// Removes an attempt that three operators confirmed. Answered by [`Response::Done`].
     Confirm(Certified<Statement>),
-    /// Asks to authorize a registration or a reset. Answered by [`Response::Authorize`].
+    /// Asks to authorize a write that needs no password. Answered by [`Response::Authorize`].
     Authorize(AuthorizeRequest),
     /// Proposes an authorized value. Answered by [`Response::Write`].
     Write(Box<WriteRequest>),
@@ -67,7 +71,7 @@ pub enum Purpose {
         /// The client's ephemeral public key.
         client_key: Element,
     },
-    /// A change, refresh or deletion.
+    /// A write [by password](crate::account::WriteKind::is_by_password).
     Write(WriteIntent),
 }
 
@@ -99,6 +103,8 @@ pub enum OwnerProof {
     Device(Signature),
     /// By the account's recovery key.
     Recovery(Signature),
+    /// By the holder of an `admit` ticket.
+    Ticket(TicketProof),
 }
 
 /// The second round of a login.
@@ -112,6 +118,8 @@ pub struct FinishRequest {
     pub ke3: Ke3,
     /// The expiry of the authorization, for [`Purpose::Write`].
     pub expiry: Option<Timestamp>,
+    /// The `change` or `recovery-code` ticket of a [`Purpose::Write`].
+    pub ticket: Option<Box<TicketProof>>,
 }
 
 /// A request to authorize a write that needs no password.
@@ -119,7 +127,7 @@ pub struct FinishRequest {
 pub struct AuthorizeRequest {
     /// The account.
     pub account: AccountId,
-    /// A registration or a reset.
+    /// A registration, a reset or an erasure.
     pub intent: WriteIntent,
     /// The expiry of the authorization.
     pub expiry: Timestamp,
@@ -131,7 +139,7 @@ pub struct AuthorizeRequest {
     pub evidence: Evidence,
 }
 
-/// The grounds for a registration or a reset.
+/// The grounds for a registration, a reset or an erasure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     /// None: a registration where sign-up is open.
@@ -146,6 +154,10 @@ pub enum Evidence {
     /// A signature over [`crate::context::build_reset_proof_input`] by the recovery key, or by a key
     /// that this operator's administrator approved.
     Reset(Signature),
+    /// As `Reset`, with a `change` ticket.
+    ResetWithTicket(Signature, TicketProof),
+    /// A `register`, `reset` or `erase` ticket.
+    Ticket(TicketProof),
 }
 
 /// A registrar's permission to register one free username.
@@ -188,6 +200,7 @@ pub struct Reply {
 
 /// A successful outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "the authorization exceeds the limit by a few bytes")]
 pub enum Response {
     /// See [`Request::Start`].
     Start(Box<StartResponse>),
@@ -339,6 +352,9 @@ pub enum Refusal {
     /// A reset takes precedence over this write by password. Retry shortly.
     #[error("a reset of the account is in progress")]
     ResetPending,
+    /// The write lacks a valid ticket.
+    #[error(transparent)]
+    InvalidTicket(#[from] TicketError),
 }
 
 impl Request {

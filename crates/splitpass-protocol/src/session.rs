@@ -129,5 +129,10 @@ fn decode_segment(segment: &str) -> Option<Vec<u8>> {
 }
 
 fn encode_claims(claims: &SessionClaims) -> Vec<u8> {
-    encode_with_domain("splitpass/1/claims", claims)
+    let mut bytes = encode_with_domain("splitpass/1/claims", claims);
+    // Without the tag of the last field, these are the bytes of format version 1.
+    if claims.provider_reset_version.is_none() {
+        bytes.pop();
+    }
+    bytes
 }

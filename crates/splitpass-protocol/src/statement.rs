@@ -1,5 +1,7 @@
 //! Statements that operators sign for clients, and quorums of signatures over them.
 
+use std::io::{self, Read, Write};
+
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitpass_crypto::{Element, Signature};
 
 use crate::account::{Instance, WriteIntent};
+use crate::encoding::{read_extension, write_extension};
 use crate::{
     AccountId, AttemptId, ClusterId, Epochs, Nonce, OperatorIndex, Subject, THRESHOLD, Timestamp,
 };
@@ -101,10 +104,13 @@ pub struct SessionClaims {
     /// The ownership epochs under which the operators signed.
     #[serde(rename = "own")]
     pub epochs: Epochs,
+    /// The version that the provider's last reset of this username created. No write clears it.
+    #[serde(rename = "rst", default, skip_serializing_if = "Option::is_none")]
+    pub provider_reset_version: Option<u64>,
 }
 
 /// Permission to propose one value in one instance.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Authorization {
     /// The instance.
     pub instance: Instance,
@@ -112,7 +118,10 @@ pub struct Authorization {
     pub intent: WriteIntent,
     /// The value may first be proposed only before this time.
     pub expiry: Timestamp,
-    /// The login that proved the password, for a change, refresh or deletion.
+    /// The write voids the tickets that were issued until this time. `None` for a refresh without a
+    /// ticket, and in format version 1.
+    pub time: Option<Timestamp>,
+    /// The login that proved the password, for a write by password.
     pub attempt: Option<AttemptId>,
     /// The ownership epochs under which the operators signed.
     pub epochs: Epochs,
@@ -140,6 +149,21 @@ pub enum Statement {
 
 implement_signable!(Authorization, "splitpass/1/authorization");
 implement_signable!(Confirmation, "splitpass/1/confirmation");
+
+impl BorshSerialize for Authorization {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(&mut *writer, &(self.instance, self.intent, self.expiry))?;
+        write_extension(writer, &self.time, &(self.attempt, self.epochs))
+    }
+}
+
+impl BorshDeserialize for Authorization {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (instance, intent, expiry) = BorshDeserialize::deserialize_reader(reader)?;
+        let (time, (attempt, epochs)) = read_extension(reader)?;
+        Ok(Self { instance, intent, expiry, time, attempt, epochs })
+    }
+}
 
 impl SessionClaims {
     /// Returns the base64url JWS payload.

@@ -214,7 +214,8 @@ impl DevelopmentDirectory {
         let mut settings = options.settings.clone();
         let audience = Settings::DEFAULT_AUDIENCE.to_owned();
         settings.applications.entry(audience).or_insert(application.get_public_key());
-        settings.registrars.push(registrar.get_public_key());
+        settings
+            .put_registrar(registrar.get_public_key(), &splitpass_protocol::ticket::Action::ALL);
         Ok(settings)
     }
 }

@@ -87,8 +87,10 @@ impl Proposal {
         match &self.update {
             Update::Settings(update) => {
                 let old_values = serde_json::to_value(cluster.get_settings())?;
-                let new_values: serde_json::Map<_, _> =
+                let mut new_values: serde_json::Map<_, _> =
                     serde_json::from_value(serde_json::to_value(&update.settings)?)?;
+                // The JSON omits an absent member, whose removal the signers must see too.
+                new_values.entry("tickets").or_insert(serde_json::Value::Null);
                 let changes = new_values.iter().filter(|(key, value)| old_values[key] != **value);
                 Ok(changes
                     .map(|(key, value)| format!("{key}: {} -> {value}", old_values[key]))

@@ -1,12 +1,13 @@
-//! The application's side, apart from verification: signing keys and registration grants.
+//! The application's side, apart from verification: signing keys, tickets and registration grants.
 
 use std::time::Duration;
 
 use js_sys::{Array, Uint8Array};
-use splitpass_client_core::{Grant, Platform, PlatformRng, Username};
-use splitpass_crypto::Zeroizing;
+use splitpass_client_core::{Grant, Platform, PlatformRng, Ticket, Username};
+use splitpass_crypto::{SigningKey, Zeroizing};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{KeyPolicy, parse_registrar_key};
+use splitpass_protocol::ticket::Action;
 use wasm_bindgen::prelude::*;
 
 use crate::client::Core;
@@ -32,6 +33,41 @@ impl Core {
         list
     }
 
+    /// Returns the actions of `registrar_key`, which is the text of a key file.
+    #[wasm_bindgen(js_name = listActions)]
+    pub fn list_actions(&self, registrar_key: String) -> Result<Array, Error> {
+        let (cluster, key) = (self.client.get_cluster(), parse_key(registrar_key)?);
+        let actions = cluster.get_settings().get_actions(&key.get_public_key());
+        Ok(actions.iter().map(|action| JsValue::from_str((*action).into())).collect())
+    }
+
+    /// Returns whether every write by password or recovery code needs a ticket.
+    #[wasm_bindgen(js_name = isChangeRequired)]
+    pub fn is_change_required(&self) -> bool {
+        self.client.get_cluster().get_settings().is_change_ticket_required()
+    }
+
+    /// Returns the text of a ticket.
+    #[wasm_bindgen(js_name = issueTicket)]
+    pub fn issue_ticket(
+        &self,
+        registrar_key: String,
+        username: &str,
+        action: &str,
+        lifetime_s: Option<u32>,
+    ) -> Result<JsValue, Error> {
+        let ticket = Ticket::issue(
+            &self.client.get_cluster(),
+            &Username::parse(username)?,
+            action.parse().map_err(|error| Error::from_argument("action", error))?,
+            &parse_key(registrar_key)?,
+            self.platform.get_wall_time(),
+            lifetime_s.map_or(Ticket::DEFAULT_LIFETIME, |it| Duration::from_secs(it.into())),
+            &mut PlatformRng(&self.platform),
+        );
+        Ok(ticket?.expose_text().as_str().into())
+    }
+
     /// Returns the text of a registration grant. `registrar_key` is the text of a key file.
     #[wasm_bindgen(js_name = issueGrant)]
     pub fn issue_grant(
@@ -40,10 +76,9 @@ impl Core {
         username: &str,
         lifetime_s: u32,
     ) -> Result<JsValue, Error> {
-        let key = parse_registrar_key(&Zeroizing::new(registrar_key))
-            .map_err(|error| Error::from_argument("registrarKey", error))?;
+        let key = parse_key(registrar_key)?;
         let (cluster, username) = (self.client.get_cluster(), Username::parse(username)?);
-        if !cluster.get_settings().registrars.contains(&key.get_public_key()) {
+        if !cluster.get_settings().get_actions(&key.get_public_key()).contains(&Action::Register) {
             return Err(Error::from_input("cluster.json does not list registrarKey"));
         }
         let expiry = self.platform.get_wall_time() + Duration::from_secs(lifetime_s.into());
@@ -53,4 +88,9 @@ impl Core {
             .as_str()
             .into())
     }
+}
+
+fn parse_key(text: String) -> Result<SigningKey, Error> {
+    parse_registrar_key(&Zeroizing::new(text))
+        .map_err(|error| Error::from_argument("registrarKey", error))
 }

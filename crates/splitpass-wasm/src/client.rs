@@ -6,13 +6,14 @@ use futures::future::select;
 use js_sys::Array;
 use splitpass_client_core::{
     Carrier, Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng,
-    RecoveryCode, RegisterOptions, SessionRequest, Username, WriteOptions, WriteReceipt,
+    RecoveryCode, RegisterOptions, SessionRequest, Ticket, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
+use splitpass_protocol::ticket::Action;
 use wasm_bindgen::prelude::*;
 
 use crate::operation::Operation;
@@ -134,9 +135,11 @@ impl Core {
         username: String,
         password: String,
         grant: Option<String>,
+        ticket: Option<String>,
     ) -> Operation {
         let client = self.client.clone();
         let (password, grant) = (Zeroizing::new(password), Zeroizing::new(grant));
+        let ticket = parse_ticket(ticket);
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             let grant = grant.as_deref().map(Grant::parse).transpose()?;
             Ok(export_receipt(
@@ -144,7 +147,11 @@ impl Core {
                     .register(
                         &username,
                         &password,
-                        RegisterOptions { grant: grant.as_ref(), device: Some(device) },
+                        RegisterOptions {
+                            grant: grant.as_ref(),
+                            ticket: ticket?.as_ref(),
+                            device: Some(device),
+                        },
                     )
                     .await?,
             ))
@@ -162,7 +169,9 @@ impl Core {
         audience: Option<String>,
         nonce: Option<String>,
         application_key: Option<String>,
+        ticket: Option<String>,
     ) -> Result<Operation, Error> {
+        let ticket = parse_ticket(ticket)?;
         let client = self.client.clone();
         let (password, code) = (Zeroizing::new(password), Zeroizing::new(recovery_code));
         let request = SessionRequest {
@@ -175,7 +184,12 @@ impl Core {
         Ok(Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             device.recovery_code = code.as_deref().map(RecoveryCode::parse).transpose()?;
             let session = client
-                .login(&username, &password, &request, LoginOptions { device: Some(device) })
+                .login(
+                    &username,
+                    &password,
+                    &request,
+                    LoginOptions { device: Some(device), ticket: ticket.as_ref() },
+                )
                 .await?;
             let operators = session.get_operators().map(|index| JsValue::from(u8::from(index)));
             Ok(build_object(&[
@@ -196,35 +210,64 @@ impl Core {
         username: String,
         old_password: String,
         new_password: String,
+        ticket: Option<String>,
     ) -> Operation {
-        let client = self.client.clone();
+        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
         let (old, new) = (Zeroizing::new(old_password), Zeroizing::new(new_password));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
             Ok(export_receipt(
                 client
-                    .change_password(&username, &old, &new, WriteOptions { device: Some(device) })
+                    .change_password(
+                        &username,
+                        &old,
+                        &new,
+                        WriteOptions { device: Some(device), ticket: ticket?.as_ref() },
+                    )
                     .await?,
             ))
         })
     }
 
-    /// Starts [`Client::reset`].
+    /// Starts [`Client::reset`], or with a `reset` ticket [`Client::reset_with_ticket`].
     pub fn reset(
         &self,
         device_state: Vec<u8>,
         username: String,
         recovery_code: String,
         new_password: String,
+        ticket: Option<String>,
     ) -> Operation {
-        let client = self.client.clone();
+        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
         let (password, code) = (Zeroizing::new(new_password), Zeroizing::new(recovery_code));
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            let code = RecoveryCode::parse(&code)?;
-            Ok(export_receipt(
-                client
-                    .reset(&username, &code, &password, WriteOptions { device: Some(device) })
-                    .await?,
-            ))
+            let ticket = ticket?;
+            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            Ok(export_receipt(match options.ticket.map(Ticket::get_action) {
+                Some(Action::Reset) => {
+                    client.reset_with_ticket(&username, &password, options).await
+                }
+                _ => {
+                    client.reset(&username, &RecoveryCode::parse(&code)?, &password, options).await
+                }
+            }?))
+        })
+    }
+
+    /// Starts [`Client::replace_recovery_code`].
+    #[wasm_bindgen(js_name = replaceRecoveryCode)]
+    pub fn replace_recovery_code(
+        &self,
+        device_state: Vec<u8>,
+        username: String,
+        password: String,
+        ticket: Option<String>,
+    ) -> Operation {
+        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
+        let password = Zeroizing::new(password);
+        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+            let ticket = ticket?;
+            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            Ok(export_receipt(client.replace_recovery_code(&username, &password, options).await?))
         })
     }
 
@@ -238,19 +281,24 @@ impl Core {
         })
     }
 
-    /// Starts [`Client::delete`].
+    /// Starts [`Client::delete`], or with an `erase` ticket [`Client::erase`].
     #[wasm_bindgen(js_name = deleteAccount)]
     pub fn delete_account(
         &self,
         device_state: Vec<u8>,
         username: String,
         password: String,
+        ticket: Option<String>,
     ) -> Operation {
-        let (client, password) = (self.client.clone(), Zeroizing::new(password));
+        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
+        let password = Zeroizing::new(password);
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            Ok(export_receipt(
-                client.delete(&username, &password, WriteOptions { device: Some(device) }).await?,
-            ))
+            let ticket = ticket?;
+            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            Ok(export_receipt(match options.ticket.map(Ticket::get_action) {
+                Some(Action::Erase) => client.erase(&username, options).await,
+                _ => client.delete(&username, &password, options).await,
+            }?))
         })
     }
 }
@@ -262,6 +310,10 @@ fn parse_carrier(name: &str) -> Result<Carrier, Error> {
         "https" => Ok(Carrier::Https),
         _ => Err(Error::from_input(r#"transport must be "datagram", "relay" or "https""#)),
     }
+}
+
+fn parse_ticket(text: Option<String>) -> Result<Option<Ticket>, Error> {
+    Ok(Zeroizing::new(text).as_deref().map(Ticket::parse).transpose()?)
 }
 
 fn export_receipt(receipt: WriteReceipt) -> JsValue {

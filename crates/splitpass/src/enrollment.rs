@@ -1,17 +1,35 @@
-//! `splitpass grant` and `splitpass request-reset`: inputs to a registration and to a reset.
+//! `splitpass ticket`, `grant` and `request-reset`: inputs to a user's commands.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use splitpass_client::{Grant, RecoveryCode, Username};
+use splitpass_client::{Action, Grant, RecoveryCode, Ticket, Username};
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::parse_registrar_key;
 use splitpass_setup::files::{Access, parse_file};
 
 use crate::arguments::ClusterFile;
+
+/// The options of `splitpass ticket`.
+#[derive(clap::Args)]
+pub struct TicketArguments {
+    /// The account's username
+    username: String,
+    /// What the ticket permits: register, admit, recovery-code, change, reset or erase
+    #[arg(long)]
+    action: Action,
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The private key of a registrar that cluster.json lists with the action
+    #[arg(long, value_name = "FILE")]
+    registrar_key: PathBuf,
+    /// How long the ticket is valid
+    #[arg(long, value_name = "SECONDS", default_value_t = Ticket::DEFAULT_LIFETIME.as_secs())]
+    lifetime: u64,
+}
 
 /// The options of `splitpass grant`.
 #[derive(clap::Args)]
@@ -40,6 +58,18 @@ pub struct RequestResetArguments {
     json: bool,
 }
 
+/// Prints a ticket.
+pub fn issue_ticket(arguments: TicketArguments) -> Result<()> {
+    let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
+    let key = parse_file(&arguments.registrar_key, Access::Private, parse_registrar_key)?;
+    let (now, lifetime) = (SystemTime::now().into(), Duration::from_secs(arguments.lifetime));
+    let ticket =
+        Ticket::issue(&cluster, &username, arguments.action, &key, now, lifetime, &mut rand::rng())
+            .context("no ticket was issued; `splitpass update-cluster` fetches new settings")?;
+    println!("{}", *ticket.expose_text());
+    Ok(())
+}
+
 /// Prints a registration grant.
 pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
     let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
@@ -55,8 +85,13 @@ pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
 pub fn load_registrar_key(path: &Path, cluster: &ClusterFile) -> Result<SigningKey> {
     let key = parse_file(path, Access::Private, parse_registrar_key)?;
     ensure!(
-        cluster.load()?.get_settings().registrars.contains(&key.get_public_key()),
-        "{} does not list the registrar {}; `splitpass update-cluster` fetches new settings",
+        cluster
+            .load()?
+            .get_settings()
+            .get_actions(&key.get_public_key())
+            .contains(&Action::Register),
+        "{} does not list the registrar {} with the action register; \
+         `splitpass update-cluster` fetches new settings",
         cluster.get_path().display(),
         key.get_public_key()
     );

@@ -44,6 +44,8 @@ enum Command {
     Client(client_commands::ClientCommand),
     /// Begin a reset that three operators approve, for a user without a recovery code
     RequestReset(enrollment::RequestResetArguments),
+    /// Sign a ticket as a registrar
+    Ticket(enrollment::TicketArguments),
     /// Sign a registration grant as a registrar
     Grant(enrollment::GrantArguments),
     /// Move a provider's bcrypt, Argon2 and PBKDF2 hashes into the cluster
@@ -82,6 +84,7 @@ fn run_command(command: Command) -> ExitCode {
         #[cfg(feature = "development")]
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::RequestReset(arguments) => enrollment::request_reset(arguments),
+        Command::Ticket(arguments) => enrollment::issue_ticket(arguments),
         Command::Grant(arguments) => enrollment::issue_grant(arguments),
         Command::Import(arguments) => import::run(arguments),
         Command::Status(arguments) => block_on(status::print_status(arguments)),

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use splitpass_crypto::{Argon2Profile, Element, PublicSigningKey};
 use splitpass_protocol::cluster::{Settings, SignUp};
+use splitpass_protocol::ticket::Action;
 
 /// The settings of a new cluster.
 #[derive(clap::Args)]
@@ -37,10 +38,14 @@ pub struct SettingsChanges {
     /// Validity period of a session token [initially: 300]
     #[arg(long, value_name = "SECONDS")]
     token_lifetime: Option<u32>,
-    /// Accept the grants of this registrar
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    add_registrar: Vec<PublicSigningKey>,
-    /// Stop accepting the grants of this registrar
+    /// List a registrar, or replace its actions: register, admit, recovery-code, change, reset, erase
+    /// [default: the first four at setup, and later register alone]
+    #[arg(long, value_name = "PUBLIC_KEY[=ACTION,...]", value_parser = parse_registrar)]
+    add_registrar: Vec<(PublicSigningKey, Option<Vec<Action>>)>,
+    /// Whether every write by password or recovery code also needs a ticket [initially: false]
+    #[arg(long, value_name = "BOOLEAN")]
+    require_change_ticket: Option<bool>,
+    /// Stop accepting the tickets and grants of this registrar
     #[arg(long, value_name = "PUBLIC_KEY")]
     remove_registrar: Vec<PublicSigningKey>,
     /// List an application's static key, or replace it
@@ -58,6 +63,9 @@ impl InitialSettings {
         defaults.guess_window_s = self.guess_window.unwrap_or(defaults.guess_window_s);
         if let Some(profile) = self.changes.argon2 {
             defaults.argon2_profiles = vec![profile];
+        }
+        for (key, _) in &self.changes.add_registrar {
+            defaults.put_registrar(*key, &Action::INITIAL);
         }
         self.changes.apply(defaults)
     }
@@ -83,12 +91,17 @@ impl SettingsChanges {
         }
         for key in &self.remove_registrar {
             ensure!(settings.registrars.contains(key), "the registrar {key} is not listed");
-            settings.registrars.retain(|listed| listed != key);
+            settings.remove_registrar(key);
         }
-        for key in &self.add_registrar {
-            if !settings.registrars.contains(key) {
-                settings.registrars.push(*key);
+        for (key, actions) in &self.add_registrar {
+            if actions.is_some() || !settings.registrars.contains(key) {
+                settings.put_registrar(*key, actions.as_deref().unwrap_or(&[Action::Register]));
             }
+        }
+        if let Some(is_required) = self.require_change_ticket
+            && is_required != settings.is_change_ticket_required()
+        {
+            settings.tickets.get_or_insert_default().require_change = is_required;
         }
         for audience in &self.remove_application {
             let removed_key = settings.applications.remove(audience);
@@ -115,6 +128,12 @@ fn parse_argon2_profile(text: &str) -> Result<Argon2Profile> {
 
 fn parse_sign_up(text: &str) -> Result<SignUp> {
     Ok(serde_json::from_value(text.into())?)
+}
+
+fn parse_registrar(text: &str) -> Result<(PublicSigningKey, Option<Vec<Action>>)> {
+    let Some((key, actions)) = text.split_once('=') else { return Ok((text.parse()?, None)) };
+    let actions = actions.split(',').map(|action| action.trim().parse());
+    Ok((key.parse()?, Some(actions.collect::<Result<_, _>>()?)))
 }
 
 fn parse_application(text: &str) -> Result<(String, Element)> {

@@ -7,6 +7,7 @@ export type * from "../types.js";
 export type { ExpiringStore } from "./expiring-store.js";
 export { createFileStorage } from "./file-storage.js";
 export * from "./legacy.js";
+export * from "./ticket-issuer.js";
 export * from "./verifier.js";
 
 export class Client extends BaseClient {

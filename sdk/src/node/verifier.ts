@@ -51,6 +51,8 @@ export interface Claims {
   acc: string;
   /** The version of the account that set the password. */
   gen: number;
+  /** The version that the provider's last reset created. No later write clears it. */
+  rst?: number;
 }
 
 export interface VerifiedSession {

@@ -137,6 +137,7 @@ fn measure_writes(simulation: &Simulation, phase: &str, records: &[Record], traf
             intent: value.compute_intent(),
             expiry: simulation.get_clock(NodeName::new(1, 1)).get_wall_time()
                 + MAX_AUTHORIZATION_LIFETIME,
+            time: None,
             attempt: None,
             epochs: Epochs::default(),
         };

@@ -7,9 +7,7 @@ mod decision;
 mod handshake;
 mod state;
 
-use splitpass_crypto::{
-    ClientSession, OpenedEnvelope, Signature, SigningKey, SymmetricKey, WrappedDeviceKey,
-};
+use splitpass_crypto::{ClientSession, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey};
 use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
@@ -18,6 +16,7 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 
 use self::decision::{Action, KeyChange, Retry, Verdict, select_action};
@@ -27,7 +26,8 @@ use self::state::{Context, Phase, Rejection, Reply, Stage, State};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
-use super::{ClientError, DeviceState};
+use super::ticket::check_ticket_refusals;
+use super::{ClientError, DeviceState, Ticket};
 
 /// What three operators returned for the password.
 pub(super) struct Proof {
@@ -57,7 +57,9 @@ struct Login {
     attempt: AttemptId,
     purpose: Purpose,
     /// The private halves of [`State::owner_keys`].
-    owner_keys: Vec<OwnerKey>,
+    owner_keys: Vec<(SigningKey, OwnerKeyKind)>,
+    /// The ticket of a write.
+    ticket: Option<Box<Ticket>>,
     /// The envelope and its Argon2 profile, once three operators have proved to hold it.
     opened: Option<(OpenedEnvelope, u8)>,
     expiry: Option<Timestamp>,
@@ -65,8 +67,13 @@ struct Login {
     refresh_interval: u32,
 }
 
-/// A key that may admit the login to the reserved part of the guess limit.
-type OwnerKey = (SigningKey, fn(Signature) -> OwnerProof);
+/// Why a key may admit the login to a reserved part of the guess limit.
+enum OwnerKeyKind {
+    Device,
+    Recovery,
+    Ticket(Box<Ticket>),
+}
+
 type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
 
 /// Proves the password in `handshake`. The attempt's cleanup continues in the background.
@@ -75,8 +82,9 @@ pub(super) async fn prove_password(
     handshake: Handshake,
     purpose: Purpose,
     device: Option<&mut DeviceState>,
+    ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
-    let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref());
+    let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref(), ticket);
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
     match (&result, device) {
@@ -117,15 +125,20 @@ impl Login {
         handshake: Handshake,
         purpose: Purpose,
         device: Option<&DeviceState>,
+        ticket: Option<&Ticket>,
     ) -> Self {
         let blinded_element = handshake.get_ke1().get_blinded_element();
-        let mut owner_keys: Vec<OwnerKey> = Vec::new();
+        let mut owner_keys = Vec::new();
+        let mut ticket = ticket.cloned().map(Box::new);
+        if let Some(ticket) = ticket.take_if(|ticket| ticket.get_action() == TicketAction::Admit) {
+            owner_keys.push((ticket.get_holder_key().clone(), OwnerKeyKind::Ticket(ticket)));
+        }
         if let Some(device) = device {
             if let Some(code) = &device.recovery_code {
-                owner_keys.push((code.derive_key(&operation.account), OwnerProof::Recovery));
+                owner_keys.push((code.derive_key(&operation.account), OwnerKeyKind::Recovery));
             }
             for key in [&device.pending_device_key, &device.device_key].into_iter().flatten() {
-                owner_keys.push((key.clone(), OwnerProof::Device));
+                owner_keys.push((key.clone(), OwnerKeyKind::Device));
             }
         }
         let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
@@ -149,6 +162,7 @@ impl Login {
             ),
             purpose,
             owner_keys,
+            ticket,
             opened: None,
             expiry: None,
             payloads: SignatureCollector::default(),
@@ -209,6 +223,7 @@ impl Login {
         key_change: Option<KeyChange>,
     ) -> Result<(), ClientError> {
         self.exchange.check_permanent_failures()?;
+        check_ticket_refusals(&self.exchange)?;
         self.state.phase = Phase::Waiting;
         match key_change {
             Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
@@ -259,8 +274,13 @@ impl Login {
         let context @ Context { timestamp, epochs, owner_key } = self.state.context;
         let mut owner_keys = self.owner_keys.iter();
         let owner_key = owner_keys.find(|(key, _)| Some(key.get_public_key()) == owner_key);
-        let owner_proof = owner_key.map(|(key, build_proof)| {
-            build_proof(key.sign(&build_owner_proof_input(&self.attempt, timestamp)))
+        let owner_proof = owner_key.map(|(key, kind)| {
+            let input = build_owner_proof_input(&self.attempt, timestamp);
+            match kind {
+                OwnerKeyKind::Device => OwnerProof::Device(key.sign(&input)),
+                OwnerKeyKind::Recovery => OwnerProof::Recovery(key.sign(&input)),
+                OwnerKeyKind::Ticket(ticket) => OwnerProof::Ticket(ticket.build_proof(&input)),
+            }
         });
         let request = encode(&Request::Start(StartRequest {
             account: self.exchange.operation.account,
@@ -439,8 +459,12 @@ impl Login {
 
     /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
     fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
-        if matches!(self.purpose, Purpose::Write(_)) {
-            self.expiry = Some(self.exchange.operation.select_expiry(self.expiry));
+        let mut ticket = None;
+        if let Purpose::Write(intent) = &self.purpose {
+            let operation @ Operation { cluster, account, .. } = &self.exchange.operation;
+            let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
+            ticket = (self.ticket.as_ref())
+                .map(|it| it.build_write_proof(cluster.get_id(), account, intent, expiry));
         }
         for (operator, session) in operators.iter().zip(sessions) {
             if let Some(ClientSession { ke3, session_key }) = session
@@ -452,6 +476,7 @@ impl Login {
                     handshake: candidate.evaluation.handshake,
                     ke3,
                     expiry: self.expiry,
+                    ticket: ticket.map(Box::new),
                 });
                 self.exchange.send(operator, &encode(&request), Step::Finish(session_key));
             }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use splitpass_protocol::message::{Refusal, Response};
 use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 
-use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits, Usage};
 use crate::Node;
 use crate::expiring_map::SHARD_COUNT;
 use crate::pacer::{Pacer, TABLE_COST};
@@ -111,10 +111,20 @@ pub(super) fn compute_retry_delay(
     let stamp = node.get_aging_stamp();
     let mut entries = log.list_counted(Some(request.key), limits);
     entries.retain(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE);
-    let excess = entries.len().checked_sub(limits.compute_capacity(request.access, &entries))?;
-    let mut expiries: Vec<_> = entries.iter().map(|entry| entry.get_expiry()).collect();
-    let remaining = expiries.select_nth_unstable(excess).1.saturating_sub(node.get_aging_time());
+    entries.sort_by_key(|entry| entry.get_expiry());
+    let mut usage = Usage::new(&entries, request.access.generation);
+    let blocking_entries = entries.iter().take_while(|entry| {
+        let is_full = select_class(request.access, &usage, limits).is_none();
+        *usage.get_count_mut(entry.class) -= 1;
+        is_full
+    });
+    let remaining = blocking_entries.last()?.get_expiry().saturating_sub(node.get_aging_time());
     Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
+}
+
+/// Returns the part that `access` uses beside `usage`: the open one while that has capacity.
+fn select_class(access: Access, usage: &Usage, limits: &Limits) -> Option<Class> {
+    [Class::Open, access.class].into_iter().find(|class| limits.has_capacity(*class, usage))
 }
 
 impl Queues {
@@ -173,8 +183,9 @@ impl Queue {
     ) -> Option<Admission> {
         self.serve_waiters(log, limits, now);
         let AdmissionRequest { key, is_claim, .. } = *request;
-        let is_permitted =
-            |class: &Class| *class <= request.access.class && log.permits(key, *class, limits);
+        let is_permitted = |class: &Class| {
+            request.access.class.includes(*class) && log.permits(key, *class, limits)
+        };
         if let Some(entry) = log.find_entry(&key)
             && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
         {
@@ -225,12 +236,11 @@ impl Queue {
         }
     }
 
-    /// Returns the lowest class of `access` that has capacity beside `entries` and the reservations.
+    /// As [`select_class`], beside `entries` and the reservations.
     fn select_class(&self, access: Access, entries: &[&Entry], limits: &Limits) -> Option<Class> {
-        let used_count = entries.len() + self.reservations.len();
-        [Class::Open, access.class].into_iter().find(|&class| {
-            used_count < limits.compute_capacity(Access { class, ..access }, entries)
-        })
+        let mut usage = Usage::new(entries, access.generation);
+        self.reservations.iter().for_each(|it| *usage.get_count_mut(it.class) += 1);
+        select_class(access, &usage, limits)
     }
 
     fn reserve(&mut self, attempt: AttemptId, class: Class, now: Duration) {

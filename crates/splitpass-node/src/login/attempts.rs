@@ -9,6 +9,7 @@ use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::{decode, hash_with_domain};
 use splitpass_protocol::statement::Confirmation;
 use splitpass_protocol::store::{LogPosition, StoreError, Table, WriteBatch};
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
 use super::census::Expiries;
@@ -18,10 +19,12 @@ use crate::Node;
 /// The guess limit's parameters, derived from the cluster's settings.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Limits {
-    /// L: the most entries of both classes.
+    /// L: the most entries of all classes.
     pub total: usize,
     /// The most entries of [`Class::Open`].
     pub open: usize,
+    /// The most entries of [`Class::Ticket`]. It is 0 unless a registrar has [`Action::Admit`].
+    ticket: usize,
     /// How many of the last entries are held for the first login with a newly set password.
     held: usize,
     /// Below this many entries and reservations, a start is evaluated without a reservation.
@@ -33,18 +36,30 @@ pub(super) struct Limits {
 }
 
 /// The part of the guess limit that an entry occupies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Class {
     /// Available to any request.
     Open,
     /// Available only with a signature by the device key or the recovery key.
     Owner,
+    /// Available only with an `admit` ticket.
+    Ticket,
+}
+
+/// An account's entries and reservations in each class.
+#[derive(Clone, Copy)]
+pub(super) struct Usage {
+    open: usize,
+    ticket: usize,
+    owner: usize,
+    /// Whether the entries that are held for a newly set password are available.
+    is_new_password: bool,
 }
 
 /// What decides how much of the guess limit a start may use.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Access {
-    /// The highest class that the start has a verified proof for.
+    /// The class that the start has a verified proof for.
     pub class: Class,
     /// The version that set the account's password, or 0 without an account.
     pub generation: u64,
@@ -76,9 +91,12 @@ pub(super) struct AttemptLog(Vec<Entry>, Expiries);
 impl Limits {
     pub(super) fn new(settings: &Settings) -> Self {
         let total = settings.guess_limit as usize;
+        let shared = total - total / 3;
+        let open = if settings.has_action(Action::Admit) { total.div_ceil(2) } else { shared };
         Self {
             total,
-            open: total - total / 3,
+            open,
+            ticket: shared - open,
             // The owner's part must keep an entry for an unchanged password.
             held: usize::from(total / 3 >= 2),
             immediate: (total / 4).max(1),
@@ -87,21 +105,61 @@ impl Limits {
         }
     }
 
-    /// Returns the number of entries and reservations at which `access` has no capacity beside
-    /// `entries`. It never exceeds what [`AttemptLog::permits`].
+    /// Returns whether `class` has capacity beside `usage`. That implies [`AttemptLog::permits`].
+    pub(super) fn has_capacity(&self, class: Class, usage: &Usage) -> bool {
+        let Usage { open, ticket, owner, is_new_password } = *usage;
+        let used_count = open + ticket + owner;
+        // Open entries exceed their part after a rebuild, and after tickets are first enabled.
+        let free_ticket_count = self.ticket.saturating_sub(ticket + open.saturating_sub(self.open));
+        let held_count = if is_new_password { 0 } else { self.held };
+        match class {
+            Class::Open => {
+                open + owner < self.open
+                    && open + ticket < self.get_shared_count()
+                    && used_count < self.total
+            }
+            Class::Ticket => free_ticket_count > 0 && used_count < self.total,
+            Class::Owner => used_count + free_ticket_count + held_count < self.total,
+        }
+    }
+
+    /// Returns the most entries outside the owner's part.
+    fn get_shared_count(&self) -> usize {
+        self.open + self.ticket
+    }
+}
+
+impl Class {
+    /// Returns whether a start whose proof grants this class may use the part `class`.
+    pub(super) fn includes(self, class: Self) -> bool {
+        class == Self::Open || class == self
+    }
+
+    /// Returns the class of an entry that was admitted as both.
+    fn merge(self, other: Self) -> Self {
+        if self == Self::Open || other == Self::Owner { other } else { self }
+    }
+}
+
+impl Usage {
+    /// Counts `entries`, for a start at the password that `generation` set.
     ///
     /// An owner who fills the limit with typos and then resets must be able to log in. The held
     /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
-    pub(super) fn compute_capacity(&self, access: Access, entries: &[&Entry]) -> usize {
-        let is_previous = |entry: &&Entry| entry.key.version < access.generation;
-        let is_new_password = || {
-            entries.iter().any(is_previous)
-                && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous)
-        };
-        match access.class {
-            Class::Open => self.open,
-            Class::Owner if is_new_password() => self.total,
-            Class::Owner => self.total - self.held,
+    pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
+        let is_previous = |entry: &&Entry| entry.key.version < generation;
+        let is_new_password = entries.iter().any(is_previous)
+            && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous);
+        let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
+        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class) += 1);
+        usage
+    }
+
+    pub(super) fn get_count_mut(&mut self, class: Class) -> &mut usize {
+        match class {
+            Class::Open => &mut self.open,
+            Class::Ticket => &mut self.ticket,
+            Class::Owner => &mut self.owner,
         }
     }
 }
@@ -109,7 +167,7 @@ impl Limits {
 impl Entry {
     /// Returns whether no operator can have admitted this entry's guess to [`Class::Owner`].
     fn is_unproved(&self) -> bool {
-        self.class == Class::Open && self.proof == Proof::Absent
+        self.class != Class::Owner && self.proof == Proof::Absent
     }
 
     /// Returns the end of the entry's lifetime on the aging clock.
@@ -167,14 +225,15 @@ impl AttemptLog {
         self.0.iter().find(|entry| entry.key == *key)
     }
 
-    /// Returns the entries other than `key` that occupy capacity: at most `limits.open` unproved ones.
+    /// Returns the entries other than `key` that occupy capacity. Unproved ones count only as far
+    /// as they fit outside the owner's part.
     ///
     /// A rebuild imports three peers' entries, but this operator cannot have answered more unproved
     /// ones than that. Counting them all would let a botnet fill the owner's part.
     pub(super) fn list_counted(&self, key: Option<EntryKey>, limits: &Limits) -> Vec<&Entry> {
         let mut entries: Vec<_> = self.0.iter().filter(|entry| Some(entry.key) != key).collect();
-        if entries.len() > limits.open {
-            keep_latest(&mut entries, limits.open, Entry::is_unproved);
+        if entries.len() > limits.get_shared_count() {
+            keep_latest(&mut entries, limits.get_shared_count(), Entry::is_unproved);
         }
         entries
     }
@@ -185,9 +244,9 @@ impl AttemptLog {
     /// only peers evaluated, and renewing those would give this operator more than L answers.
     pub(super) fn permits(&self, key: EntryKey, class: Class, limits: &Limits) -> bool {
         let entries = self.list_counted(Some(key), limits);
-        let open_entries = entries.iter().filter(|entry| entry.class == Class::Open);
+        let shared_entries = entries.iter().filter(|entry| entry.class != Class::Owner);
         entries.len() < limits.total
-            && (class == Class::Owner || open_entries.count() < limits.open)
+            && (class == Class::Owner || shared_entries.count() < limits.get_shared_count())
     }
 
     /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`.
@@ -203,7 +262,7 @@ impl AttemptLog {
         match self.0.iter_mut().find(|existing| existing.key == key) {
             Some(existing) => {
                 let expiry_ms = expiry_ms.max(existing.expiry_ms);
-                let class = class.max(existing.class);
+                let class = existing.class.merge(class);
                 let proof = existing.proof.merge(proof, &key.attempt);
                 *existing = Entry { key, class, proof, expiry_ms, is_renewed: true };
                 *existing
@@ -225,13 +284,13 @@ impl AttemptLog {
     /// Verifies the proofs of a log that a rebuild has overfilled, so that false ones stop counting.
     /// Returns whether the log changed.
     pub(super) fn resolve_proofs(&mut self, limits: &Limits) -> bool {
-        let is_open = |entry: &&mut Entry| entry.class == Class::Open;
-        let open_entries: Vec<_> = self.0.iter_mut().filter(is_open).collect();
-        if open_entries.len() <= limits.open {
+        let is_shared = |entry: &&mut Entry| entry.class != Class::Owner;
+        let shared_entries: Vec<_> = self.0.iter_mut().filter(is_shared).collect();
+        if shared_entries.len() <= limits.get_shared_count() {
             return false;
         }
         let mut is_changed = false;
-        for entry in open_entries {
+        for entry in shared_entries {
             is_changed |= matches!(entry.proof, Proof::Unverified { .. });
             entry.proof = entry.proof.resolve(&entry.key.attempt);
         }
@@ -341,6 +400,7 @@ pub(super) mod tests {
     #[test]
     fn row_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-1/row-attempts");
+        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-2/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<EntryKey>>("version-1/row-confirmations");
     }
 }

@@ -43,13 +43,14 @@ pub(super) fn get_version(node: &Node, attempt: &AttemptId) -> Option<u64> {
 /// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `entry`.
 ///
 /// An older version is covered only if this node knows that a holder of its password replaced it.
-/// Otherwise whoever can reset the account could alternate between a copied credential and one of
-/// its own, and free each guess at the first with a login to the second.
+/// Otherwise whoever can reset or erase the account could alternate between a copied credential and
+/// one of its own, and free each guess at the first with a login to the second.
 pub(super) fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
     entry.version == proved_version
         || entry.version < proved_version
-            && records::read_write_kind(node, &entry.account, entry.version + 1)
-                .is_ok_and(|kind| kind.is_some_and(|kind| kind != WriteKind::Reset))
+            && records::read_write_kind(node, &entry.account, entry.version + 1).is_ok_and(|kind| {
+                kind.is_some_and(|kind| kind.is_by_password() || kind == WriteKind::Register)
+            })
 }
 
 /// Removes a proven attempt's entries and reservation, and remembers it for late starts and peers.

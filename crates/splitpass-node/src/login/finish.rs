@@ -15,7 +15,8 @@ use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
 use super::{confirmation, credential, sign_statement};
 use crate::Node;
-use crate::records::LoginCredential;
+use crate::records::{History, LoginCredential};
+use crate::tickets::WriteTerms;
 
 /// What a node keeps between the two rounds.
 pub(super) struct Handshake {
@@ -64,25 +65,28 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
     {
         return Err(Refusal::UnknownHandshake);
     }
-    let credential = record.account.ok_or(Refusal::InvalidProof)?;
+    let credential = record.account.as_ref().ok_or(Refusal::InvalidProof)?;
 
-    if matches!(handshake.purpose, Purpose::Write(_)) {
-        node.check_no_pending_reset(&handshake.account, &credential.recovery_key)?;
-    }
     let statement = match handshake.purpose {
-        Purpose::Write(intent) => Statement::Write(Authorization {
-            instance: Instance {
-                account: handshake.account,
-                version: record.version + 1,
-                abort_count: record.abort_count,
-            },
-            intent,
-            expiry: validate_expiry(node, request.expiry)?,
-            attempt: Some(handshake.key.attempt),
-            epochs: handshake.epochs,
-        }),
+        Purpose::Write(intent) => {
+            let (account, ticket) = (handshake.account, request.ticket.as_deref());
+            node.check_no_pending_reset(&account, &credential.recovery_key, record.history)?;
+            let expiry = validate_expiry(node, request.expiry)?;
+            let terms = WriteTerms { account, intent, expiry };
+            terms.check_accompanying_ticket(node, ticket, &record)?;
+            let (version, abort_count) = (record.version + 1, record.abort_count);
+            Statement::Write(Authorization {
+                instance: Instance { account, version, abort_count },
+                intent,
+                expiry,
+                time: terms.compute_time(ticket),
+                attempt: Some(handshake.key.attempt),
+                epochs: handshake.epochs,
+            })
+        }
         Purpose::Session { ref audience, nonce, client_key } => {
             let issued_at = handshake.timestamp.0 / 1000;
+            let reset_version = History::get_provider_writes(record.history).reset_version;
             Statement::Session(SessionClaims {
                 cluster_id: *cluster.get_id(),
                 subject: credential.subject,
@@ -96,10 +100,11 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
                 version: record.version,
                 generation: credential.generation,
                 epochs: handshake.epochs,
+                provider_reset_version: (reset_version > 0).then_some(reset_version),
             })
         }
     };
-    let payload = build_payload(node, &cluster, statement, &credential).await;
+    let payload = build_payload(node, &cluster, statement, credential).await;
     node.login.counters.count_finish();
     Ok(Response::Finish(payload.encrypt(&session_key)))
 }

@@ -29,6 +29,7 @@ impl Proof {
     pub(super) fn new(request: &StartRequest, record: &LoginRecord) -> Self {
         let Some(proof) = request.owner_proof else { return Self::Absent };
         let (public_key, signature) = match (&record.account, proof) {
+            (_, OwnerProof::Ticket(_)) => return Self::Absent,
             (Some(real), OwnerProof::Device(signature)) => (real.header.device_key, signature),
             (Some(real), OwnerProof::Recovery(signature)) => (real.recovery_key, signature),
             (None, OwnerProof::Device(signature) | OwnerProof::Recovery(signature)) => {

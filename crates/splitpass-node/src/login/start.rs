@@ -8,11 +8,13 @@ use futures::channel::oneshot;
 use splitpass_crypto::{Digest, Ke1, StartJob, Zeroizing};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
-use splitpass_protocol::context::build_opaque_context;
+use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
 use splitpass_protocol::message::{
-    Evaluation, MAX_AUDIENCE_BYTES, Purpose, Refusal, Response, StartRequest, StartResponse,
+    Evaluation, MAX_AUDIENCE_BYTES, OwnerProof, Purpose, Refusal, Response, StartRequest,
+    StartResponse,
 };
 use splitpass_protocol::store::{LogPosition, StoreError};
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
 
 use super::admission::{self, Admission, AdmissionRequest};
@@ -21,7 +23,7 @@ use super::finish::Handshake;
 use super::proof::Proof;
 use super::{confirmation, credential};
 use crate::records::LoginRecord;
-use crate::{Node, records, repair};
+use crate::{Node, records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -142,7 +144,7 @@ fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
         Purpose::Session { audience, .. } if audience.len() > MAX_AUDIENCE_BYTES => {
             format!("audience has {} bytes; the maximum is {MAX_AUDIENCE_BYTES}", audience.len())
         }
-        Purpose::Write(intent) if matches!(intent.kind, WriteKind::Register | WriteKind::Reset) => {
+        Purpose::Write(intent) if !intent.kind.is_by_password() => {
             format!("a login cannot authorize a write of kind {:?}", intent.kind)
         }
         _ => return Ok(()),
@@ -222,7 +224,7 @@ impl Start<'_> {
         if log.find_entry(&previous_key).is_some()
             && log.find_entry(&key).is_none()
             && records::read_write_kind(self.node, &self.account, key.version)?
-                == Some(WriteKind::Refresh)
+                .is_some_and(WriteKind::keeps_password)
         {
             log.replace_key(previous_key, key);
         }
@@ -239,8 +241,7 @@ impl Start<'_> {
             match decision {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
-                    let proof = Proof::new(request, &snapshot.record).resolve(&self.attempt);
-                    let class = if proof == Proof::Valid { Class::Owner } else { Class::Open };
+                    let class = self.verify_proof(request, &snapshot.record)?;
                     verification = Some(Verification { version: snapshot.record.version, class });
                 }
                 Decision::Wait(receiver) => {
@@ -253,6 +254,20 @@ impl Start<'_> {
                     return Err(Refusal::Throttled { retry_after_s, version_tag });
                 }
             }
+        }
+    }
+
+    /// Returns the class that the request's owner proof grants.
+    fn verify_proof(&self, request: &StartRequest, record: &LoginRecord) -> Result<Class, Refusal> {
+        let Some(OwnerProof::Ticket(ticket)) = &request.owner_proof else {
+            let is_valid = Proof::new(request, record).resolve(&self.attempt) == Proof::Valid;
+            return Ok(if is_valid { Class::Owner } else { Class::Open });
+        };
+        let input = build_owner_proof_input(&self.attempt, request.timestamp);
+        match tickets::verify_ticket(self.node, ticket, Action::Admit, &self.account, &input) {
+            Ok(()) => Ok(Class::Ticket),
+            Err(Refusal::InvalidTicket(_)) => Ok(Class::Open),
+            Err(refusal) => Err(refusal),
         }
     }
 

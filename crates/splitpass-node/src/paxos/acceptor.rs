@@ -99,7 +99,7 @@ pub(super) async fn handle_accept(
 
     let response = update_instance(node, &instance, &ballot, |position| {
         let value = request.proposal.value.as_ref();
-        let (vote, _) = position.record.build_vote(ballot, value)?;
+        let (vote, _) = position.record.build_vote(ballot, value, request.proposal.get_time())?;
         // A value that may have been chosen must stay proposable.
         if let (None, Some(value)) = (&promises, value) {
             check_first_proposal(node, &position.record, value)?;
@@ -134,7 +134,7 @@ fn check_first_proposal(node: &Node, record: &Record, value: &WriteValue) -> Res
     match (value, &record.state.live) {
         // A reset can follow any other write by password.
         (WriteValue::Delete(_), Some(live)) => {
-            node.check_no_pending_reset(&record.account, &live.recovery_key)
+            node.check_no_pending_reset(&record.account, &live.recovery_key, record.state.history)
         }
         _ => check_key_epoch(node, value),
     }

@@ -1,4 +1,4 @@
-//! Authorization of the writes that need no password: registrations and resets.
+//! Authorization of the writes that need no password: registrations, resets and erasures.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{PublicSigningKey, Signature, VerifyingKey};
 use splitpass_protocol::account::{Instance, WriteKind};
-use splitpass_protocol::cluster::{Cluster, SignUp};
+use splitpass_protocol::cluster::SignUp;
 use splitpass_protocol::context::{
     build_grant_input, build_grant_proof_input, build_reset_proof_input,
 };
@@ -15,14 +15,19 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::statement::Authorization;
 use splitpass_protocol::store::{Table, WriteBatch};
+use splitpass_protocol::ticket::{Action, TicketClaims};
 use splitpass_protocol::{AccountId, Timestamp};
 
-use crate::records::LoginRecord;
+use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
+use crate::records::{History, LoginRecord};
+use crate::tickets::{WriteTerms, check_registrar, check_unused, is_signed_by};
 use crate::{Node, repair};
 
 /// The longest lifetime of an administrator's approval.
 pub const MAX_APPROVAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// From this age a voided ticket takes no precedence, so its holder cannot delay writes for longer.
+const MAX_VOIDED_TICKET_AGE: Duration = Duration::from_secs(300);
 
 /// The Ed25519 base point. A reset is verified against it in place of a missing key, so that an unknown
 /// account takes as long as a wrong code. The result is discarded.
@@ -51,16 +56,24 @@ pub(crate) async fn authorize(
     if expiry <= now || expiry > now + MAX_AUTHORIZATION_LIFETIME {
         return Err(Refusal::ClockSkew);
     }
-    let cluster = node.get_cluster();
-    let reset_proof = match (intent.kind, &request.evidence) {
-        (WriteKind::Reset, Evidence::Reset(proof)) => Some(proof),
+    let terms = WriteTerms { account, intent, expiry };
+    let (reset_proof, ticket) = match (intent.kind, &request.evidence) {
+        (WriteKind::Reset, Evidence::Reset(proof)) => (Some(proof), None),
+        (WriteKind::Reset, Evidence::ResetWithTicket(proof, ticket)) => (Some(proof), Some(ticket)),
         (WriteKind::Register, Evidence::OpenSignUp) => {
-            let is_open = cluster.get_settings().sign_up == SignUp::Open;
-            is_open.then_some(None).ok_or(Refusal::InvalidProof)?
+            let is_open = node.get_cluster().get_settings().sign_up == SignUp::Open;
+            is_open.then_some((None, None)).ok_or(Refusal::InvalidProof)?
         }
         (WriteKind::Register, Evidence::Grant { grant, proof }) => {
-            verify_grant(&cluster, &request, grant, proof, now)?;
-            None
+            verify_grant(node, &terms, grant, proof, now)?;
+            (None, None)
+        }
+        (
+            WriteKind::Register | WriteKind::ProviderReset | WriteKind::Erase,
+            Evidence::Ticket(ticket),
+        ) => {
+            terms.verify_ticket(node, ticket)?;
+            (None, Some(ticket))
         }
         (kind, _) => {
             let reason = format!("the evidence cannot authorize a write of kind {kind:?}");
@@ -79,33 +92,77 @@ pub(crate) async fn authorize(
         let approval: Option<Approval> = node.store.read(Table::Approvals, &account.0)?;
         (epochs, record.unwrap_or_default(), approval)
     };
-    match (reset_proof, &record.account) {
-        (None, None) => {}
-        (None, Some(_)) => return Err(Refusal::UsernameTaken),
-        (Some(proof), live) => {
-            let generation = live.as_ref().map(|live| live.generation);
+    match (reset_proof, ticket) {
+        (Some(proof), _) => {
+            let live = record.account.as_ref();
+            let generation = live.map(|live| live.generation);
             let approved_key = approval
                 .filter(|approval| Some(approval.generation) == generation && now < approval.expiry)
                 .map(|approval| approval.reset_key);
-            let message = build_reset_proof_input(cluster.get_id(), &account, &intent, expiry);
-            let results = [live.as_ref().map(|live| live.recovery_key), approved_key].map(|key| {
+            let message =
+                build_reset_proof_input(node.get_cluster().get_id(), &account, &intent, expiry);
+            let results = [live.map(|live| live.recovery_key), approved_key].map(|key| {
                 is_signed_by(&key.unwrap_or(PLACEHOLDER_KEY), &message, proof) && key.is_some()
             });
-            let Some(live) = live.as_ref().filter(|_| results.contains(&true)) else {
+            let Some(live) = live.filter(|_| results.contains(&true)) else {
                 node.environment.pad_duration(start_time).await;
                 return Err(Refusal::InvalidProof);
             };
-            node.add_pending_reset(account, live.recovery_key);
+            // Three administrators outrank the provider, so an approval needs no ticket.
             let is_approved = !results[0];
+            if !is_approved || ticket.is_some() {
+                terms.check_accompanying_ticket(node, ticket, &record)?;
+                node.check_no_precedence(&account, Precedence::of_provider(record.history))?;
+            }
+            node.add_pending_reset(account, Precedence::RecoveryKey(live.recovery_key.0));
             let emit_event =
                 || tracing::info!(target: "audit", %account, is_approved, "authorized a reset");
             node.environment.write_audit_event(&emit_event).await?;
         }
+        (None, Some(ticket)) if intent.kind.is_by_provider() => {
+            admit_provider_write(node, account, &ticket.claims, &record, now).await?;
+        }
+        (None, _) if record.account.is_some() => return Err(Refusal::UsernameTaken),
+        (None, Some(ticket)) => check_unused(&ticket.claims, &record)?,
+        (None, None) => {}
     }
     let instance =
         Instance { account, version: record.version + 1, abort_count: record.abort_count };
-    let authorization = Authorization { instance, intent, expiry, attempt: None, epochs };
+    let time = terms.compute_time(ticket);
+    let authorization = Authorization { instance, intent, expiry, time, attempt: None, epochs };
     Ok(Response::Authorize { signature: sign_statement(node, &authorization), authorization })
+}
+
+/// Applies the rules of a verified `reset` or `erase` ticket, and records it in the audit log.
+///
+/// A thief who keeps writing voids every ticket before it arrives. So a recent ticket that only the
+/// user's secrets have voided still takes precedence, under which the provider's next one works.
+async fn admit_provider_write(
+    node: &Node,
+    account: AccountId,
+    claims: &TicketClaims,
+    record: &LoginRecord,
+    now: Timestamp,
+) -> Result<(), Refusal> {
+    record.account.as_ref().ok_or(Refusal::InvalidProof)?;
+    let TicketClaims { registrar, action, issued_at, .. } = *claims;
+    let usability = check_unused(claims, record);
+    if usability.is_ok()
+        || issued_at > History::get_provider_writes(record.history).time
+            && now < issued_at + MAX_VOIDED_TICKET_AGE
+    {
+        node.ticket_caps.count_ticket(node, &account, claims)?;
+        node.add_pending_reset(account, Precedence::of_provider(record.history));
+    }
+    usability?;
+    let emit_event = || {
+        tracing::info!(
+            target: "audit",
+            %account, version = record.version + 1, %action, %registrar, issued_at_ms = issued_at.0,
+            "authorized a write by ticket"
+        );
+    };
+    Ok(node.environment.write_audit_event(&emit_event).await?)
 }
 
 impl Node {
@@ -157,24 +214,20 @@ impl Node {
 
 /// Verifies the registrar's signature, and the holder's `proof` over this request's value.
 fn verify_grant(
-    cluster: &Cluster,
-    request: &AuthorizeRequest,
+    node: &Node,
+    WriteTerms { account, intent, expiry }: &WriteTerms,
     grant: &RegistrationGrant,
     proof: &Signature,
     now: Timestamp,
 ) -> Result<(), Refusal> {
-    let AuthorizeRequest { account, intent, expiry, .. } = request;
+    let cluster = node.get_cluster();
     let grant_input = build_grant_input(cluster.get_id(), account, &grant.holder, grant.expiry);
     let proof_input = build_grant_proof_input(cluster.get_id(), account, intent, *expiry);
     let is_valid = now < grant.expiry
-        && cluster.get_settings().registrars.contains(&grant.registrar)
+        && check_registrar(node, &cluster, &grant.registrar, Action::Register).is_ok()
         && is_signed_by(&grant.registrar, &grant_input, &grant.signature)
         && is_signed_by(&grant.holder, &proof_input, proof);
     is_valid.then_some(()).ok_or(Refusal::InvalidProof)
-}
-
-fn is_signed_by(key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {
-    VerifyingKey::parse(key).and_then(|key| key.verify(message, signature)).is_ok()
 }
 
 #[cfg(test)]

@@ -72,7 +72,8 @@ pub(super) fn drive_instance(
         let now = node.get_time();
         let get_priority = |it: &Candidate| {
             let Authorization { intent, expiry, .. } = it.authorization.statement;
-            (it.value.is_some(), intent.kind == WriteKind::Reset && now < expiry, expiry)
+            let authority = (intent.kind.is_by_provider(), intent.kind == WriteKind::Reset);
+            (it.value.is_some(), if now < expiry { authority } else { (false, false) }, expiry)
         };
         if get_priority(&candidate) > get_priority(&driven.candidate) {
             driven.candidate = candidate;

@@ -77,6 +77,10 @@ pub struct WriteStatistics {
     pub retried_ballot_count: u64,
     /// Records and re-proposals that a serving node took although a signer's key was retired.
     pub retired_key_write_count: u64,
+    /// `reset` and `erase` tickets that counted against a cap.
+    pub capped_ticket_count: u64,
+    /// Requests that were refused because their registrar was at its cap.
+    pub ticket_cap_refusal_count: u64,
     /// Instances that this node is waiting for or proposing in now.
     pub driven_instance_count: u64,
 }
@@ -123,6 +127,8 @@ impl Node {
                 .counters
                 .retired_key_write_count
                 .load(Ordering::Relaxed),
+            capped_ticket_count: self.ticket_caps.accepted_count.load(Ordering::Relaxed),
+            ticket_cap_refusal_count: self.ticket_caps.refused_count.load(Ordering::Relaxed),
             driven_instance_count: self.paxos.driven.count_instances() as u64,
         }
     }

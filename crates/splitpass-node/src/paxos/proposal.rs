@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 use splitpass_protocol::account::Instance;
 use splitpass_protocol::cluster::KeyPolicy;
+use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Authorization, Certified, OperatorSignature};
 use splitpass_protocol::{THRESHOLD, Timestamp, implement_signable};
@@ -28,7 +29,7 @@ pub struct Promise {
 pub struct AcceptedDigest {
     /// The ballot of the accept.
     pub ballot: Ballot,
-    /// The digest of the accepted value, or `None` for an abort.
+    /// The digest of the accepted value and its time, or `None` for an abort.
     pub value_digest: Option<Digest>,
 }
 
@@ -46,8 +47,10 @@ implement_signable!(Promise, "splitpass/1/promise");
 impl Accepted {
     /// Returns how a promise reports this accept.
     pub fn get_digest(&self) -> AcceptedDigest {
-        let intent = &self.proposal.authorization.statement.intent;
-        let value_digest = self.proposal.value.as_ref().map(|_| intent.value_digest);
+        // One value with two times gives two states, so they are different outcomes.
+        let Authorization { intent, time, .. } = &self.proposal.authorization.statement;
+        let value_digest = (self.proposal.value.as_ref())
+            .map(|_| hash_with_domain("splitpass/1/outcome", &(intent, time)));
         AcceptedDigest { ballot: self.ballot, value_digest }
     }
 

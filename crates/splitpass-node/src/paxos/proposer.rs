@@ -107,7 +107,8 @@ impl<'a> Proposer<'a> {
                 (Proposal { authorization, value, first_ballot: ballot, first_promises }, None)
             }
         };
-        let (vote, state) = record.build_vote(ballot, proposal.value.as_ref())?;
+        let (vote, state) =
+            record.build_vote(ballot, proposal.value.as_ref(), proposal.get_time())?;
         let accept =
             PeerRequest::Accept { request: Box::new(Accepted { ballot, proposal }), promises };
         let signatures: [OperatorSignature; THRESHOLD] = self
@@ -215,7 +216,11 @@ fn verify_promise(
             return Err(Refusal::InvalidProof);
         }
         accepted.verify_proposal(node, KeyPolicy::Historical)?;
-        record.build_vote(ballot, accepted.proposal.value.as_ref())?;
+        record.build_vote(
+            ballot,
+            accepted.proposal.value.as_ref(),
+            accepted.proposal.get_time(),
+        )?;
     }
     let digest = accepted.as_deref().map(Accepted::get_digest);
     verify_signature(node, &Promise { instance, ballot, accepted: digest }, acceptor, &signature)?;

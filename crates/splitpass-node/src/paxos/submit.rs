@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpass_crypto::{Element, VerifyingKey, validate_element};
-use splitpass_protocol::account::{WriteKind, WriteValue};
+use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::message::{Refusal, Response, WriteOutcome, WriteRequest};
 use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::Authorization;
@@ -25,7 +25,7 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(7);
 /// the leases on the passwords that it replaced have expired.
 pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Response, Refusal> {
     let WriteRequest { authorization, value } = request;
-    let Authorization { instance, intent, .. } = authorization.statement;
+    let Authorization { instance, intent, time, .. } = authorization.statement;
     if value.compute_intent() != intent {
         return Err(Refusal::InvalidProof);
     }
@@ -49,7 +49,7 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         }
         // A node that lacks the predecessor leaves this check to the acceptors.
         if record.get_next_instance() == instance {
-            record.state.apply_write(&instance.account, &value)?;
+            record.state.apply_write(&instance.account, &value, time)?;
         }
         let candidate = Candidate { authorization, value: Some(value) };
         let completion = drive_instance(node, candidate, DECISION_TIMEOUT)?;
@@ -63,7 +63,7 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
     }
     let outcome = record.find_outcome(&instance, &intent).ok_or(Refusal::Undecided)?;
     node.store.flush().await?;
-    if outcome == WriteOutcome::Committed && intent.kind != WriteKind::Refresh {
+    if outcome == WriteOutcome::Committed && !intent.kind.keeps_password() {
         wait_for_leases(node, &instance.account).await?;
     }
     Ok(Response::Write { outcome, epochs })
@@ -94,12 +94,8 @@ async fn wait_for_leases(node: &Node, account: &AccountId) -> Result<(), Refusal
 
 /// Rejects a value with which its owner could not log in or reset.
 fn validate_value(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
-    let (credential, recovery_key) = match value {
-        WriteValue::Register { credential, recovery_key }
-        | WriteValue::Reset { credential, recovery_key } => (credential, Some(recovery_key)),
-        WriteValue::Change(credential) | WriteValue::Refresh(credential) => (credential, None),
-        WriteValue::Delete(_) => return Ok(()),
-    };
+    let Some(credential) = value.get_credential() else { return Ok(()) };
+    let recovery_key = value.get_recovery_key();
     let keys =
         [("device_key", Some(&credential.header.device_key)), ("recovery_key", recovery_key)];
     for (name, key) in keys {

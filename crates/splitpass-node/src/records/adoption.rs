@@ -15,7 +15,7 @@ use super::login_record::reencrypt_shares;
 use super::signatures::report_retired_signatures;
 use super::storage::{RecordBatch, RecordRow, read_record, read_version};
 use super::summary::ShareStatus;
-use super::{AcceptorState, LoginRecord, Record, SignatureChecks};
+use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
 use crate::Node;
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
@@ -195,6 +195,7 @@ fn store_records(
         if !version.supersedes(held_version.as_ref()) {
             continue;
         }
+        log_provider_writes(node, record);
         changes.replace_record(account, held.as_ref(), Some((row, login)));
         let undecided = AcceptorState::read(node, account)?;
         if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
@@ -232,6 +233,30 @@ fn store_records(
         }
     }
     Ok(adopted.len())
+}
+
+/// Logs the resets and erasures in `record` that the stored one lacks, before it replaces that.
+///
+/// The state names them, so an operator that missed the write itself, or rebuilds, logs them too.
+fn log_provider_writes(node: &Node, record: &Record) {
+    let (account, writes) = (record.account, History::get_provider_writes(record.state.history));
+    let ProviderWrites { count, reset_version, erasure_version, .. } = writes;
+    if count == 0 {
+        return;
+    }
+    // A row that is lost to corruption must not prevent its own repair.
+    let held = node.store.read::<LoginRecord>(Table::Logins, &account.0).ok().flatten();
+    if History::get_provider_writes(held.and_then(|held| held.history)) != writes {
+        let durability = node.environment.write_audit_event(&|| {
+            tracing::info!(
+                target: "audit",
+                %account, count, reset_version, erasure_version,
+                "the provider reset or erased an account"
+            );
+        });
+        // The write is decided, so a failure of the log cannot prevent it.
+        node.environment.spawn(Box::pin(async { drop(durability.await) }));
+    }
 }
 
 fn log_decision(record: &Record) {

@@ -1,21 +1,27 @@
 //! The part of a committed record that a login reads, with this operator's share.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, PublicSigningKey, Share, compute_digest};
 use splitpass_protocol::account::{Credential, CredentialHeader};
 use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::context::build_share_context;
+use splitpass_protocol::encoding::{read_extension, write_extension};
 use splitpass_protocol::{AccountId, ClusterId, Subject};
 
+use super::History;
+
 /// The value in `Table::Logins`: what a login needs of a committed record.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct LoginRecord {
     /// The committed version.
     pub version: u64,
     /// The `abort_count` of the next instance.
     pub abort_count: u32,
+    /// As in [`super::AccountState`].
+    pub history: Option<History>,
     /// `None` for a tombstone, or for an unused name with aborts.
     pub account: Option<LoginCredential>,
 }
@@ -35,6 +41,21 @@ pub struct LoginCredential {
     pub credential_digest: Digest,
     /// This operator's share under its storage key, or `None` if the sealed share did not open.
     pub encrypted_share: Option<Vec<u8>>,
+}
+
+impl BorshSerialize for LoginRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.abort_count).serialize(writer)?;
+        write_extension(writer, &self.history, &self.account)
+    }
+}
+
+impl BorshDeserialize for LoginRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, abort_count) = BorshDeserialize::deserialize_reader(reader)?;
+        let (history, account) = read_extension(reader)?;
+        Ok(Self { version, abort_count, history, account })
+    }
 }
 
 impl LoginCredential {

@@ -3,6 +3,7 @@
 pub(crate) mod adoption;
 mod bucket_tree;
 pub(crate) mod feed;
+mod history;
 pub(crate) mod login_record;
 mod record;
 pub(crate) mod signatures;
@@ -17,6 +18,7 @@ use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
 pub use self::feed::{FeedCursor, FeedPage};
+pub use self::history::{History, ProviderWrites};
 pub use self::login_record::{LoginCredential, LoginRecord};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
 pub(crate) use self::signatures::SignatureChecks;

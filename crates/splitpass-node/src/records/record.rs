@@ -91,7 +91,7 @@ impl Record {
         let value = WriteValue::Register { credential, recovery_key };
         let operator = OperatorIndex::ALL[0];
         let ballot = Ballot { time: Timestamp::default(), operator, epochs: Epochs::default() };
-        let (vote, state) = predecessor.build_vote(ballot, Some(&value))?;
+        let (vote, state) = predecessor.build_vote(ballot, Some(&value), None)?;
         Ok(predecessor.apply_decision(&vote, state, sign(&vote)))
     }
 
@@ -114,15 +114,16 @@ impl Record {
         )
     }
 
-    /// Returns the vote for `value`, or for an abort, in the next instance, and the resulting state.
+    /// Returns the next vote for `value` at `time`, or for an abort, and the resulting state.
     pub fn build_vote(
         &self,
         ballot: Ballot,
         value: Option<&WriteValue>,
+        time: Option<Timestamp>,
     ) -> Result<(Vote, AccountState), Refusal> {
         let (decision, state) = match value {
             Some(value) => {
-                let state = self.state.apply_write(&self.account, value)?;
+                let state = self.state.apply_write(&self.account, value, time)?;
                 (Decision::Write(state.compute_digest()), state)
             }
             None => (Decision::Abort(self.state.compute_digest()), self.state.clone()),

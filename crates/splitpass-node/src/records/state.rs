@@ -5,7 +5,9 @@ use splitpass_crypto::Digest;
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind, WriteValue};
 use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::{AccountId, Subject};
+use splitpass_protocol::{AccountId, Subject, Timestamp};
+
+use super::History;
 
 /// How many of an account's latest writes a resend can be recognized as.
 pub const MAX_RECENT_WRITES: usize = 8;
@@ -21,6 +23,8 @@ pub struct AccountState {
     pub recent_writes: Vec<RecentWrite>,
     /// `None` for a tombstone or an unused name.
     pub live: Option<LiveAccount>,
+    /// What the rules of tickets need of earlier writes.
+    pub history: Option<History>,
 }
 
 /// A [`WriteIntent`], shortened for storage.
@@ -41,14 +45,25 @@ impl From<&WriteIntent> for RecentWrite {
 impl AccountState {
     /// Returns the digest that votes bind.
     pub fn compute_digest(&self) -> Digest {
-        hash_with_domain("splitpass/1/state", self)
+        let Self { version, predecessor, recent_writes, live, history } = self;
+        match history {
+            Some(_) => hash_with_domain("splitpass/2/state", self),
+            None => {
+                hash_with_domain("splitpass/1/state", &(version, predecessor, recent_writes, live))
+            }
+        }
     }
 
-    /// Returns the next version. The result depends only on the arguments.
+    /// Returns the next version, given the authorization's `time`. It depends only on the arguments.
     ///
     /// Fails for a registration of a live account, another write to a free name, and a refresh that
     /// replaces the device key.
-    pub fn apply_write(&self, account: &AccountId, value: &WriteValue) -> Result<Self, Refusal> {
+    pub fn apply_write(
+        &self,
+        account: &AccountId,
+        value: &WriteValue,
+        time: Option<Timestamp>,
+    ) -> Result<Self, Refusal> {
         let intent = value.compute_intent();
         let version = self.version.saturating_add(1);
         let build_account = |subject, generation, recovery_key, credential: &Credential| {
@@ -76,17 +91,23 @@ impl AccountState {
                 }
                 build_account(live.subject, live.generation, live.recovery_key, credential)
             }
-            (WriteValue::Reset { credential, recovery_key }, Some(live)) => {
-                build_account(live.subject, version, *recovery_key, credential)
+            (WriteValue::ReplaceRecoveryCode { credential, recovery_key }, Some(live)) => {
+                build_account(live.subject, live.generation, *recovery_key, credential)
             }
-            (WriteValue::Delete(_), Some(_)) => None,
+            (
+                WriteValue::Reset { credential, recovery_key }
+                | WriteValue::ProviderReset { credential, recovery_key },
+                Some(live),
+            ) => build_account(live.subject, version, *recovery_key, credential),
+            (WriteValue::Delete(_) | WriteValue::Erase(_), Some(_)) => None,
         };
         let recent_writes = std::iter::once(RecentWrite::from(&intent))
             .chain(self.recent_writes.iter().copied())
             .take(MAX_RECENT_WRITES)
             .collect();
         let predecessor = (self.version > 0).then(|| self.compute_digest());
-        Ok(Self { version, predecessor, recent_writes, live })
+        let history = time.map(|time| History::add_write(self.history, intent.kind, version, time));
+        Ok(Self { version, predecessor, recent_writes, live, history: history.or(self.history) })
     }
 }
 

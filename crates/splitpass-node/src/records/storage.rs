@@ -85,7 +85,7 @@ impl RecordRow {
         encrypted_share: Option<Vec<u8>>,
     ) -> (Self, LoginRecord) {
         let Record { state, write_certificate, abort_certificate, .. } = record.clone();
-        let AccountState { version, predecessor, recent_writes, live } = state;
+        let AccountState { version, predecessor, recent_writes, live, history } = state;
         let shares = live.as_ref().map(|LiveAccount { credential, .. }| {
             let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
             let opened = encrypted_share.as_ref().map(|_| ShareStatus::Opened { key_epoch });
@@ -109,7 +109,7 @@ impl RecordRow {
             shares,
         };
         let abort_count = row.get_version().abort_count;
-        (row, LoginRecord { version, abort_count, account })
+        (row, LoginRecord { version, abort_count, history, account })
     }
 
     /// Reverses [`Self::split_record`]. Returns `None` if the rows are from different versions.
@@ -123,7 +123,8 @@ impl RecordRow {
         let Self {
             version, predecessor, recent_writes, write_certificate, abort_certificate, ..
         } = self;
-        let state = AccountState { version, predecessor, recent_writes, live };
+        let state =
+            AccountState { version, predecessor, recent_writes, live, history: login.history };
         (state.compute_digest() == self.digest).then_some(Record {
             account,
             state,
@@ -321,8 +322,9 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<LoginRecord>("version-1/row-login");
+        splitpass_fixtures::check_extended_encoding::<LoginRecord>("row-login", "history");
         splitpass_fixtures::check_encoding::<RecordRow>("version-1/row-record");
+        splitpass_fixtures::check_encoding::<RecordRow>("version-2/row-record");
         splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
         splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");
         splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("version-1/row-feed");

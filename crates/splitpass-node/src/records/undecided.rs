@@ -59,6 +59,13 @@ pub struct AcceptorState {
     pub accepted: Option<Accepted>,
 }
 
+impl Proposal {
+    /// Returns the time of the write, which the resulting state depends on.
+    pub(crate) fn get_time(&self) -> Option<Timestamp> {
+        self.authorization.statement.time
+    }
+}
+
 impl AcceptorState {
     pub(crate) fn get_instance(&self) -> Instance {
         self.authorization.statement.instance
@@ -82,6 +89,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<AcceptorState>("version-1/row-instance");
+        splitpass_fixtures::check_extended_encoding::<AcceptorState>("row-instance", "time");
     }
 }

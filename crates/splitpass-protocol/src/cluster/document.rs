@@ -5,19 +5,21 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{Digest, PublicSealingKey};
 
-use super::{ClusterError, NodeAddress, OperatorEntry, PublicKeys, Settings, ShardMap};
+use super::{
+    ClusterError, NodeAddress, OperatorEntry, PublicKeys, RegistrarLimits, Settings, ShardMap,
+};
 use crate::encoding::hash_with_domain;
 use crate::statement::OperatorSignature;
 use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable, json};
 
-/// The `format_version` of the files that list no transport key.
+/// The `format_version` of the files that have no transport key and nothing about tickets.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(try_from = "JsonDocument", into = "JsonDocument")]
 pub struct ClusterDocument {
-    /// [`Self::FORMAT_VERSION`], or 1 in a verified document that lists no transport key.
+    /// [`Self::FORMAT_VERSION`], or 1 in a verified document that version 1 can hold.
     pub format_version: u32,
     /// The state at setup.
     pub genesis: Genesis,
@@ -101,6 +103,8 @@ pub enum OperatorChange {
         /// Its [`PublicKeys::transport_key`].
         key: PublicSealingKey,
     },
+    /// Replaces the operator's limits for one registrar.
+    LimitRegistrar(RegistrarLimits),
 }
 
 /// One link in the chain of the settings. Signed by three operators.
@@ -143,9 +147,12 @@ impl ClusterDocument {
             || self.iter_updates().any(|signed| match &signed.update.change {
                 OperatorChange::AddKeys(keys) => has_key(keys),
                 OperatorChange::Replace(entry) => has_key(&entry.keys),
-                change => matches!(change, OperatorChange::AddTransportKey { .. }),
+                OperatorChange::AddTransportKey { .. } | OperatorChange::LimitRegistrar(_) => true,
+                _ => false,
             });
-        if is_listed { Self::FORMAT_VERSION } else { FORMAT_VERSION }
+        let has_tickets = self.genesis.settings.tickets.is_some()
+            || self.settings_updates.iter().any(|signed| signed.update.settings.tickets.is_some());
+        if is_listed || has_tickets { Self::FORMAT_VERSION } else { FORMAT_VERSION }
     }
 
     /// Returns the text of `cluster.json`.

@@ -13,7 +13,7 @@ use splitpass_crypto::{
 use super::error::{ClusterError, SignatureError, ensure_valid};
 use super::fork::ForkedKeys;
 use super::settings::name_field;
-use super::{KeyPolicy, OperatorChange, ShardMap};
+use super::{KeyPolicy, OperatorChange, RegistrarLimits, ShardMap};
 use crate::{NodeId, OperatorIndex, Partition};
 
 /// How far a [`OperatorChange::Replace`] advances the revision and the key epoch: further than a
@@ -77,6 +77,7 @@ pub struct Operator {
     nodes: LiteMap<NodeId, NodeAddress>,
     shard_map: ShardMap,
     shard_map_version: u64,
+    registrar_limits: Vec<RegistrarLimits>,
     pub(super) revision: u64,
     pub(super) head: Digest,
 }
@@ -222,6 +223,16 @@ impl Operator {
         &self.shard_map
     }
 
+    /// Returns the operator's limits for `registrar`.
+    pub fn get_registrar_limits(&self, registrar: &PublicSigningKey) -> RegistrarLimits {
+        let listed = self.registrar_limits.iter().find(|limits| limits.registrar == *registrar);
+        listed.copied().unwrap_or(RegistrarLimits {
+            registrar: *registrar,
+            is_suspended: false,
+            hourly_cap: RegistrarLimits::DEFAULT_HOURLY_CAP,
+        })
+    }
+
     /// Returns a number that increases with every new shard map, from 0.
     pub fn get_shard_map_version(&self) -> u64 {
         self.shard_map_version
@@ -247,6 +258,7 @@ impl Operator {
             nodes: LiteMap::new(),
             shard_map: entry.shard_map.clone(),
             shard_map_version: 0,
+            registrar_limits: Vec::new(),
             revision: 0,
             head,
         };
@@ -297,6 +309,15 @@ impl Operator {
                 let keys =
                     PublicKeys { transport_key: Some(key), ..self.keys[&key_epoch].0.clone() };
                 self.add_keys(key_epoch, &keys)?;
+            }
+            OperatorChange::LimitRegistrar(limits) => {
+                ensure_valid!(
+                    limits.hourly_cap <= RegistrarLimits::MAX_HOURLY_CAP,
+                    "hourly_cap is above {}",
+                    RegistrarLimits::MAX_HOURLY_CAP
+                );
+                self.registrar_limits.retain(|listed| listed.registrar != limits.registrar);
+                self.registrar_limits.push(*limits);
             }
             OperatorChange::Replace(entry) => {
                 self.revision += u64::from(REPLACEMENT_STEP) - 1;

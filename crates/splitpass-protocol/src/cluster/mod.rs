@@ -14,6 +14,7 @@ mod generate;
 mod key_file;
 mod keys;
 mod merge;
+mod registrars;
 mod settings;
 mod shard_map;
 #[cfg(test)]
@@ -34,6 +35,7 @@ pub use self::key_file::{
     parse_application_key, parse_migration_key, parse_registrar_key, parse_relay_key,
 };
 pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
+pub use self::registrars::{Permission, RegistrarLimits, TicketSettings};
 pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};
 use crate::statement::{Certified, OperatorSignature, Signable};

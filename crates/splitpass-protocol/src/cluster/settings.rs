@@ -1,6 +1,7 @@
 //! Parameters that all operators share.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,11 +10,14 @@ use splitpass_crypto::{
     Argon2Profile, CryptoError, Element, PublicSigningKey, VerifyingKey, validate_element,
 };
 
+use super::TicketSettings;
 use super::error::{ClusterError, ensure_valid};
+use crate::encoding::{read_extension, write_extension};
 use crate::message::MAX_AUDIENCE_BYTES;
+use crate::ticket::Action;
 
 /// Parameters that all operators share. Changing them needs three operators' signatures.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     /// Number of partitions, fixed at setup.
@@ -32,8 +36,11 @@ pub struct Settings {
     pub min_password_length: u16,
     /// Who may register a free username.
     pub sign_up: SignUp,
-    /// The keys that sign registration grants.
+    /// The provider's keys, which sign tickets and registration grants.
     pub registrars: Vec<PublicSigningKey>,
+    /// What the registrars may do beyond registration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tickets: Option<TicketSettings>,
     /// Applications' static public keys, by audience.
     pub applications: BTreeMap<String, Element>,
 }
@@ -44,10 +51,45 @@ pub struct Settings {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum SignUp {
-    /// Only the holder of a registrar's grant.
+    /// Only the holder of a registrar's grant or `register` ticket.
     Grant,
     /// Anyone.
     Open,
+}
+
+impl BorshSerialize for Settings {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let limits = (self.guess_limit, self.guess_window_s, self.token_lifetime_s);
+        let argon2 = (&self.argon2_profiles, self.current_argon2_profile);
+        let fields = (self.partition_count, limits, argon2, self.min_password_length);
+        borsh::to_writer(&mut *writer, &fields)?;
+        write_extension(writer, &self.tickets, &self.sign_up)?;
+        borsh::to_writer(writer, &(&self.registrars, &self.applications))
+    }
+}
+
+impl BorshDeserialize for Settings {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (partition_count, guess_limit, guess_window_s, token_lifetime_s) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (argon2_profiles, current_argon2_profile, min_password_length) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (tickets, sign_up) = read_extension(reader)?;
+        let (registrars, applications) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            partition_count,
+            guess_limit,
+            guess_window_s,
+            token_lifetime_s,
+            argon2_profiles,
+            current_argon2_profile,
+            min_password_length,
+            sign_up,
+            registrars,
+            tickets,
+            applications,
+        })
+    }
 }
 
 impl Default for Settings {
@@ -62,6 +104,7 @@ impl Default for Settings {
             min_password_length: 8,
             sign_up: SignUp::Grant,
             registrars: Vec::new(),
+            tickets: None,
             applications: BTreeMap::new(),
         }
     }
@@ -131,7 +174,7 @@ impl Settings {
             );
             validate_element(key, "public key").map_err(name_field("applications"))?;
         }
-        Ok(())
+        self.validate_tickets()
     }
 
     /// Checks that stored credentials and attempts keep their meaning under `next`.
@@ -150,6 +193,10 @@ impl Settings {
         ensure_valid!(
             next.argon2_profiles.starts_with(&self.argon2_profiles),
             "argon2_profiles may only be appended to, because credentials name them by index"
+        );
+        ensure_valid!(
+            !next.is_change_ticket_required() || next.has_action(Action::Change),
+            "tickets.require_change is true, but no registrar has the action change"
         );
         Ok(())
     }

@@ -173,6 +173,7 @@ fn get_refusal_name(refusal: &Refusal) -> &'static str {
         Refusal::UnknownHandshake => "unknown_handshake",
         Refusal::InvalidProof => "invalid_proof",
         Refusal::ResetPending => "reset_pending",
+        Refusal::InvalidTicket(_) => "invalid_ticket",
         Refusal::UsernameTaken => "username_taken",
         Refusal::Undecided => "undecided",
         Refusal::Overloaded => "overloaded",

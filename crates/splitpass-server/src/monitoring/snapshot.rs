@@ -34,6 +34,8 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("adopted_records", "Records adopted from any source", repair.adopted_count),
         ("fetched_records", "Records fetched from peers", repair.fetched_count),
         ("record_conflicts", "Certified records that differ at an equal version", repair.conflict_count),
+        ("capped_tickets", "Reset and erase tickets that counted against a cap", write.capped_ticket_count),
+        ("ticket_cap_refusals", "Requests refused because their registrar was at its cap", write.ticket_cap_refusal_count),
         ("retired_key_writes", "New writes with a signature under a retired key", write.retired_key_write_count),
         ("account_syncs", "Pulls of one account from the peers", repair.sync_count),
         ("limited_account_syncs", "Pulls refused by their rate limit", repair.limited_sync_count),

@@ -1,12 +1,12 @@
-//! `register`, `login`, `passwd`, `reset` and `delete`.
+//! `register`, `login`, `passwd`, `reset`, `recovery-code` and `delete`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde_json::json;
 use splitpass_client::{
-    Client, Grant, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest, WriteOptions,
-    WriteReceipt,
+    Action, Client, Grant, InputError, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest,
+    Ticket, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Element;
 use splitpass_protocol::Nonce;
@@ -25,6 +25,9 @@ pub struct AccountArguments {
     /// Read each password or code as one line of standard input, instead of prompting
     #[arg(long)]
     password_stdin: bool,
+    /// The provider's ticket, from `splitpass ticket`
+    #[arg(long, value_name = "FILE")]
+    ticket: Option<PathBuf>,
     #[command(flatten)]
     pub(super) options: CommonOptions,
 }
@@ -34,8 +37,8 @@ pub struct AccountArguments {
 pub struct RegisterArguments {
     #[command(flatten)]
     pub(super) account: AccountArguments,
-    /// The registration grant, unless sign-up is open
-    #[arg(long, value_name = "FILE")]
+    /// The registration grant, unless sign-up is open or there is a ticket
+    #[arg(long, value_name = "FILE", conflicts_with = "ticket")]
     grant: Option<PathBuf>,
 }
 
@@ -64,17 +67,18 @@ pub(super) async fn register(
     state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
-    let read_grant = |path: &PathBuf| {
-        let read = || anyhow::Ok(Grant::parse(&read_text(std::fs::File::open(path)?)?)?);
-        read().with_context(|| path.display().to_string())
-    };
-    let grant = grant.as_ref().map(read_grant).transpose()?;
+    let grant = grant.as_ref().map(|path| parse_file(path, Grant::parse)).transpose()?;
+    let ticket = account.read_ticket()?;
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_new_secret("new password")?;
     let device = Some(&mut device.state);
     output.begin_write()?;
     let receipt = client
-        .register(&account.username, &password, RegisterOptions { grant: grant.as_ref(), device })
+        .register(
+            &account.username,
+            &password,
+            RegisterOptions { grant: grant.as_ref(), ticket: ticket.as_ref(), device },
+        )
         .await?;
     Ok(report_write("Registered the account.", &receipt))
 }
@@ -85,6 +89,7 @@ pub(super) async fn log_in(
     state: &StateDirectory,
 ) -> anyhow::Result<Report> {
     let account = &arguments.account;
+    let ticket = account.read_ticket()?;
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     if arguments.with_recovery_code {
         device.state.recovery_code =
@@ -97,8 +102,14 @@ pub(super) async fn log_in(
         application_key: arguments.application_public_key,
     };
     let device = Some(&mut device.state);
-    let session =
-        client.login(&account.username, &password, &request, LoginOptions { device }).await?;
+    let session = client
+        .login(
+            &account.username,
+            &password,
+            &request,
+            LoginOptions { device, ticket: ticket.as_ref() },
+        )
+        .await?;
 
     let session_key = hex::encode(session.session_key.expose_secret());
     let operators @ [first, second, third] = session.get_operators();
@@ -125,13 +136,20 @@ pub(super) async fn change_password(
     state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
+    let ticket = account.read_ticket()?;
     let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
     let (old, new) =
         (reader.read_secret("current password")?, reader.read_new_secret("new password")?);
     let device = Some(&mut device.state);
     output.begin_write()?;
-    let receipt =
-        client.change_password(&account.username, &old, &new, WriteOptions { device }).await?;
+    let receipt = client
+        .change_password(
+            &account.username,
+            &old,
+            &new,
+            WriteOptions { device, ticket: ticket.as_ref() },
+        )
+        .await?;
     Ok(report_write("Changed the password.", &receipt))
 }
 
@@ -141,19 +159,35 @@ pub(super) async fn reset_password(
     state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
-    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
-    let code = RecoveryCode::parse(&reader.read_secret("recovery code")?)?;
+    let (username, ticket) = (&account.username, account.read_ticket()?);
+    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
+    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let code = match options.ticket.map(Ticket::get_action) {
+        Some(Action::Reset) => None,
+        _ => Some(RecoveryCode::parse(&reader.read_secret("recovery code")?)?),
+    };
     let password = reader.read_new_secret("new password")?;
     output.begin_write()?;
-    let receipt = client
-        .reset(
-            &account.username,
-            &code,
-            &password,
-            WriteOptions { device: Some(&mut device.state) },
-        )
-        .await?;
+    let receipt = match code {
+        Some(code) => client.reset(username, &code, &password, options).await?,
+        None => client.reset_with_ticket(username, &password, options).await?,
+    };
     Ok(report_write("Reset the password.", &receipt))
+}
+
+pub(super) async fn replace_recovery_code(
+    account: &AccountArguments,
+    client: &Client,
+    state: &StateDirectory,
+    output: &Output,
+) -> anyhow::Result<Report> {
+    let (username, ticket) = (&account.username, account.read_ticket()?);
+    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
+    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let password = reader.read_secret("password")?;
+    output.begin_write()?;
+    let receipt = client.replace_recovery_code(username, &password, options).await?;
+    Ok(report_write("Replaced the recovery code.", &receipt))
 }
 
 pub(super) async fn delete_account(
@@ -162,12 +196,18 @@ pub(super) async fn delete_account(
     state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
-    let mut device = state.open_device(&account.username)?;
-    let password = account.create_reader().read_secret("password")?;
+    let (username, ticket) = (&account.username, account.read_ticket()?);
+    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
+    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let password = match options.ticket.map(Ticket::get_action) {
+        Some(Action::Erase) => None,
+        _ => Some(reader.read_secret("password")?),
+    };
     output.begin_write()?;
-    let receipt = client
-        .delete(&account.username, &password, WriteOptions { device: Some(&mut device.state) })
-        .await?;
+    let receipt = match password {
+        Some(password) => client.delete(username, &password, options).await?,
+        None => client.erase(username, options).await?,
+    };
     Ok(report_write("Deleted the account.", &receipt))
 }
 
@@ -175,6 +215,15 @@ impl AccountArguments {
     fn create_reader(&self) -> SecretReader {
         SecretReader::new(self.password_stdin)
     }
+
+    fn read_ticket(&self) -> anyhow::Result<Option<Ticket>> {
+        self.ticket.as_ref().map(|path| parse_file(path, Ticket::parse)).transpose()
+    }
+}
+
+fn parse_file<T>(path: &Path, parse: fn(&str) -> Result<T, InputError>) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(parse(&read_text(std::fs::File::open(path)?)?)?);
+    read().with_context(|| path.display().to_string())
 }
 
 fn report_write(summary: &str, receipt: &WriteReceipt) -> Report {

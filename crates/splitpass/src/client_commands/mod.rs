@@ -39,9 +39,11 @@ pub enum ClientCommand {
     Login(LoginArguments),
     /// Change the password (standard input: old password, new password)
     Passwd(AccountArguments),
-    /// Set a password with the recovery code (standard input: code, new password)
+    /// Set a password with the recovery code or a ticket (standard input: any code, new password)
     Reset(AccountArguments),
-    /// Delete the account
+    /// Replace the recovery code, with the password and a ticket
+    RecoveryCode(AccountArguments),
+    /// Delete the account, with the password or a ticket
     Delete(AccountArguments),
     /// Verify the output of `login --json` on standard input, as an application does
     Verify(VerifyArguments),
@@ -119,6 +121,7 @@ impl ClientCommand {
             | Self::Login(LoginArguments { account, .. })
             | Self::Passwd(account)
             | Self::Reset(account)
+            | Self::RecoveryCode(account)
             | Self::Delete(account) => &account.options,
             Self::CheckLegacy(arguments) => &arguments.options,
             Self::Verify(arguments) => &arguments.options,
@@ -128,9 +131,9 @@ impl ClientCommand {
     /// Returns the username if the command's output is where its user expects a recovery code.
     fn get_code_recipient(&self) -> Option<&str> {
         match self {
-            Self::Register(RegisterArguments { account, .. }) | Self::Reset(account) => {
-                Some(&account.username)
-            }
+            Self::Register(RegisterArguments { account, .. })
+            | Self::Reset(account)
+            | Self::RecoveryCode(account) => Some(&account.username),
             // A program that reads the JSON of a login usually discards all but the token.
             Self::Login(LoginArguments { account, .. }) if !account.options.json => {
                 Some(&account.username)
@@ -153,6 +156,9 @@ impl ClientCommand {
             }
             Self::Reset(arguments) => {
                 account::reset_password(arguments, client, state, output).await
+            }
+            Self::RecoveryCode(arguments) => {
+                account::replace_recovery_code(arguments, client, state, output).await
             }
             Self::Delete(arguments) => {
                 account::delete_account(arguments, client, state, output).await

@@ -1,6 +1,7 @@
 //! `splitpass operator`: commands that an administrator runs in the operator's directory.
 
 mod data_loss;
+mod registrar;
 mod reshard;
 mod rotate;
 mod session;
@@ -68,6 +69,8 @@ enum OperatorCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
         lifetime: u64,
     },
+    /// Suspend or resume a registrar at this operator, or cap its resets and erasures
+    LimitRegistrar(registrar::LimitArguments),
     /// Write and sign a proposal to change the cluster's settings
     ProposeSettings {
         /// The proposal file to write
@@ -145,6 +148,9 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
                 "Operator {operator} approves one reset of account {account} for {lifetime} s."
             );
             Ok(())
+        }
+        OperatorCommand::LimitRegistrar(limits) => {
+            registrar::limit_registrar(open_session().await?, limits).await
         }
         OperatorCommand::ProposeSettings { proposal: path, changes } => {
             let directory = open_directory(&arguments.dir).await?;

@@ -104,7 +104,7 @@ fn writes_and_guess_counts_survive_killing_all_nodes() {
     let cluster = TestCluster::start();
     cluster.register("alice", OLD_PASSWORD).assert_result("ok");
     cluster.register("bob", OLD_PASSWORD).assert_result("ok");
-    for _ in 0..8 {
+    for _ in 0..6 {
         cluster.login_through("1,2,3", "bob", "wrong").assert_result("invalid_credentials");
     }
     cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
@@ -139,8 +139,8 @@ fn subset_rotation_with_successful_logins_stays_within_the_guess_bound() {
             result => assert_eq!(result, "throttled"),
         }
     }
-    // The last entry is held for a newly set password.
-    let bound = 5 * (GUESS_LIMIT - 1) / 3;
+    // One entry is held for a newly set password, and one for ticket holders.
+    let bound = 5 * (GUESS_LIMIT - 2) / 3;
     assert_eq!((guess_count, success_count), (bound, bound));
 }
 

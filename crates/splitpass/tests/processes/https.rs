@@ -75,6 +75,7 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
     let encode_start = |start| encode(&Request::Start(start));
     let valid_bytes = encode_start(build_start());
     let finish = FinishRequest {
+        ticket: None,
         account: build_start().account,
         handshake: HandshakeId(rand::random()),
         ke3: Ke3([0; 64]),

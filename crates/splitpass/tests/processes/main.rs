@@ -27,4 +27,5 @@ mod resharding;
 mod rotation;
 mod runbook;
 mod server;
+mod tickets;
 mod upgrade;

@@ -28,7 +28,7 @@ fn a_restored_backup_revives_no_password_account_or_guess_budget() {
     cluster.run_client(&["delete", "deleted"], &[PASSWORD]).assert_result("ok");
     let guess = |operators| cluster.login_through(operators, "guessed", NEW_PASSWORD);
     let is_evaluated = |_: &u32| guess("1,2,3").get_string("result") == "invalid_credentials";
-    assert_eq!((0..13).take_while(is_evaluated).count(), 8);
+    assert_eq!((0..13).take_while(is_evaluated).count(), 6);
 
     cluster.kill_all();
     cluster.run_node_command(1, 1, &["restore", &backup]).assert_error("move it away");

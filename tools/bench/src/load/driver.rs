@@ -150,7 +150,12 @@ impl Driver {
         };
         let client = &self.select_client(stretching);
         let result = client
-            .login(&username, &password, &request, LoginOptions { device: user.device.as_mut() })
+            .login(
+                &username,
+                &password,
+                &request,
+                LoginOptions { device: user.device.as_mut(), ..Default::default() },
+            )
             .await;
         self.track_cleanup(client);
         let result = match result {
@@ -179,7 +184,7 @@ impl Driver {
                 &username,
                 &old_text,
                 &new_text,
-                WriteOptions { device: user.device.as_mut() },
+                WriteOptions { device: user.device.as_mut(), ..Default::default() },
             )
             .await;
         self.track_cleanup(client);

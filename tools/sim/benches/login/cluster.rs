@@ -179,7 +179,12 @@ async fn write_accounts(
                 credential_digest: Digest([0; 32]),
                 encrypted_share: Some(key.encrypt(&associated_data, &*share, &mut rand::rng())),
             };
-            let record = LoginRecord { version: 1, abort_count: 0, account: Some(credential) };
+            let record = LoginRecord {
+                version: 1,
+                abort_count: 0,
+                history: None,
+                account: Some(credential),
+            };
             batch.put(Table::Logins, &account.0, &record);
         }
         store.wait_for_capacity().await;

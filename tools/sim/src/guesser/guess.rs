@@ -61,6 +61,12 @@ impl Guess {
         self.request.owner_proof = Some(OwnerProof::Device(device_key.sign(&input)));
     }
 
+    /// Signs the request, with its current timestamp, as the holder of `ticket`.
+    pub fn add_ticket_proof(&mut self, ticket: &splitpass_client_core::Ticket) {
+        let input = build_owner_proof_input(&self.get_attempt(), self.request.timestamp);
+        self.request.owner_proof = Some(OwnerProof::Ticket(ticket.build_proof(&input)));
+    }
+
     /// Sends the request to `operators` at once, keeps the evaluations and returns all outcomes.
     pub async fn request_evaluations(
         &mut self,
@@ -136,6 +142,7 @@ impl Guess {
             handshake: received.evaluation.handshake,
             ke3: session.ke3,
             expiry: None,
+            ticket: None,
         };
         Some((request, session.session_key))
     }

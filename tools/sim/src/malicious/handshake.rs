@@ -84,6 +84,7 @@ impl Coalition {
         let blinded_element = request.ke1.get_blinded_element();
         let is_forged = self.behaviors[&operator] == Behavior::ForgedStatement;
         let statement = Statement::Session(SessionClaims {
+            provider_reset_version: None,
             cluster_id,
             subject: if is_forged { Subject([0; 16]) } else { credential.subject },
             audience,

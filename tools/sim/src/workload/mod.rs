@@ -323,7 +323,12 @@ impl Workload {
                 let request =
                     SessionRequest::from_challenge(Settings::DEFAULT_AUDIENCE, &challenge)?;
                 let session = client
-                    .login(username, &format_password(password), &request, LoginOptions { device })
+                    .login(
+                        username,
+                        &format_password(password),
+                        &request,
+                        LoginOptions { device, ..Default::default() },
+                    )
                     .await?;
                 let version = session.certified.statement.generation;
                 return Ok(Success { version, recovery_code: None, session: Some(session) });
@@ -341,7 +346,12 @@ impl Workload {
                 let (password, new_password) =
                     (format_password(password), format_password(new_password));
                 client
-                    .change_password(username, &password, &new_password, WriteOptions { device })
+                    .change_password(
+                        username,
+                        &password,
+                        &new_password,
+                        WriteOptions { device, ..Default::default() },
+                    )
                     .await?
             }
             Action::Reset { recovery_code, new_password } => {
@@ -351,12 +361,18 @@ impl Workload {
                         username,
                         &recovery_code,
                         &format_password(new_password),
-                        WriteOptions { device },
+                        WriteOptions { device, ..Default::default() },
                     )
                     .await?
             }
             Action::Delete { password } => {
-                client.delete(username, &format_password(password), WriteOptions { device }).await?
+                client
+                    .delete(
+                        username,
+                        &format_password(password),
+                        WriteOptions { device, ..Default::default() },
+                    )
+                    .await?
             }
             Action::Guess | Action::Verify { .. } => {
                 unreachable!("{action:?} is no call of a client")

@@ -88,7 +88,12 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
             let result = client.login("alice", PASSWORD, &request, Default::default()).await;
             assert!(matches!(result, Err(ClientError::Throttled { .. })), "{result:?}");
             client
-                .login("alice", PASSWORD, &request, LoginOptions { device: Some(&mut device) })
+                .login(
+                    "alice",
+                    PASSWORD,
+                    &request,
+                    LoginOptions { device: Some(&mut device), ..Default::default() },
+                )
                 .await
                 .unwrap();
         }
@@ -124,7 +129,7 @@ fn write_cluster(directory: &Path) {
                 "alice",
                 "old password",
                 PASSWORD,
-                WriteOptions { device: Some(&mut device) },
+                WriteOptions { device: Some(&mut device), ..Default::default() },
             )
             .await
             .unwrap();

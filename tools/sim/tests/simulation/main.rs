@@ -7,4 +7,5 @@ mod harness;
 mod login;
 mod recovery;
 mod support;
+mod tickets;
 mod writes;

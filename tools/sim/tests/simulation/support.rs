@@ -1,10 +1,12 @@
 //! What the tests of several topics share. Operators are numbered from 1.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt as _;
-use futures::future::pending;
-use splitpass_client_core::Client;
+use futures::future::{pending, ready};
+use parking_lot::Mutex;
+use splitpass_client_core::{Client, PlatformFuture, Storage, StorageError};
 use splitpass_node::PeerRequest;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::encoding::decode;
@@ -12,6 +14,32 @@ use splitpass_sim::{Call, Host, NodeName, Simulation};
 
 pub const USERNAME: &str = "alice";
 pub const SECOND: Duration = Duration::from_secs(1);
+
+/// The storage of one device.
+#[derive(Default)]
+pub struct MemoryStorage {
+    pub items: Mutex<BTreeMap<String, Vec<u8>>>,
+    pub is_full: bool,
+}
+
+impl Storage for MemoryStorage {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        ready(Ok(self.items.lock().get(key).cloned())).boxed()
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        if self.is_full {
+            return ready(Err(StorageError("full".to_owned()))).boxed();
+        }
+        self.items.lock().insert(key.to_owned(), value);
+        ready(Ok(())).boxed()
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        self.items.lock().remove(key);
+        ready(Ok(())).boxed()
+    }
+}
 
 /// Returns the first node of `operator`.
 pub fn get_name(operator: u8) -> NodeName {

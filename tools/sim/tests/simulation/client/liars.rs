@@ -194,8 +194,12 @@ fn crash_between_the_rounds_does_not_keep_a_throttled_login_from_trying_its_next
 
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
     let crash = fixture.sleep(STRETCH_DURATION / 2).map(|()| fixture.crash(get_name(5)));
-    let login =
-        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
+    let login = client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device), ..Default::default() },
+    );
     fixture.block_on(join(login, crash)).0.unwrap();
 }
 
@@ -219,8 +223,12 @@ fn login_keeps_its_valid_key_while_it_waits_for_a_crashed_operator() {
     let previous_count = fixture.count_attempts(5);
 
     let (client, request) = (create_slow_client(&fixture, TIMEOUT), SessionRequest::default());
-    let login =
-        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
+    let login = client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device), ..Default::default() },
+    );
     let restart = restart_between_rounds(&fixture, previous_count + 1);
     fixture.block_on(join(login, restart)).0.unwrap();
     assert_eq!(fixture.count_attempts(5), previous_count);

@@ -129,7 +129,7 @@ impl Fixture {
             USERNAME,
             password,
             &SessionRequest::default(),
-            LoginOptions { device },
+            LoginOptions { device, ..Default::default() },
         ))
     }
 

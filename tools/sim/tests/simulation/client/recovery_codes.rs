@@ -1,38 +1,10 @@
 //! A registration or reset commits only if its device can still give the user the recovery code.
 
-use std::collections::BTreeMap;
-
-use futures::future::{join, ready, select};
-use splitpass_client_core::{
-    InputError, PlatformFuture, RecoveryCode, Storage, StorageError, WriteReceipt,
-};
+use futures::future::{join, select};
+use splitpass_client_core::{InputError, RecoveryCode, StorageError, WriteReceipt};
 
 use super::*;
-
-#[derive(Default)]
-struct MemoryStorage {
-    items: Mutex<BTreeMap<String, Vec<u8>>>,
-    is_full: bool,
-}
-
-impl Storage for MemoryStorage {
-    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
-        ready(Ok(self.items.lock().get(key).cloned())).boxed()
-    }
-
-    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
-        if self.is_full {
-            return ready(Err(StorageError("full".to_owned()))).boxed();
-        }
-        self.items.lock().insert(key.to_owned(), value);
-        ready(Ok(())).boxed()
-    }
-
-    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
-        self.items.lock().remove(key);
-        ready(Ok(())).boxed()
-    }
-}
+use crate::support::MemoryStorage;
 
 fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
     let storage = Arc::new(MemoryStorage::default());

@@ -19,7 +19,7 @@ fn change_password(
         USERNAME,
         PASSWORD,
         NEW_PASSWORD,
-        WriteOptions { device },
+        WriteOptions { device, ..Default::default() },
     ))
 }
 

@@ -85,7 +85,7 @@ fn reset_admits_the_resetting_device_and_no_other() {
             USERNAME,
             &fixture.recovery_code,
             PASSWORD,
-            WriteOptions { device: Some(&mut device) },
+            WriteOptions { device: Some(&mut device), ..Default::default() },
         ))
         .expect("the recovery code is correct");
     fixture
@@ -93,7 +93,7 @@ fn reset_admits_the_resetting_device_and_no_other() {
             USERNAME,
             PASSWORD,
             &Default::default(),
-            LoginOptions { device: Some(&mut device) },
+            LoginOptions { device: Some(&mut device), ..Default::default() },
         ))
         .expect("the device holds the new device key");
     fixture.sleep(SECOND);
@@ -278,14 +278,18 @@ fn new_device_key_admits_the_owner_at_a_stale_operator() {
         USERNAME,
         &fixture.recovery_code,
         PASSWORD,
-        WriteOptions { device: Some(&mut device) },
+        WriteOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(reset).expect("four operators are connected");
     fixture.sleep(5 * SECOND);
     simulation.network.heal();
     let (client, request) = (simulation.create_client_for(&ALL[..3]), Default::default());
-    let login =
-        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
+    let login = client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device), ..Default::default() },
+    );
     fixture.block_on(login).expect("the stale operator pulls the new device key");
 }
 
@@ -300,7 +304,7 @@ fn recovery_code_admits_a_new_device() {
         USERNAME,
         PASSWORD,
         &request,
-        LoginOptions { device: Some(&mut device) },
+        LoginOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(login).expect("the reserved part has room");
 }

@@ -107,7 +107,7 @@ impl Fixture {
                 USERNAME,
                 PASSWORD,
                 &Default::default(),
-                LoginOptions { device: Some(&mut device) },
+                LoginOptions { device: Some(&mut device), ..Default::default() },
             )
             .await
     }

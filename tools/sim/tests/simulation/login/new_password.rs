@@ -8,12 +8,13 @@ use super::{ALL, DEVICE_LIMIT, Fixture, LIMIT, SECOND, USERNAME};
 const NEW_PASSWORD: &str = "battery staple";
 
 fn log_in(fixture: &Fixture, password: &str, device: &mut DeviceState) -> Result<(), ClientError> {
-    let (request, options) = (Default::default(), LoginOptions { device: Some(device) });
+    let (request, options) =
+        (Default::default(), LoginOptions { device: Some(device), ..Default::default() });
     fixture.block_on(fixture.client.login(USERNAME, password, &request, options)).map(drop)
 }
 
 fn reset(fixture: &Fixture, code: &RecoveryCode, device: &mut DeviceState) -> RecoveryCode {
-    let options = WriteOptions { device: Some(device) };
+    let options = WriteOptions { device: Some(device), ..Default::default() };
     let receipt = fixture.block_on(fixture.client.reset(USERNAME, code, NEW_PASSWORD, options));
     receipt.expect("the code is correct").recovery_code.expect("a reset replaces the code")
 }

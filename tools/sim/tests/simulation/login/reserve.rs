@@ -20,7 +20,7 @@ fn replace_key_without_first_operator(fixture: &Fixture) -> DeviceState {
         USERNAME,
         &fixture.recovery_code,
         PASSWORD,
-        WriteOptions { device: Some(&mut device) },
+        WriteOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(reset).expect("four operators are connected");
     fixture.sleep(5 * SECOND);
@@ -40,8 +40,12 @@ fn log_in_while_healing(
         simulation.sleep(3 * SECOND).await;
         simulation.network.heal();
     };
-    let login =
-        client.login(USERNAME, PASSWORD, &request, LoginOptions { device: Some(&mut device) });
+    let login = client.login(
+        USERNAME,
+        PASSWORD,
+        &request,
+        LoginOptions { device: Some(&mut device), ..Default::default() },
+    );
     fixture.block_on(join(login, heal)).0.map(drop)
 }
 
@@ -70,7 +74,7 @@ fn proof_is_verified_again_if_the_key_changes_while_its_start_waits() {
         USERNAME,
         &fixture.recovery_code,
         PASSWORD,
-        WriteOptions { device: Some(&mut device) },
+        WriteOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(reset).expect("four operators are connected");
     // These are recent, so a start without a valid proof waits for room.
@@ -116,7 +120,7 @@ fn false_version_tags_do_not_keep_the_client_from_trying_the_recovery_code() {
         USERNAME,
         PASSWORD,
         &request,
-        LoginOptions { device: Some(&mut device) },
+        LoginOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(login).expect("the recovery code is valid at three honest operators");
 }
@@ -141,7 +145,7 @@ fn false_proofs_from_before_a_change_do_not_fill_the_reserved_part_after_a_rebui
         USERNAME,
         PASSWORD,
         PASSWORD,
-        WriteOptions { device: Some(&mut device) },
+        WriteOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(change).expect("the reserved part has room");
     fixture.sleep(SECOND);
@@ -162,7 +166,7 @@ fn valid_proofs_from_before_a_change_still_count_after_a_rebuild() {
         USERNAME,
         &fixture.recovery_code,
         PASSWORD,
-        WriteOptions { device: Some(&mut device) },
+        WriteOptions { device: Some(&mut device), ..Default::default() },
     );
     fixture.block_on(reset).expect("the recovery code is correct");
     fixture.rebuild(ALL[0]);

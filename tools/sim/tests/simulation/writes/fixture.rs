@@ -113,7 +113,8 @@ impl Fixture {
 
     /// Returns the record that `signers` certify for `value`, or for an abort, after `record`.
     pub fn certify(&self, record: &Record, value: Option<&WriteValue>, signers: [u8; 3]) -> Record {
-        let (vote, state) = record.build_vote(self.build_ballot(1), value).expect("value applies");
+        let (vote, state) =
+            record.build_vote(self.build_ballot(1), value, None).expect("value applies");
         record.apply_decision(&vote, state, self.sign(signers, &vote))
     }
 
@@ -315,6 +316,7 @@ pub fn authorize_value(
         instance: record.get_next_instance(),
         intent: value.compute_intent(),
         expiry: simulation.get_clock(get_name(1)).get_wall_time() + MAX_AUTHORIZATION_LIFETIME,
+        time: None,
         attempt: None,
         epochs: Epochs::default(),
     };

@@ -40,7 +40,7 @@ fn commit_under_forked_key(fixture: &Fixture) -> Record {
     let (held, value) =
         (fixture.read_record(1), WriteValue::Change(fixture.deal_credential(NEW_PASSWORD)));
     let (vote, state) =
-        held.build_vote(fixture.build_ballot(1), Some(&value)).expect("the value applies");
+        held.build_vote(fixture.build_ballot(1), Some(&value), None).expect("the value applies");
     let ([first, second], (branch, keys)) = (fixture.sign([1, 2], &vote), &branches[0]);
     let record = held.apply_decision(&vote, state, [first, second, keys.sign(branch, &vote)]);
     for operator in [1, 2] {
@@ -137,7 +137,7 @@ fn a_new_record_under_forked_keys_that_names_active_epochs_raises_the_alarm() {
     fixture.advance_time(SETTLEMENT_TIMEOUT);
     let (held, value) =
         (fixture.read_record(4), WriteValue::Change(fixture.deal_credential(OTHER_PASSWORD)));
-    let (vote, state) = held.build_vote(fixture.build_ballot(1), Some(&value)).unwrap();
+    let (vote, state) = held.build_vote(fixture.build_ballot(1), Some(&value), None).unwrap();
     let signatures = retired_keys.map(|keys| {
         let (branch, keys) = build_branch(&fixture, &genesis, &keys);
         fixture.get_node(get_name(4)).update_cluster(branch.get_document()).unwrap();

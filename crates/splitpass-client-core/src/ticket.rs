@@ -1,0 +1,193 @@
+//! Tickets, as a provider issues them and a user presents them.
+
+use std::time::Duration;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand_core::CryptoRng;
+use splitpass_crypto::{Signature, SigningKey};
+use splitpass_protocol::account::{WriteIntent, WriteKind, WriteValue};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::context::build_ticket_proof_input;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
+use splitpass_protocol::{AccountId, ClusterId, THRESHOLD, Timestamp};
+use zeroize::Zeroizing;
+
+use super::exchange::Exchange;
+use super::operation::Failure;
+use super::write::Authority;
+use super::{Client, ClientError, InputError, Password, Username, WriteOptions, WriteReceipt};
+
+/// A provider's permission for one action on one account. It is a secret: whoever holds it can use it.
+#[derive(Clone, Debug)]
+pub struct Ticket {
+    claims: TicketClaims,
+    signature: Signature,
+    holder_key: SigningKey,
+}
+
+impl Ticket {
+    /// The lifetime that the command line and the JavaScript SDK give a ticket by default.
+    pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(600);
+
+    /// Signs a ticket that is valid for `lifetime` from `now`, such as `SystemTime::now().into()`.
+    ///
+    /// Fails unless `cluster` lists `registrar_key` with `action`.
+    pub fn issue(
+        cluster: &Cluster,
+        username: &Username,
+        action: Action,
+        registrar_key: &SigningKey,
+        now: Timestamp,
+        lifetime: Duration,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Self, InputError> {
+        let (registrar, holder_key) = (registrar_key.get_public_key(), SigningKey::generate(rng));
+        if !cluster.get_settings().get_actions(&registrar).contains(&action) {
+            return Err(InputError::ActionNotPermitted(action));
+        }
+        let (holder, expiry) = (holder_key.get_public_key(), now + lifetime);
+        let claims = TicketClaims { registrar, action, holder, issued_at: now, expiry };
+        let account = username.derive_account(cluster.get_id());
+        let signature = registrar_key.sign(&claims.build_signing_input(cluster.get_id(), &account));
+        Ok(Self { claims, signature, holder_key })
+    }
+
+    /// Returns the ticket as base64url text, to send to the user over a confidential channel.
+    pub fn expose_text(&self) -> Zeroizing<String> {
+        encode_text(&(self.claims, self.signature), &self.holder_key)
+    }
+
+    /// Reverses [`Self::expose_text`], ignoring a byte-order mark and surrounding white space.
+    pub fn parse(text: &str) -> Result<Self, InputError> {
+        let ((claims, signature), holder_key) =
+            decode_text(text).ok_or(InputError::MalformedTicket)?;
+        Ok(Self { claims, signature, holder_key })
+    }
+
+    /// Returns what the ticket permits.
+    pub fn get_action(&self) -> Action {
+        self.claims.action
+    }
+
+    /// Returns the ticket with its holder's signature over `input`.
+    #[doc(hidden)]
+    pub fn build_proof(&self, input: &[u8]) -> TicketProof {
+        let holder_signature = self.holder_key.sign(input);
+        TicketProof { claims: self.claims, registrar_signature: self.signature, holder_signature }
+    }
+
+    pub(super) fn build_write_proof(
+        &self,
+        cluster_id: &ClusterId,
+        account: &AccountId,
+        intent: &WriteIntent,
+        expiry: Timestamp,
+    ) -> TicketProof {
+        self.build_proof(&build_ticket_proof_input(cluster_id, account, intent, expiry))
+    }
+
+    pub(super) fn get_holder_key(&self) -> &SigningKey {
+        &self.holder_key
+    }
+}
+
+impl Client {
+    /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone.
+    ///
+    /// After [`TicketError::Superseded`] or [`ClientError::Conflict`], repeat it at once with a new
+    /// ticket: for some seconds operators refuse the writes that would void that one.
+    pub async fn reset_with_ticket(
+        &self,
+        username: &str,
+        new_password: &str,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let authority = Authority::Ticket(ticket.ok_or(TicketError::Missing)?);
+        let username = Username::parse(username)?;
+        let password = self.parse_new_password(new_password, &username).await?;
+        self.set_password_and_code(
+            &username,
+            &password,
+            WriteKind::ProviderReset,
+            authority,
+            device,
+        )
+        .await
+    }
+
+    /// Deletes the account with the `erase` ticket in `options` alone. It is repeated as
+    /// [`Self::reset_with_ticket`] is, and fails with `InvalidCredentials` for a free username.
+    pub async fn erase(
+        &self,
+        username: &str,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let authority = Authority::Ticket(ticket.ok_or(TicketError::Missing)?);
+        self.write_tombstone(&Username::parse(username)?, WriteValue::Erase, authority, device)
+            .await
+    }
+
+    /// Replaces the recovery code and the device key, with the password and a `recovery-code`
+    /// ticket. Sessions continue.
+    ///
+    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    pub async fn replace_recovery_code(
+        &self,
+        username: &str,
+        password: &str,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
+        let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
+        let authority = Authority::Password(&oprf_input, Some(ticket.ok_or(TicketError::Missing)?));
+        self.set_password_and_code(
+            &username,
+            &password,
+            WriteKind::ReplaceRecoveryCode,
+            authority,
+            device,
+        )
+        .await
+    }
+}
+
+/// Fails if three operators, and so an honest one, have refused the ticket. The reason is the most
+/// frequent one.
+pub(super) fn check_ticket_refusals<T: crate::ThreadSafe + 'static>(
+    exchange: &Exchange<T>,
+) -> Result<(), TicketError> {
+    let errors = exchange.operation.get_operators().iter().filter_map(|operator| {
+        match exchange.get_failure(operator)? {
+            Failure::Refused(Refusal::InvalidTicket(error)) => Some(*error),
+            _ => None,
+        }
+    });
+    let errors: Vec<_> = errors.collect();
+    let count_equal = |error: &&TicketError| errors.iter().filter(|other| other == error).count();
+    match errors.iter().max_by_key(count_equal) {
+        Some(error) if errors.len() >= THRESHOLD => Err(*error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the text of a ticket or a grant.
+pub(super) fn encode_text(
+    public: &impl BorshSerialize,
+    holder_key: &SigningKey,
+) -> Zeroizing<String> {
+    let bytes = Zeroizing::new(encode(&(public, holder_key.expose_seed())));
+    Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes))
+}
+
+/// Reverses [`encode_text`], ignoring a byte-order mark and surrounding white space.
+pub(super) fn decode_text<T: BorshDeserialize>(text: &str) -> Option<(T, SigningKey)> {
+    let mut bytes = Zeroizing::new([0; 256]);
+    let text = text.trim_start_matches('\u{feff}').trim();
+    let length = URL_SAFE_NO_PAD.decode_slice(text, &mut *bytes).ok()?;
+    let (public, seed): (T, [u8; 32]) = decode(&bytes[..length]).ok()?;
+    Some((public, SigningKey::from_seed(&Zeroizing::new(seed))))
+}

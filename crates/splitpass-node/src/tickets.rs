@@ -1,0 +1,178 @@
+//! Verification of a provider's tickets, and this operator's cap on its resets and erasures.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use splitpass_crypto::{Digest, PublicSigningKey, Signature, VerifyingKey};
+use splitpass_protocol::account::{WriteIntent, WriteKind};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::context::build_ticket_proof_input;
+use splitpass_protocol::encoding::hash_with_domain;
+use splitpass_protocol::message::{AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal};
+use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
+use splitpass_protocol::{AccountId, Timestamp};
+
+use crate::Node;
+use crate::records::LoginRecord;
+
+const CAP_WINDOW: Duration = Duration::from_secs(3600);
+
+/// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
+#[derive(Default)]
+pub(crate) struct Caps {
+    windows: Mutex<BTreeMap<[u8; 32], Window>>,
+    pub(crate) accepted_count: AtomicU64,
+    pub(crate) refused_count: AtomicU64,
+}
+
+/// One registrar's tickets. A retry or a replay of one counts once.
+#[derive(Default)]
+struct Window {
+    /// With the monotonic time of their acceptance, oldest first.
+    queue: VecDeque<(Duration, [u8; 32])>,
+    digests: BTreeSet<[u8; 32]>,
+    /// Whether the audit log has a line about the refusals since the last acceptance.
+    is_reported: bool,
+}
+
+/// What a ticket's holder signs to request a write.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteTerms {
+    pub account: AccountId,
+    pub intent: WriteIntent,
+    /// The expiry of the authorization.
+    pub expiry: Timestamp,
+}
+
+/// Fails unless `cluster` permits `action` to `registrar`, and this operator has not suspended it.
+pub(crate) fn check_registrar(
+    node: &Node,
+    cluster: &Cluster,
+    registrar: &PublicSigningKey,
+    action: Action,
+) -> Result<(), TicketError> {
+    if !cluster.get_settings().get_actions(registrar).contains(&action) {
+        Err(TicketError::NotPermitted)
+    } else if cluster.get_operator(node.operator).get_registrar_limits(registrar).is_suspended {
+        Err(TicketError::Suspended)
+    } else {
+        Ok(())
+    }
+}
+
+/// Verifies that `proof` is a current ticket for `action` on `account`, whose holder signed `input`.
+/// Nothing here depends on the account's state.
+pub(crate) fn verify_ticket(
+    node: &Node,
+    proof: &TicketProof,
+    action: Action,
+    account: &AccountId,
+    input: &[u8],
+) -> Result<(), Refusal> {
+    let (claims, cluster, now) = (&proof.claims, node.get_cluster(), node.get_trusted_time()?);
+    if claims.action != action {
+        return Err(TicketError::WrongAction.into());
+    }
+    check_registrar(node, &cluster, &claims.registrar, action)?;
+    if now >= claims.expiry || claims.issued_at > now + MAX_AUTHORIZATION_LIFETIME {
+        return Err(TicketError::OutsideValidity.into());
+    }
+    // The registrar's clock is slightly ahead, so the client's retry will succeed.
+    if claims.issued_at > now {
+        return Err(Refusal::ClockSkew);
+    }
+    let ticket_input = claims.build_signing_input(cluster.get_id(), account);
+    let is_signed = is_signed_by(&claims.registrar, &ticket_input, &proof.registrar_signature)
+        && is_signed_by(&claims.holder, input, &proof.holder_signature);
+    is_signed.then_some(()).ok_or(TicketError::InvalidSignature.into())
+}
+
+/// Fails if the account was written at or after the ticket's issue time.
+pub(crate) fn check_unused(claims: &TicketClaims, record: &LoginRecord) -> Result<(), TicketError> {
+    let is_unused = record.history.is_none_or(|history| claims.issued_at > history.write_time);
+    is_unused.then_some(()).ok_or(TicketError::Superseded)
+}
+
+pub(crate) fn is_signed_by(key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {
+    VerifyingKey::parse(key).and_then(|key| key.verify(message, signature)).is_ok()
+}
+
+impl WriteTerms {
+    /// As [`verify_ticket`], for the action that the kind of this write needs.
+    pub(crate) fn verify_ticket(&self, node: &Node, proof: &TicketProof) -> Result<(), Refusal> {
+        let Self { account, intent, expiry } = self;
+        let input = build_ticket_proof_input(node.get_cluster().get_id(), account, intent, *expiry);
+        verify_ticket(node, proof, intent.kind.get_action(), account, &input)
+    }
+
+    /// Checks the ticket, or the lack of one, beside a valid password or recovery code.
+    pub(crate) fn check_accompanying_ticket(
+        &self,
+        node: &Node,
+        proof: Option<&TicketProof>,
+        record: &LoginRecord,
+    ) -> Result<(), Refusal> {
+        let cluster = node.get_cluster();
+        let is_required = cluster.get_settings().is_change_ticket_required();
+        let Some(proof) = proof else {
+            let is_missing = is_required || self.intent.kind == WriteKind::ReplaceRecoveryCode;
+            return if is_missing { Err(TicketError::Missing.into()) } else { Ok(()) };
+        };
+        self.verify_ticket(node, proof)?;
+        // A new recovery code comes with a new credential, whose password operators cannot see.
+        if is_required {
+            check_registrar(node, &cluster, &proof.claims.registrar, Action::Change)?;
+        }
+        Ok(check_unused(&proof.claims, record)?)
+    }
+
+    /// Returns the write's [`splitpass_protocol::statement::Authorization::time`]. It is never
+    /// before the issue time of its `ticket`, so that no clock lets the ticket work twice.
+    pub(crate) fn compute_time(&self, ticket: Option<&TicketProof>) -> Option<Timestamp> {
+        let is_refresh = self.intent.kind == WriteKind::Refresh;
+        let request_time = (!is_refresh).then(|| self.expiry - AUTHORIZATION_LIFETIME);
+        request_time.max(ticket.map(|ticket| ticket.claims.issued_at))
+    }
+}
+
+impl Caps {
+    /// Counts a verified ticket against this node's share of its operator's cap.
+    pub(crate) fn count_ticket(
+        &self,
+        node: &Node,
+        account: &AccountId,
+        claims: &TicketClaims,
+    ) -> Result<(), TicketError> {
+        let (cluster, registrar) = (node.get_cluster(), claims.registrar);
+        let limits = cluster.get_operator(node.operator).get_registrar_limits(&registrar);
+        // A previous owner serves its partitions until their new owner has copied them.
+        let partition_count = cluster.list_partitions(node.operator, node.id).len().max(1) as u64;
+        let node_cap = (u64::from(limits.hourly_cap) * partition_count)
+            .div_ceil(cluster.get_settings().partition_count.into());
+        let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
+        let now = node.environment.get_monotonic_time();
+
+        let mut windows = self.windows.lock();
+        let window = windows.entry(registrar.0).or_default();
+        while let Some((_, expired)) = window.queue.pop_front_if(|it| it.0 + CAP_WINDOW <= now) {
+            window.digests.remove(&expired);
+        }
+        if window.digests.contains(&digest) {
+            return Ok(());
+        }
+        if window.queue.len() as u64 >= node_cap {
+            self.refused_count.fetch_add(1, Ordering::Relaxed);
+            if !std::mem::replace(&mut window.is_reported, true) {
+                tracing::warn!(target: "audit", %registrar, node_cap, "a registrar is at its cap");
+            }
+            return Err(TicketError::CapReached);
+        }
+        window.queue.push_back((now, digest));
+        window.digests.insert(digest);
+        window.is_reported = false;
+        self.accepted_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+}

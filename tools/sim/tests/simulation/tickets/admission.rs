@@ -1,0 +1,149 @@
+//! The ticket holders' part of the guess limit. With L = 12, the three parts have 6, 2 and 4 entries.
+
+use splitpass_protocol::message::OwnerProof;
+use splitpass_sim::guesser::{Guess, SUBSETS};
+
+use super::*;
+
+/// Makes wrong guesses until the operators refuse them, and returns how many were decided.
+fn count_guesses<'a>(
+    fixture: &Fixture,
+    quorums: impl IntoIterator<Item = &'a [OperatorIndex]>,
+    add_proof: impl Fn(&mut Guess),
+) -> usize {
+    let is_decided = |operators: &&[OperatorIndex]| {
+        let mut guess = fixture.guesser.prepare_guess(USERNAME, "wrong").unwrap();
+        add_proof(&mut guess);
+        fixture.block_on(guess.request_reserved_evaluations(operators));
+        fixture.advance_time(3 * SECOND);
+        guess.is_decided()
+    };
+    quorums.into_iter().filter(is_decided).count()
+}
+
+fn fill_part(fixture: &Fixture, add_proof: impl Fn(&mut Guess)) -> usize {
+    count_guesses(fixture, [&ALL[..]; 12], add_proof)
+}
+
+fn log_in_as_owner(fixture: &Fixture) -> Result<Session, ClientError> {
+    let mut device =
+        DeviceState { device_key: Some(fixture.device_key.clone()), ..Default::default() };
+    let options = LoginOptions { device: Some(&mut device), ..Default::default() };
+    fixture.block_on(fixture.client.login(USERNAME, PASSWORD, &Default::default(), options))
+}
+
+#[test]
+fn ticket_admits_a_new_device_that_guesses_throttle() {
+    let fixture = Fixture::new(1);
+    assert_eq!(fill_part(&fixture, |_| {}), 6);
+    // A thief with the device key does not reach the ticket holders' part.
+    assert_eq!(fill_part(&fixture, |guess| guess.add_device_proof(&fixture.device_key)), 3);
+    assert!(matches!(fixture.log_in(PASSWORD, None), Err(ClientError::Throttled { .. })));
+    let ticket = fixture.issue_ticket(Action::Admit);
+    assert_eq!(fixture.log_in("typo", Some(&ticket)).unwrap_err(), ClientError::InvalidCredentials);
+    for _ in 0..3 {
+        fixture.log_in(PASSWORD, Some(&ticket)).unwrap();
+    }
+    fixture.change_password(Some(&ticket)).unwrap();
+}
+
+#[test]
+fn ticket_holders_cannot_fill_the_owners_part() {
+    let fixture = Fixture::new(2);
+    let add_proof =
+        |guess: &mut Guess| guess.add_ticket_proof(&fixture.issue_ticket(Action::Admit));
+    assert_eq!(fill_part(&fixture, add_proof), 8);
+    let result = fixture.log_in(PASSWORD, Some(&fixture.issue_ticket(Action::Admit)));
+    assert!(matches!(result, Err(ClientError::Throttled { retry_after_s: 3500.. })), "{result:?}");
+    log_in_as_owner(&fixture).unwrap();
+    assert_eq!(fill_part(&fixture, |guess| guess.add_device_proof(&fixture.device_key)), 3);
+}
+
+#[test]
+fn half_of_every_limit_stays_open() {
+    for guess_limit in 1..=9 {
+        let mut config = SimulationConfig::default();
+        config.settings.guess_limit = guess_limit;
+        let fixture = Fixture::with_config(3, config);
+        assert_eq!(fill_part(&fixture, |_| {}), guess_limit.div_ceil(2) as usize);
+    }
+}
+
+#[test]
+fn guess_bound_holds_for_all_parts_together_through_rebuilds() {
+    for is_rebuilding in [false, true] {
+        let fixture = Fixture::new(4);
+        let quorums = || SUBSETS.iter().cycle().take(20).map(|subset| &subset[..]);
+        let mut guess_count = 0;
+        for operator in ALL {
+            let ticket = fixture.issue_ticket(Action::Admit);
+            guess_count +=
+                count_guesses(&fixture, quorums(), |guess| guess.add_ticket_proof(&ticket));
+            guess_count += count_guesses(&fixture, quorums(), |guess| {
+                guess.add_device_proof(&fixture.device_key)
+            });
+            if is_rebuilding {
+                fixture.wipe(operator.into());
+                fixture.start(operator.into());
+                fixture.block_on(fixture.wait_until_ready());
+            }
+        }
+        // Without a new password, each operator holds back one of its 12 entries.
+        assert!((17..=5 * 11 / 3).contains(&guess_count), "{guess_count} guesses");
+    }
+}
+
+#[test]
+fn proof_admits_only_its_own_attempt_timestamp_account_and_action() {
+    let fixture = Fixture::new(5);
+    fill_part(&fixture, |_| {});
+    let ticket = fixture.issue_ticket(Action::Admit);
+    let mut seen = fixture.guesser.prepare_guess(USERNAME, PASSWORD).unwrap();
+    seen.add_ticket_proof(&ticket);
+    let count_admitted =
+        |add_proof: &dyn Fn(&mut Guess)| count_guesses(&fixture, [&ALL[..]], add_proof);
+    assert_eq!(
+        count_admitted(&|guess| (guess.request.timestamp, guess.request.owner_proof) =
+            (seen.request.timestamp, seen.request.owner_proof)),
+        0
+    );
+    assert_eq!(
+        count_admitted(&|guess| {
+            guess.add_ticket_proof(&ticket);
+            guess.request.timestamp = guess.request.timestamp + SECOND;
+        }),
+        0
+    );
+    let now = fixture.get_time();
+    for other in [
+        fixture.issue_ticket(Action::Reset),
+        fixture.issue_ticket_at("bob", Action::Admit, now),
+        fixture.issue_ticket_at(USERNAME, Action::Admit, now - Ticket::DEFAULT_LIFETIME),
+    ] {
+        assert_eq!(count_admitted(&|guess| guess.add_ticket_proof(&other)), 0);
+    }
+    assert_eq!(count_admitted(&|guess| guess.add_ticket_proof(&ticket)), 1);
+}
+
+#[test]
+fn answers_combine_only_under_one_ticket_proof() {
+    let fixture = Fixture::new(6);
+    let mut guess = fixture.guesser.prepare_guess(USERNAME, PASSWORD).unwrap();
+    fixture.block_on(guess.request_evaluations(&ALL[..2]));
+    guess.add_ticket_proof(&fixture.issue_ticket(Action::Admit));
+    assert!(matches!(guess.request.owner_proof, Some(OwnerProof::Ticket(_))));
+    fixture.block_on(guess.request_evaluations(&ALL[2..4]));
+    assert_eq!(fixture.block_on(guess.test_password()), splitpass_sim::guesser::Verdict::Undecided);
+}
+
+#[test]
+fn owner_keeps_its_part_when_tickets_are_enabled_during_an_attack() {
+    let fixture = Fixture::new(7);
+    let registrar = fixture.registrar.get_public_key();
+    fixture.change_settings(|settings| settings.put_registrar(registrar, &[Action::Register]));
+    assert_eq!(fill_part(&fixture, |_| {}), 8);
+    fixture.change_settings(|settings| settings.put_registrar(registrar, &[Action::Admit]));
+    let ticket = fixture.issue_ticket(Action::Admit);
+    assert_eq!(fill_part(&fixture, |guess| guess.add_ticket_proof(&ticket)), 0);
+    assert_eq!(fill_part(&fixture, |guess| guess.add_device_proof(&fixture.device_key)), 3);
+}

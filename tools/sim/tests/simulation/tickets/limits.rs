@@ -1,0 +1,83 @@
+//! Each operator's own cap on a registrar, and its suspension of one.
+
+use splitpass_client_core::Grant;
+use splitpass_protocol::cluster::{OperatorChange, RegistrarLimits};
+
+use super::*;
+
+fn limit_registrar(
+    fixture: &Fixture,
+    operators: &[OperatorIndex],
+    is_suspended: bool,
+    hourly_cap: u32,
+) {
+    let limits =
+        RegistrarLimits { registrar: fixture.registrar.get_public_key(), is_suspended, hourly_cap };
+    for operator in operators {
+        let change = OperatorChange::LimitRegistrar(limits);
+        let cluster = fixture.get_cluster().change_own_entry(&fixture.get_keys(*operator), change);
+        fixture.publish_cluster(cluster.unwrap());
+    }
+}
+
+#[test]
+fn cap_bounds_resets_and_erasures_in_a_sliding_hour() {
+    let fixture = Fixture::new(1);
+    limit_registrar(&fixture, &ALL, false, 2);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    fixture.write(Action::Reset, &ticket).unwrap();
+    // Neither a replay nor another action counts.
+    assert_eq!(fixture.write(Action::Reset, &ticket), Err(SUPERSEDED));
+    fixture.advance_time(1800 * SECOND);
+    for action in [Action::RecoveryCode, Action::Erase, Action::Register] {
+        fixture.write_with_new_ticket(action).unwrap();
+    }
+    let statistics = || fixture.get_node(get_name(1)).get_write_statistics();
+    assert_eq!((statistics().capped_ticket_count, statistics().ticket_cap_refusal_count), (2, 0));
+    for action in [Action::Reset, Action::Erase] {
+        assert_eq!(fixture.write_with_new_ticket(action), Err(TicketError::CapReached.into()));
+    }
+    assert!(statistics().ticket_cap_refusal_count >= 2);
+    fixture.advance_time(1801 * SECOND);
+    fixture.write_with_new_ticket(Action::Reset).unwrap();
+    assert_eq!(fixture.write_with_new_ticket(Action::Reset), Err(TicketError::CapReached.into()));
+}
+
+#[test]
+fn nodes_of_one_operator_share_its_cap() {
+    let fixture =
+        Fixture::with_config(2, SimulationConfig { node_counts: [2; 5], ..Default::default() });
+    limit_registrar(&fixture, &ALL, false, 4);
+    let results = [(); 3].map(|()| fixture.write_with_new_ticket(Action::Reset).is_ok());
+    assert_eq!(results, [true, true, false]);
+}
+
+#[test]
+fn operator_suspends_a_registrar_by_itself() {
+    let fixture = Fixture::new(3);
+    let reset_through = |operators: &[OperatorIndex]| {
+        let (client, ticket) =
+            (fixture.create_client_for(operators), fixture.issue_ticket(Action::Reset));
+        fixture.block_on(client.reset_with_ticket(USERNAME, PASSWORD, build_options(Some(&ticket))))
+    };
+    limit_registrar(&fixture, &ALL[..1], true, 10);
+    assert!(matches!(reset_through(&ALL[..3]), Err(ClientError::Unavailable(_))));
+    reset_through(&ALL).unwrap();
+
+    limit_registrar(&fixture, &ALL[1..3], true, 10);
+    assert_eq!(reset_through(&ALL), Err(TicketError::Suspended.into()));
+    let (cluster, username) = (fixture.get_cluster(), Username::parse("bob").unwrap());
+    let expiry = fixture.get_time() + 600 * SECOND;
+    let grant = fixture
+        .scheduler
+        .draw(|rng| Grant::issue(cluster.get_id(), &username, &fixture.registrar, expiry, rng));
+    let register = || {
+        let options = RegisterOptions { grant: Some(&grant), ..Default::default() };
+        fixture.block_on(fixture.client.register("bob", PASSWORD, options))
+    };
+    assert_eq!(register(), Err(ClientError::InvalidGrant));
+
+    limit_registrar(&fixture, &ALL[..1], false, 10);
+    register().unwrap();
+    reset_through(&ALL).unwrap();
+}
