@@ -22,6 +22,9 @@ pub trait PlatformHooks: Send + Sync + 'static {
         inner.stretch(oprf_output, profile)
     }
 
+    /// Runs just before the client sends a write.
+    fn observe_write(&self) {}
+
     /// Replaces the carriers that the client opens.
     fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
         carriers
@@ -59,6 +62,11 @@ impl<H: PlatformHooks> Platform for HookedPlatform<H> {
 
     fn stretch(&self, oprf_output: OprfOutput, profile: Argon2Profile) -> StretchFuture {
         self.hooks.stretch(&self.inner, oprf_output, profile)
+    }
+
+    fn admit_write(&self) -> bool {
+        self.hooks.observe_write();
+        self.inner.admit_write()
     }
 
     fn open_carriers(&self) -> Box<dyn Carriers> {

@@ -208,7 +208,12 @@ impl Simulation {
     /// Returns the driver of a new client process with a clock of its own. Killing
     /// [`Driver::process`] ends the client's background work.
     pub fn create_client_driver(&self) -> Arc<Driver> {
-        self.create_driver(Host::Client, Clock::new(&self.scheduler))
+        self.create_client_driver_with(Udp::Open)
+    }
+
+    /// As [`Self::create_client_driver`], on a network that treats datagrams as `udp` says.
+    pub fn create_client_driver_with(&self, udp: Udp) -> Arc<Driver> {
+        self.create_driver(Host::Client, Clock::new(&self.scheduler), udp)
     }
 
     /// Returns a new client that contacts all operators and accepts any new password.
@@ -259,7 +264,7 @@ impl Simulation {
         assert!(!self.is_running(name), "{name:?} is already running");
         let clock = self.get_clock(name);
         clock.set_monotonic_time(Duration::ZERO);
-        let driver = self.create_driver(Host::Node(name), clock);
+        let driver = self.create_driver(Host::Node(name), clock, Udp::Absent);
         let process_id = driver.process;
         let store_origin = self.access_machine(name, |machine| machine.store_origin);
         let parameters = NodeParameters {
@@ -349,14 +354,14 @@ impl Simulation {
         }
     }
 
-    fn create_driver(&self, host: Host, clock: Arc<Clock>) -> Arc<Driver> {
+    fn create_driver(&self, host: Host, clock: Arc<Clock>, udp: Udp) -> Arc<Driver> {
         Arc::new(Driver {
             scheduler: Arc::clone(&self.scheduler),
             network: Arc::clone(&self.network),
             clock,
             process: self.scheduler.create_process(),
             host,
-            udp: Udp::Open,
+            udp,
         })
     }
 

@@ -1,12 +1,12 @@
 //! The native client library: crashes during writes.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use splitpass_client::*;
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::{SignUp, parse_registrar_key};
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks};
 use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster, wait_until};
 
@@ -27,6 +27,8 @@ enum CrashPoint {
 struct Crasher {
     cluster: TestCluster,
     next_crash: Mutex<Option<CrashPoint>>,
+    /// Whether the client has begun to send a write since the last crash was scheduled.
+    is_writing: AtomicBool,
 }
 
 struct CrashHooks(Arc<Crasher>);
@@ -35,6 +37,7 @@ struct CrashingCarriers(Box<dyn Carriers>, Arc<Crasher>);
 
 impl Crasher {
     fn schedule_crash(&self, point: CrashPoint) {
+        self.is_writing.store(false, Ordering::Relaxed);
         assert!(self.next_crash.lock().unwrap().replace(point).is_none());
     }
 
@@ -50,6 +53,11 @@ impl Crasher {
 }
 
 impl PlatformHooks for CrashHooks {
+    fn observe_write(&self) {
+        self.0.is_writing.store(true, Ordering::Relaxed);
+        self.0.crash_at(CrashPoint::BeforeWrite);
+    }
+
     fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
         Box::new(CrashingCarriers(carriers, Arc::clone(&self.0)))
     }
@@ -57,7 +65,7 @@ impl PlatformHooks for CrashHooks {
 
 impl Carriers for CrashingCarriers {
     fn has_datagrams(&self) -> bool {
-        self.0.has_datagrams()
+        false
     }
 
     fn send_datagram(&self, address: &str, datagram: &[u8]) {
@@ -69,13 +77,12 @@ impl Carriers for CrashingCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        // No other request is this large.
-        let is_write = body.len() > MAX_DATAGRAM_BYTES;
+        // A late finish is shorter than a write's three signatures and statement.
+        let is_write = self.1.is_writing.load(Ordering::Relaxed) && body.len() > 300;
         let (reply, crasher) = (self.0.post(url, body), Arc::clone(&self.1));
         if !is_write {
             return reply;
         }
-        crasher.crash_at(CrashPoint::BeforeWrite);
         Box::pin(async move {
             let reply = reply.await?;
             match crasher.crash_at(CrashPoint::AfterFirstAcknowledgement) {
@@ -92,7 +99,8 @@ fn build_config() -> ClientConfig {
 
 fn start_crashing_cluster(options: ClusterOptions) -> (Arc<Crasher>, Client) {
     let cluster = TestCluster::start_with(options);
-    let crasher = Arc::new(Crasher { cluster, next_crash: Mutex::default() });
+    let crasher =
+        Arc::new(Crasher { cluster, next_crash: Mutex::default(), is_writing: false.into() });
     let inner = Arc::new(NativePlatform::new(Default::default()));
     let platform = HookedPlatform { inner, hooks: CrashHooks(Arc::clone(&crasher)) };
     let client = Client::new(crasher.cluster.read_cluster(), Arc::new(platform), build_config());

@@ -43,7 +43,7 @@ impl Scenario {
         // A client keeps its `cluster.json` through the scenario's updates.
         let first_cluster = self.simulation.get_cluster();
         while self.is_active() {
-            let driver = self.simulation.create_client_driver();
+            let driver = self.sample_driver();
             if self.sample_bool(0.05) {
                 driver.clock.set_wall_offset(self.sample_range(-100_000_000..100_000_000));
             }
@@ -55,6 +55,7 @@ impl Scenario {
             if self.sample_bool(0.3) {
                 caller.cluster = Arc::clone(&first_cluster);
             }
+            self.sample_relay(&mut caller);
             caller.stretch_delay = self.sample_duration(0.001, 0.5);
             caller.has_device_state = self.sample_bool(0.7);
             let may_fail = self.has_owner_errors && self.is_guessing();

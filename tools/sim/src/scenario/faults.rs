@@ -202,10 +202,10 @@ impl Scenario {
                     maximum_delay: self.sample_duration(0.005, 1.0),
                     loss_probability: self.sample_range(0.0..0.3),
                     duplication_probability: self.sample_range(0.0..0.3),
-                    ..NetworkConditions::default()
+                    ..self.conditions
                 });
                 simulation.sleep(duration).await;
-                simulation.network.set_conditions(NetworkConditions::default());
+                simulation.network.set_conditions(self.conditions);
             }
             Fault::FullDisk => {
                 simulation.get_disk(name).set_failing(true);

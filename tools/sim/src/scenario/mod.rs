@@ -4,6 +4,7 @@ mod clients;
 mod documents;
 mod faults;
 mod reconfiguration;
+mod routes;
 mod thief;
 
 use std::cell::{Cell, RefCell};
@@ -21,7 +22,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, draw_duration};
-use crate::{Simulation, SimulationConfig};
+use crate::{NetworkConditions, Simulation, SimulationConfig};
 
 /// How long guessers run, and in most scenarios also owners and faults.
 const GUESSING_DURATION: Duration = Duration::from_secs(45);
@@ -52,6 +53,8 @@ struct Scenario {
     simulation: Simulation,
     workload: Workload,
     malicious_operators: Vec<OperatorIndex>,
+    /// The network's conditions outside faults.
+    conditions: NetworkConditions,
     /// How long owners and faults run.
     active_duration: Duration,
     /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
@@ -73,7 +76,9 @@ struct Scenario {
 /// If a node panics, does not recover from a fault, or leaves a write undecided.
 pub fn run_scenario(seed: u64) -> ScenarioResult {
     Backend::get_fastest().run_with(|| {
-        let scenario = Scenario::new(seed);
+        let mut scenario = Scenario::new(seed);
+        scenario.conditions = scenario.sample_packet_faults();
+        scenario.simulation.network.set_conditions(scenario.conditions);
         scenario.draw_equivocation();
         scenario.simulation.block_on(scenario.run());
         let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
@@ -135,6 +140,7 @@ impl Scenario {
             clock_fault_count: Cell::new(0),
             outages: RefCell::new(outages.collect()),
             malicious_operators: operators,
+            conditions: NetworkConditions::default(),
             active_duration,
             has_owner_errors: scheduler.draw_bool(0.6),
             events: RefCell::new(events),
