@@ -16,7 +16,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::operation::{Failure, Operation};
 use super::router::{RequestKind, RouteError, Router, RouterEvent, Urgency};
-use super::{ClientError, PlatformFuture, ThreadSafe};
+use super::{Carrier, ClientError, PlatformFuture, ThreadSafe};
 
 /// How long after the third operator's reply the client waits for the others before it retries.
 const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
@@ -307,6 +307,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     /// Fails if fewer than three operators could ever serve the request.
     pub fn check_permanent_failures(&self) -> Result<(), ClientError> {
+        let config = &self.operation.client.config;
+        if config.transport == Some(Carrier::Relay) && config.relay.is_none() {
+            return Err(ClientError::Unavailable(RouteError::NoRelay.to_string()));
+        }
         let has_quorum = self.operation.has_quorum_without(self.list_failed(Failure::is_permanent));
         has_quorum.then_some(()).ok_or_else(|| self.build_unavailable_error())
     }

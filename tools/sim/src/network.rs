@@ -70,6 +70,7 @@ pub struct NetworkConditions {
 /// Connects clients and nodes.
 pub struct Network {
     pub(crate) scheduler: Arc<Scheduler>,
+    pub(crate) relay_cache: Mutex<crate::relay::RelayCache>,
     state: Mutex<State>,
 }
 
@@ -117,7 +118,7 @@ impl Network {
     pub(crate) const CONNECTION_REFUSED: &str = "connection refused";
 
     pub(crate) fn new(scheduler: &Arc<Scheduler>) -> Arc<Self> {
-        Arc::new(Self { scheduler: Arc::clone(scheduler), state: Mutex::default() })
+        Arc::new(Self { scheduler: Arc::clone(scheduler), relay_cache: Mutex::default(), state: Mutex::default() })
     }
 
     /// Replaces the random faults.

@@ -1,22 +1,25 @@
 //! Simulated relays, each of which has the URL of its behavior.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, pending, select};
+use futures::future::{BoxFuture, Either, Shared, pending, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt as _, StreamExt as _};
 use rand::seq::IndexedRandom as _;
 use splitpass_client_core::{Carrier, CarrierError};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::transport::{
-    Cookie, Hint, RELAY_PATH, RelayRequest, RelayResponse, ReplyBody, ReplyPacket, RequestPacket,
+    Cookie, Hint, RELAY_PATH, RelayRequest, RelayResponse, ReplyBody, ReplyPacket, RequestId, RequestPacket,
 };
 
 use crate::{Network, NodeName, Transmission};
 
 /// How long a relay waits for the replies that a request asks for.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a repeated packet may get the reply to its first copy.
+const CACHE_LIFETIME: Duration = Duration::from_secs(2);
 /// The delay between a client and a relay, in each direction.
 const CLIENT_DELAY: Duration = Duration::from_millis(1);
 const SLOW_DELAY: Duration = Duration::from_millis(700);
@@ -28,6 +31,10 @@ const HINTS: [Hint; 6] = [
     Hint::RateLimited,
     Hint::Unreachable,
 ];
+
+/// When the relays first forwarded each recent packet, and its reply.
+pub(crate) type RelayCache =
+    BTreeMap<(NodeName, RequestId), (Duration, Shared<BoxFuture<'static, ReplyPacket>>)>;
 
 /// What a relay does with each request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,15 +146,25 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
     let forward_packet = |(index, packet): (usize, RequestPacket)| {
         let destination = NodeName { operator: packet.operator, id: packet.node };
         let unreachable = build_hint(&packet, Hint::Unreachable);
-        let reply =
-            network.send_packet(Transmission { carrier: Carrier::Relay, destination, packet });
-        network.run_detached(async move {
+        let key = (destination, packet.get_id());
+        let reply = network.send_packet(Transmission { carrier: Carrier::Relay, destination, packet });
+        let reply = network.run_detached(async move {
             match reply.await {
-                Ok(Some(reply)) => (index, reply),
+                Ok(Some(reply)) => reply,
                 Ok(None) => pending().await,
-                Err(_) => (index, unreachable),
+                Err(_) => unreachable,
             }
-        })
+        });
+        let (reply, now) = (reply.shared(), network.scheduler.get_elapsed_time());
+        let mut cache = network.relay_cache.lock();
+        cache.retain(|_, (time, _)| now < *time + CACHE_LIFETIME);
+        let first_reply = cache.entry(key).or_insert((now, reply.clone())).1.clone();
+        async move {
+            match select(reply, first_reply).await {
+                Either::Right((ReplyPacket { body: ReplyBody::Hint(_), .. }, reply)) => (index, reply.await),
+                either => (index, either.factor_first().0),
+            }
+        }
     };
     let mut forwarded: FuturesUnordered<_> =
         request.packets.into_iter().enumerate().map(forward_packet).collect();
@@ -162,6 +179,9 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
             awaited_count -= 1;
             sealed_count += u8::from(matches!(reply.body, ReplyBody::Sealed(_)));
         }
+        replies.push(reply);
+    }
+    while let Some(Some((_, reply))) = forwarded.next().now_or_never() {
         replies.push(reply);
     }
     replies

@@ -12,6 +12,7 @@ mod recovery_codes;
 mod revocation;
 mod sealing;
 mod shedding;
+mod transport;
 mod verifier;
 mod writes;
 

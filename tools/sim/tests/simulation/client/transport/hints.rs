@@ -1,0 +1,176 @@
+//! Hints and errors, which anyone on the path can forge, change only routes and timing.
+
+use itertools::Itertools as _;
+use splitpass_protocol::transport::Cookie;
+
+use super::*;
+
+const HINTS: [Hint; 6] = [
+    Hint::Cookie(Cookie([1; 16])),
+    Hint::TooLarge,
+    Hint::UnknownKey,
+    Hint::Overloaded,
+    Hint::RateLimited,
+    Hint::Unreachable,
+];
+
+#[test]
+fn cookie_costs_one_round_trip_once() {
+    let (fixture, cookie) = (Fixture::new(0), Cookie([7; 16]));
+    let capture = fixture.intercept_packets(move |network, transmission| {
+        match transmission.packet.cookie == Some(cookie) {
+            true => network.transmit_packet(transmission),
+            false => answer_with_hint(&transmission, Hint::Cookie(cookie)),
+        }
+    });
+    for expected_count in [15, 25] {
+        assert!(fixture.measure_login(&fixture.client) < 3 * ROUND_TRIP);
+        assert_eq!(capture.list_transmissions().len(), expected_count);
+    }
+}
+
+#[test]
+fn forged_hint_on_every_datagram_leads_to_https_after_few_packets() {
+    for hint in HINTS {
+        let fixture = Fixture::new(1);
+        let capture =
+            fixture.intercept_packets(move |network, transmission| match transmission.carrier {
+                Carrier::Datagram => answer_with_hint(&transmission, hint),
+                _ => network.transmit_packet(transmission),
+            });
+        let duration = fixture.measure_login(&fixture.client);
+        let packet_count = capture.list_transmissions().len();
+        assert!(
+            duration < 3 * SECOND && packet_count < 80,
+            "{hint:?}: {duration:?}, {packet_count}"
+        );
+    }
+}
+
+#[test]
+fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
+    for hint in [Hint::Overloaded, Hint::RateLimited] {
+        let fixture = Fixture::new(2);
+        let capture = fixture.intercept_packets(move |_, it| answer_with_hint(&it, hint));
+        let text = fixture.log_in(PASSWORD).0.unwrap_err().to_string();
+        assert_eq!(text.matches(&hint.to_string()).count(), 5, "{text}");
+
+        let get_tag = |transmission: &Transmission| match &transmission.packet.body {
+            RequestBody::Sealed(sealed) => sealed.shedding_tag,
+            body => panic!("{body:?}"),
+        };
+        let packets = capture.0.lock();
+        let datagrams = packets.iter().filter(|it| it.1.carrier == Carrier::Datagram);
+        let rounds =
+            datagrams.map(|(time, it)| (*time, get_tag(it))).dedup_with_count().collect_vec();
+        assert!(rounds.len() > 5 && rounds.iter().all(|(count, _)| *count == 5), "{rounds:?}");
+        for ((_, earlier), (_, later)) in rounds.iter().tuple_windows() {
+            assert!(later.0 - earlier.0 >= 160 * MILLISECOND && later.1 != earlier.1, "{rounds:?}");
+        }
+        let (connection_time, _) =
+            packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
+        assert!(*connection_time - packets[0].0 >= 2 * SECOND);
+    }
+}
+
+#[test]
+fn forged_hints_and_resets_do_not_let_two_liars_reject_the_password() {
+    for hint in HINTS.map(Some).into_iter().chain([None]) {
+        let fixture = Fixture::new(3);
+        fixture.edit_replies(corrupt_evaluations(2));
+        // The two honest operators that the verdict lacks are slow, and only datagrams reach them.
+        let scheduler = Arc::clone(&fixture.scheduler);
+        fixture.intercept_packets(move |network, transmission| {
+            let network = Arc::clone(network);
+            match (transmission.destination.operator.get() >= 4, transmission.carrier, hint) {
+                (false, ..) => network.transmit_packet(transmission),
+                (_, Carrier::Datagram, _) => {
+                    let delay = scheduler.sleep(1600 * MILLISECOND);
+                    delay.then(move |()| network.transmit_packet(transmission)).boxed()
+                }
+                (.., Some(hint)) => answer_with_hint(&transmission, hint),
+                (.., None) => ready(Err(CarrierError("connection reset".to_owned()))).boxed(),
+            }
+        });
+        let result = fixture.log_in(PASSWORD).0;
+        assert!(result.is_ok(), "{hint:?}: {result:?}");
+    }
+}
+
+#[test]
+fn write_whose_replies_become_errors_or_hints_has_an_unknown_outcome() {
+    for hint in HINTS.map(Some).into_iter().chain([None]) {
+        let fixture = Fixture::new(4);
+        fixture.intercept_packets(move |network, transmission| {
+            let reply = network.transmit_packet(transmission.clone());
+            if transmission.carrier == Carrier::Datagram {
+                return reply;
+            }
+            let forge_reply = move |_| match hint {
+                Some(hint) => answer_with_hint(&transmission, hint),
+                None => ready(Err(CarrierError("connection refused".to_owned()))).boxed(),
+            };
+            reply.then(forge_reply).boxed()
+        });
+        let change =
+            fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+        let result = fixture.block_on(change);
+        assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{hint:?}: {result:?}");
+        fixture.log_in(NEW_PASSWORD).0.unwrap();
+    }
+}
+
+#[test]
+fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
+    let fixture = Fixture::new(5);
+    fixture.rotate_keys();
+    let capture =
+        fixture.intercept_packets(|network, transmission| match &transmission.packet.body {
+            RequestBody::Sealed(sealed)
+                if sealed.key_epoch == 1 && transmission.packet.operator.get() > 2 =>
+            {
+                drop_packet()
+            }
+            _ => network.transmit_packet(transmission),
+        });
+    assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs(), [0; 5]);
+    let is_provisional = |it: &&Transmission| matches!(&it.packet.body, RequestBody::Sealed(sealed) if sealed.key_epoch == 1);
+    let transmissions = capture.list_transmissions();
+    assert_eq!(
+        transmissions
+            .iter()
+            .filter(is_provisional)
+            .unique_by(|it| it.destination.operator.get())
+            .count(),
+        5
+    );
+
+    fixture.capture_packets();
+    fixture.measure_login(&fixture.client);
+    assert_eq!(fixture.client.get_cluster().get_key_epochs(), [1; 5]);
+}
+
+#[test]
+fn unsealed_document_that_does_not_chain_changes_no_key() {
+    let fixture = Fixture::new(6);
+    let other = Simulation::new(7);
+    other.rotate_keys();
+    let mut document = other.get_cluster().get_document().clone();
+    document.genesis = fixture.get_cluster().get_document().genesis.clone();
+    let capture = fixture.intercept_packets(move |network, transmission| {
+        match (&transmission.packet.body, transmission.carrier) {
+            (&RequestBody::GetCluster(id), _) => {
+                ready(Ok(Some(ReplyPacket { id, body: ReplyBody::Cluster(encode(&document)) })))
+                    .boxed()
+            }
+            (_, Carrier::Datagram) => answer_with_hint(&transmission, Hint::UnknownKey),
+            _ => network.transmit_packet(transmission),
+        }
+    });
+    fixture.measure_login(&fixture.client);
+    let key_epochs = capture.list_transmissions().into_iter().map(|it| match it.packet.body {
+        RequestBody::Sealed(sealed) => Some(sealed.key_epoch),
+        RequestBody::GetCluster(_) => None,
+    });
+    assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
+}

@@ -1,0 +1,174 @@
+//! A relay is trusted for nothing, and an honest one gets few requests.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use itertools::Itertools as _;
+use splitpass_client_core::{Carriers, PlatformFuture};
+use splitpass_sim::malicious::{Behavior, Coalition};
+
+use super::*;
+use crate::support::get_operator;
+
+/// Counts HTTP requests.
+#[derive(Clone, Default)]
+struct PostCounter(Arc<AtomicUsize>);
+
+struct CountingCarriers(Box<dyn Carriers>, PostCounter);
+
+impl PlatformHooks for PostCounter {
+    fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
+        Box::new(CountingCarriers(carriers, self.clone()))
+    }
+}
+
+impl Carriers for CountingCarriers {
+    fn has_datagrams(&self) -> bool {
+        false
+    }
+
+    fn send_datagram(&self, _: &str, _: &[u8]) {
+        unreachable!("the platform has no datagrams")
+    }
+
+    fn receive_datagram(&self) -> PlatformFuture<Vec<u8>> {
+        unreachable!("the platform has no datagrams")
+    }
+
+    fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.1.0.fetch_add(1, Ordering::Relaxed);
+        self.0.post(url, body)
+    }
+}
+
+fn list_behaviors() -> Vec<RelayBehavior> {
+    RelayBehavior::list_all([4, 5].map(get_operator))
+}
+
+#[test]
+fn login_takes_three_relay_requests_and_finishes_at_every_running_operator() {
+    for paused in [&[][..], &[1], &[1, 2]] {
+        let (fixture, hooks) = (Fixture::new(0), PostCounter::default());
+        fixture.set_round_trips([10, 20, 35, 50, 60]);
+        paused.iter().for_each(|operator| fixture.pause(get_name(*operator)));
+        let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+        let platform =
+            HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let config = ClientConfig { relay, ..Default::default() };
+        let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+        assert!(fixture.measure_login(&client) < 135 * MILLISECOND);
+        assert_eq!(hooks.0.load(Ordering::Relaxed), 3, "{paused:?}");
+        assert_eq!(fixture.list_receivers(is_finish).len(), 5 - paused.len());
+        assert_eq!(fixture.list_attempt_counts(), [0; 5]);
+    }
+}
+
+#[test]
+fn wrong_password_gets_the_later_answers_through_the_relay() {
+    let fixture = Fixture::new(1);
+    fixture.set_round_trips([10, 20, 35, 50, 60]);
+    let (capture, client) = (
+        fixture.capture_packets(),
+        fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::Honest)),
+    );
+    let (result, duration) = fixture.log_in_with(&client, "wrong", None);
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(duration < 200 * MILLISECOND, "{duration:?}");
+    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
+}
+
+#[test]
+fn paused_relay_costs_200_ms_once_and_a_dead_one_nothing() {
+    let relays = [(RelayBehavior::Paused, 200), (RelayBehavior::Dead, 0)];
+    for ((relay, cost_ms), udp) in itertools::iproduct!(relays, [Udp::Open, Udp::Absent]) {
+        let fixture = Fixture::new(2);
+        let client = fixture.create_routed_client(udp, Some(relay));
+        for cost_ms in [cost_ms, 0] {
+            let duration = fixture.measure_login(&client);
+            assert!(
+                duration < 3 * ROUND_TRIP + cost_ms * MILLISECOND,
+                "{relay:?}, {udp:?}: {duration:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_operation_succeeds_beside_any_relay_with_two_operators_paused() {
+    for (relay, udp) in
+        itertools::iproduct!(list_behaviors(), [Udp::Open, Udp::Blocked, Udp::Absent])
+    {
+        let fixture = Fixture::new(3);
+        let client = fixture.create_routed_client(udp, Some(relay));
+        fixture.rotate_keys();
+        [1, 2].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+        let result = fixture.block_on(async {
+            let request = SessionRequest::default();
+            client.login(USERNAME, PASSWORD, &request, Default::default()).await?;
+            let client = client.with_empty_route_cache();
+            client.register("bob", PASSWORD, Default::default()).await?;
+            let client = client.with_empty_route_cache();
+            client.change_password("bob", PASSWORD, NEW_PASSWORD, Default::default()).await
+        });
+        assert!(result.is_ok(), "{relay:?}, {udp:?}: {result:?}");
+    }
+}
+
+#[test]
+fn relay_that_chooses_two_liars_cannot_reject_the_password() {
+    let forgery =
+        Behavior::ForgedEnvelope { username: USERNAME.to_owned(), password: "x".to_owned() };
+    for (behavior, udp, stretch_ms) in itertools::iproduct!(
+        [Behavior::WrongEvaluation, forgery],
+        [Udp::Open, Udp::Blocked, Udp::Absent],
+        [0, 1700]
+    ) {
+        let fixture = Fixture::new(4);
+        Coalition::new(&fixture, &[1, 2].map(get_operator), behavior.clone()).install();
+        let relay = Some(RelayBehavior::Censoring([4, 5].map(get_operator)));
+        let client = fixture.create_slow_client(udp, relay, stretch_ms * MILLISECOND);
+        let result = fixture.log_in_with(&client, PASSWORD, None).0;
+        assert!(result.is_ok(), "{behavior:?}, {udp:?}, {stretch_ms}: {result:?}");
+    }
+}
+
+/// The coalition's envelope opens for its guess, so a difference would be a test of the password.
+#[test]
+fn relay_and_two_operators_see_the_same_packets_whether_or_not_they_guessed_the_password() {
+    let record_packets = |password: &str| {
+        let fixture = Fixture::new(5);
+        let (username, guess) = (USERNAME.to_owned(), "guess one".to_owned());
+        let behavior = Behavior::ForgedEnvelope { username, password: guess };
+        Coalition::new(&fixture, &[1, 2].map(get_operator), behavior).install();
+        [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+        let (capture, client) = (
+            fixture.capture_packets(),
+            fixture.create_routed_client(Udp::Open, Some(RelayBehavior::Honest)),
+        );
+        let (result, duration) = fixture.log_in_with(&client, password, None);
+        fixture.block_on(client.wait_until_idle());
+        let packets = capture.0.lock();
+        let describe = |(time, it): &(Duration, Transmission)| {
+            (*time, it.carrier, it.destination, it.packet.encode(0).len())
+        };
+        (result.unwrap_err(), duration, packets.iter().map(describe).collect_vec())
+    };
+    let view = record_packets("guess one");
+    assert!(view.2.iter().any(|packet| packet.1 == Carrier::Https));
+    assert_eq!(view, record_packets("guess two"));
+}
+
+#[test]
+fn change_of_route_repeats_the_sealed_start() {
+    let fixture = Fixture::new(6);
+    let capture = fixture.capture_packets();
+    fixture
+        .measure_login(&fixture.create_routed_client(Udp::Open, Some(RelayBehavior::FalseError)));
+    let starts = capture.list_transmissions().into_iter().filter(|it| get_counter(it) == 0);
+    let starts = starts.filter(|it| it.destination == get_name(1)).collect_vec();
+    assert_eq!(
+        starts.iter().map(|it| it.carrier).collect_vec(),
+        [Carrier::Relay, Carrier::Datagram]
+    );
+    assert_eq!(starts[0].packet, starts[1].packet);
+    assert_eq!(fixture.list_starts().len(), 5);
+}
