@@ -235,6 +235,11 @@ impl Client {
     ///
     /// Other operations do this by themselves when a reply names another document.
     pub async fn update_cluster(&self) -> Arc<Cluster> {
+        self.try_update_cluster().await.unwrap_or_else(|_| self.get_cluster())
+    }
+
+    /// As [`Self::update_cluster`], but fails if fewer than three operators replied.
+    pub async fn try_update_cluster(&self) -> Result<Arc<Cluster>, ClientError> {
         let account = AccountId(self.shared.platform.generate_bytes());
         let mut exchange = Exchange::new(Operation::new(self, account));
         loop {
@@ -253,8 +258,13 @@ impl Client {
                 break;
             }
         }
+        let operation = &exchange.operation;
+        let result = match operation.has_quorum_without(operation.list_silent_operators()) {
+            true => Ok(self.get_cluster()),
+            false => Err(exchange.build_unavailable_error()),
+        };
         exchange.linger();
-        self.get_cluster()
+        result
     }
 
     /// Begins to connect to the relay, or to the nodes of `username` if a login would need that.

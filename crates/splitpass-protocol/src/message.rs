@@ -92,6 +92,9 @@ pub struct StartRequest {
     pub sync: bool,
     /// Asks for the evaluation that an earlier request reserved.
     pub claim_reservation: bool,
+    /// The [`StartResponse::version_tag`] of the claimed reservation. If the account has changed
+    /// since, a delayed or replayed claim only gets a new reservation.
+    pub reservation_tag: Option<Digest>,
     /// Admits the request to the reserved part of the guess limit.
     pub owner_proof: Option<OwnerProof>,
 }

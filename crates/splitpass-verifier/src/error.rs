@@ -44,8 +44,8 @@ pub enum VerifyError {
     /// Three operators hold a later password, a reset or a deletion.
     #[error("the token's password was changed, reset or deleted")]
     Revoked,
-    /// The login needed a revocation check, which failed. The same request may be sent again.
-    #[error("cannot check whether the password is current: {0}")]
+    /// The login needed a revocation check or a new key from the operators. The same request may be sent again.
+    #[error("cannot ask the operators about the token: {0}")]
     Unavailable(ClientError),
     /// The [`crate::ExpiringStore`] failed or is full.
     #[error(transparent)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::Client;
 use crate::clock::ClockReading;
+use crate::{Client, ClientError};
 
 /// At this age `cluster.json` is updated in the background.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
@@ -19,8 +19,8 @@ const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Updates the `cluster.json` of one client. Concurrent callers share an update.
 pub(crate) struct ClusterUpdater {
     client: Client,
-    /// Held during an update.
-    update_lock: futures::lock::Mutex<()>,
+    /// Held during an update. Holds the error of the last one.
+    update_lock: futures::lock::Mutex<Option<ClientError>>,
     state: Mutex<State>,
 }
 
@@ -57,17 +57,18 @@ impl ClusterUpdater {
     }
 
     /// Returns after an update that begins after this call, and so knows every published key.
-    pub async fn update(&self) {
+    /// Fails if fewer than three operators replied to it.
+    pub async fn update(&self) -> Result<(), ClientError> {
         let started_count = self.state.lock().started_count;
-        self.update_after(started_count).await;
+        self.update_after(started_count).await.map_or(Ok(()), Err)
     }
 
-    /// Returns once an update with a number above `number` has finished.
-    async fn update_after(&self, number: u64) {
-        let _guard = self.update_lock.lock().await;
+    /// Returns once an update with a number above `number` has finished, with its error.
+    async fn update_after(&self, number: u64) -> Option<ClientError> {
+        let mut error = self.update_lock.lock().await;
         let State { finished_count, last_time, .. } = *self.state.lock();
         if finished_count > number {
-            return;
+            return error.clone();
         }
         let age = last_time.map(|time| time.get_monotonic_age(ClockReading::read(&self.client)));
         if let Some(delay) = age.and_then(|age| MIN_UPDATE_INTERVAL.checked_sub(age)) {
@@ -75,8 +76,9 @@ impl ClusterUpdater {
         }
         self.state.lock().started_count += 1;
         let start_time = ClockReading::read(&self.client);
-        self.client.update_cluster().await;
+        *error = self.client.try_update_cluster().await.err();
         let mut state = self.state.lock();
         (state.finished_count, state.last_time) = (state.started_count, Some(start_time));
+        error.clone()
     }
 }

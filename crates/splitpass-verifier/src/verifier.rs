@@ -223,8 +223,14 @@ impl Verifier {
         updater.limit_age().await;
         match verify() {
             Err(error) if error.may_need_cluster_update() => {
-                updater.update().await;
-                verify()
+                let update_result = updater.update().await;
+                verify().map_err(|error| match update_result {
+                    // The key may be one that the operators could not name.
+                    Err(cause) if error.may_need_cluster_update() => {
+                        VerifyError::Unavailable(cause)
+                    }
+                    _ => error,
+                })
             }
             result => result,
         }

@@ -118,7 +118,11 @@ impl Network {
     pub(crate) const CONNECTION_REFUSED: &str = "connection refused";
 
     pub(crate) fn new(scheduler: &Arc<Scheduler>) -> Arc<Self> {
-        Arc::new(Self { scheduler: Arc::clone(scheduler), relay_cache: Mutex::default(), state: Mutex::default() })
+        Arc::new(Self {
+            scheduler: Arc::clone(scheduler),
+            relay_cache: Mutex::default(),
+            state: Mutex::default(),
+        })
     }
 
     /// Replaces the random faults.

@@ -11,7 +11,8 @@ use rand::seq::IndexedRandom as _;
 use splitpass_client_core::{Carrier, CarrierError};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::transport::{
-    Cookie, Hint, RELAY_PATH, RelayRequest, RelayResponse, ReplyBody, ReplyPacket, RequestId, RequestPacket,
+    Cookie, Hint, RELAY_PATH, RelayRequest, RelayResponse, ReplyBody, ReplyPacket, RequestId,
+    RequestPacket,
 };
 
 use crate::{Network, NodeName, Transmission};
@@ -147,7 +148,8 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
         let destination = NodeName { operator: packet.operator, id: packet.node };
         let unreachable = build_hint(&packet, Hint::Unreachable);
         let key = (destination, packet.get_id());
-        let reply = network.send_packet(Transmission { carrier: Carrier::Relay, destination, packet });
+        let reply =
+            network.send_packet(Transmission { carrier: Carrier::Relay, destination, packet });
         let reply = network.run_detached(async move {
             match reply.await {
                 Ok(Some(reply)) => reply,
@@ -161,7 +163,9 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
         let first_reply = cache.entry(key).or_insert((now, reply.clone())).1.clone();
         async move {
             match select(reply, first_reply).await {
-                Either::Right((ReplyPacket { body: ReplyBody::Hint(_), .. }, reply)) => (index, reply.await),
+                Either::Right((ReplyPacket { body: ReplyBody::Hint(_), .. }, reply)) => {
+                    (index, reply.await)
+                }
                 either => (index, either.factor_first().0),
             }
         }

@@ -7,7 +7,9 @@ mod decision;
 mod handshake;
 mod state;
 
-use splitpass_crypto::{ClientSession, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey};
+use splitpass_crypto::{
+    ClientSession, Digest, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey,
+};
 use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
@@ -174,7 +176,7 @@ impl Login {
     async fn run(&mut self) -> Result<Proof, ClientError> {
         // With fewer than three operators to contact, a start would only use up the guess limit.
         self.exchange.check_permanent_failures()?;
-        self.send_start(self.state.contacted, false);
+        self.send_start(self.state.contacted, None);
         loop {
             if let Some(reply) = self.exchange.pop_reply() {
                 self.handle_replies(reply);
@@ -185,13 +187,17 @@ impl Login {
             self.update_state();
             match select_action(&self.state, self.exchange.get_time()) {
                 Action::Claim(operators) => {
+                    // Only one group has three members.
+                    let mut reservation_tag = None;
                     for operator in operators.iter() {
-                        self.state.get_operator_mut(operator).set_stage(Stage::Claimed);
+                        let state = self.state.get_operator_mut(operator);
+                        state.set_stage(Stage::Claimed);
+                        reservation_tag = state.offer.as_ref().map(|offer| offer.group.0);
                     }
-                    self.send_start(operators, true);
+                    self.send_start(operators, reservation_tag);
                 }
                 Action::ProcessEvaluations => self.process_evaluations().await?,
-                Action::Repeat(operators) => self.send_start(operators, false),
+                Action::Repeat(operators) => self.send_start(operators, None),
                 Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
                 Action::Retry(retry) => self.retry(retry),
                 Action::Wait(time) => match self.exchange.wait_for_event_until(time).await {
@@ -256,7 +262,7 @@ impl Login {
             let offer = &mut self.state.get_operator_mut(operator).offer;
             offer.take_if(|offer| matches!(offer.stage, Stage::Claimed | Stage::Finished));
         }
-        self.send_start(operators, false);
+        self.send_start(operators, None);
     }
 
     fn build_error(&self, verdict: Verdict) -> ClientError {
@@ -267,7 +273,7 @@ impl Login {
         }
     }
 
-    fn send_start(&mut self, operators: OperatorSet, claim_reservation: bool) {
+    fn send_start(&mut self, operators: OperatorSet, reservation_tag: Option<Digest>) {
         if operators.is_empty() {
             return;
         }
@@ -288,8 +294,9 @@ impl Login {
             timestamp,
             purpose: self.purpose.clone(),
             epochs,
-            sync: self.exchange.operation.sync && !claim_reservation,
-            claim_reservation,
+            sync: self.exchange.operation.sync && reservation_tag.is_none(),
+            claim_reservation: reservation_tag.is_some(),
+            reservation_tag,
             owner_proof,
         }));
         for operator in operators.iter() {

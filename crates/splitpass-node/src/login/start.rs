@@ -284,6 +284,10 @@ impl Start<'_> {
         // A write may have replaced the keys while the start waited.
         let verification = verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
+        let mut snapshot = Snapshot { record, epochs, has_entry: false };
+        let is_outdated_claim = (request.reservation_tag)
+            .is_some_and(|tag| tag != self.build_context(request, &snapshot).1);
+        let record = &snapshot.record;
         let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
@@ -291,11 +295,12 @@ impl Start<'_> {
                 class: verification.map_or(Class::Open, |it| it.class),
                 generation: record.account.as_ref().map_or(0, |real| real.generation),
             },
-            is_claim: request.claim_reservation,
+            is_claim: request.claim_reservation && !is_outdated_claim,
             // The attempt proved another version's password, so its client may have finished.
-            needs_reservation: confirmed_version.is_some() || self.needs_reservation,
+            needs_reservation: confirmed_version.is_some()
+                || self.needs_reservation
+                || is_outdated_claim,
         };
-        let mut snapshot = Snapshot { record, epochs, has_entry: false };
         let entry = admission_request.key.to_confirmation(*account);
         if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));

@@ -289,6 +289,7 @@ mod tests {
         Request::Start(StartRequest {
             account,
             claim_reservation,
+            reservation_tag: None,
             ..generate_value(&mut rand::rng())
         })
     }

@@ -219,6 +219,7 @@ pub fn build_start() -> StartRequest {
         epochs: None,
         sync: false,
         claim_reservation: false,
+        reservation_tag: None,
         owner_proof: None,
     }
 }

@@ -162,6 +162,7 @@ fn build_start(cluster: &BenchCluster, account_index: u64, proof: Option<Signatu
         epochs: None,
         sync: false,
         claim_reservation: true,
+        reservation_tag: None,
         owner_proof: proof.map(OwnerProof::Device),
     })
 }

@@ -75,6 +75,7 @@ impl Guesser {
             epochs: None,
             sync: false,
             claim_reservation: true,
+            reservation_tag: None,
             owner_proof: None,
         };
         Ok(Guess::new(self.clone(), login, request))

@@ -242,3 +242,17 @@ fn running_verifier_accepts_new_keys_at_once_and_works_without_operators() {
     verify_request(&fixture, &verifier, &requests[1]).unwrap();
     assert_eq!(fixture.scheduler.get_elapsed_time(), start_time, "the update was repeated");
 }
+
+#[test]
+fn token_with_a_new_key_is_not_called_invalid_while_no_operator_can_name_the_key() {
+    let fixture = Fixture::new(22);
+    let verifier = create_verifier(&fixture);
+    verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
+    fixture.rotate_keys();
+    let request = log_in_for(&fixture, &verifier);
+    (1..=5).for_each(|operator| fixture.pause(get_name(operator)));
+    let result = verify_request(&fixture, &verifier, &request);
+    assert!(matches!(result, Err(VerifyError::Unavailable(_))), "{result:?}");
+    (1..=5).for_each(|operator| fixture.resume(get_name(operator)));
+    verify_request(&fixture, &verifier, &request).unwrap();
+}

@@ -142,6 +142,7 @@ fn every_reply_fits_its_datagram_and_only_a_credential_needs_a_connection() {
     fixture.block_on(async {
         let session = client.login(USERNAME, PASSWORD, &request, Default::default()).await.unwrap();
         assert_eq!(client.check_session(&session.certified).await, Ok(true));
+        fixture.sleep(LEASE_DURATION).await;
         client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()).await.unwrap();
         client.delete(USERNAME, NEW_PASSWORD, Default::default()).await.unwrap();
     });
