@@ -9,7 +9,7 @@ use crate::outages::Outages;
 use crate::writes::Writes;
 use crate::{Action, Operation, OperatorSet, Outcome, Parameters};
 
-/// How long after an outage a client may need to retry and finish. An earlier outage is no excuse.
+/// How long after an outage a client may need to retry and finish. An earlier outage permits no refusal.
 pub(crate) const RETRY_DELAY_US: u64 = 6_000_000;
 
 /// How long after its client's result a reset may keep operators from authorizing other writes.
@@ -20,7 +20,7 @@ pub(crate) struct Obligations<'a> {
     parameters: &'a Parameters,
     outages: &'a Outages,
     operations: &'a [Operation],
-    /// Never computed for a history that excuses all refusals.
+    /// Never computed for a history that permits all refusals.
     entries: OnceCell<Vec<Entries<'a>>>,
 }
 

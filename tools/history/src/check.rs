@@ -48,7 +48,7 @@ pub struct Violation {
 pub struct Report {
     /// The number of operations checked.
     pub operation_count: u64,
-    /// The number of operations whose refusal no outage and no guess limit would have excused.
+    /// The number of operations whose refusal no outage and no guess limit would have permitted.
     pub obligation_count: u64,
     /// The number of distinct accounts.
     pub account_count: u64,

@@ -188,7 +188,7 @@ impl History {
     }
 
     /// Records every operator as faulty at all times, for a history whose outages are unknown.
-    pub fn excuse_all_refusals(&mut self) {
+    pub fn permit_all_refusals(&mut self) {
         self.outages.extend(OperatorIndex::ALL.map(Outage::build_permanent));
     }
 

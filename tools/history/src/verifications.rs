@@ -29,7 +29,7 @@ pub(crate) fn list_violations(
         let promise = match verification.outcome {
             Outcome::Ok { .. } => {
                 // A malicious operator can acknowledge at once, and deny a write to a verifier.
-                let is_excused = |write: &Operation, stale_count| {
+                let is_permitted = |write: &Operation, stale_count| {
                     let lease_expiry_us = write.end_us + LEASE_DURATION.as_micros() as u64;
                     parameters.malicious_count > 0
                         && (start_us < lease_expiry_us || stale_count >= THRESHOLD)
@@ -37,7 +37,7 @@ pub(crate) fn list_violations(
                 let write = successors.find(|write| {
                     matches!(write.operation.outcome, Outcome::Ok { .. })
                         && write.operation.end_us < start_us
-                        && !is_excused(&write.operation, write.list_stale(start_us).count())
+                        && !is_permitted(&write.operation, write.list_stale(start_us).count())
                 })?;
                 let detail = format!("{verification:?} after {:?}", write.operation);
                 return Some((Promise::Revocation, detail));

@@ -69,7 +69,7 @@ fn build_record(simulation: &Simulation, index: usize) -> Result<Record, Box<dyn
     let (cluster, username) = (simulation.get_cluster(), format!("user{index}"));
     let registration = simulation
         .scheduler
-        .draw(|rng| build_registration(&cluster, &username, "password", rng))?;
+        .sample(|rng| build_registration(&cluster, &username, "password", rng))?;
     let WriteValue::Register { credential, recovery_key } = registration.value else {
         return Err("expected a registration".into());
     };

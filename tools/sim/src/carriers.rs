@@ -156,9 +156,9 @@ impl Network {
         if let Some(delay) = self.sample_duplicate_delay() {
             self.replay_packet(destination, packet.clone(), delay);
         }
-        if self.scheduler.draw_bool(self.get_conditions().replay_probability) {
-            let delay = self.scheduler.draw(|rng| {
-                crate::workload::draw_duration(rng, 0.001, MAX_REPLAY_DELAY.as_secs_f64())
+        if self.scheduler.sample_bool(self.get_conditions().replay_probability) {
+            let delay = self.scheduler.sample(|rng| {
+                crate::workload::sample_duration(rng, 0.001, MAX_REPLAY_DELAY.as_secs_f64())
             });
             for name in self.list_addressed_nodes(destination.operator) {
                 self.replay_packet(name, packet.clone(), delay);
@@ -173,8 +173,8 @@ impl Network {
     }
 
     fn sample_duplicate_delay(&self) -> Option<Duration> {
-        (self.scheduler.draw_bool(self.get_conditions().duplication_probability))
-            .then(|| self.scheduler.draw_duration(Duration::ZERO, MAX_DUPLICATE_DELAY))
+        (self.scheduler.sample_bool(self.get_conditions().duplication_probability))
+            .then(|| self.scheduler.sample_duration(Duration::ZERO, MAX_DUPLICATE_DELAY))
     }
 
     async fn exchange_packet(

@@ -106,9 +106,11 @@ impl Disk {
         let mut state = self.state.lock();
         state.sync_in_background(self.scheduler.get_elapsed_time());
         state.is_detached = true;
-        let kept_count = match self.scheduler.draw_bool(0.5) {
+        let kept_count = match self.scheduler.sample_bool(0.5) {
             true => 0,
-            false => self.scheduler.draw(|rng| rng.random_range(0..=state.unsynced_batches.len())),
+            false => {
+                self.scheduler.sample(|rng| rng.random_range(0..=state.unsynced_batches.len()))
+            }
         };
         let mut image = state.image.clone();
         for (_, undo_mutations) in state.unsynced_batches.iter().skip(kept_count).rev() {
@@ -256,7 +258,7 @@ impl Store for Disk {
                 }
                 state.sync_latency
             };
-            scheduler.sleep(scheduler.draw_duration(sync_latency / 4, sync_latency)).await;
+            scheduler.sleep(scheduler.sample_duration(sync_latency / 4, sync_latency)).await;
             let mut state = state.lock();
             state.check_available()?;
             let batch_count = position.0.saturating_sub(state.get_durable_position());

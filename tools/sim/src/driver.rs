@@ -44,7 +44,7 @@ macro_rules! implement_shared_methods {
         }
 
         fn fill_random(&self, bytes: &mut [u8]) {
-            self.scheduler.draw(|rng| rng.fill_bytes(bytes));
+            self.scheduler.sample(|rng| rng.fill_bytes(bytes));
         }
 
         fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

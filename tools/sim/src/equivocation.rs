@@ -94,7 +94,7 @@ impl Equivocation {
         let mut branch = public.clone();
         let extend_branch = |member: &OperatorIndex| {
             let key_epoch = public.get_operator(*member).get_newest_key_epoch() + 1;
-            let epoch_keys = simulation.scheduler.draw(EpochKeys::generate);
+            let epoch_keys = simulation.scheduler.sample(EpochKeys::generate);
             let public_keys = epoch_keys.build_public_keys(vec![member.get(), 1]);
             let keys = simulation.get_keys(*member).with_epoch(key_epoch, epoch_keys);
             let changes = match self {
@@ -148,7 +148,7 @@ impl Equivocation {
             }
             let is_hidden = is_selective
                 && decode(&call.request) == Ok(Request::GetCluster)
-                && scheduler.draw_bool(0.5);
+                && scheduler.sample_bool(0.5);
             let cluster = Arc::clone(if is_hidden { &public } else { &shown });
             let edit_reply = move |bytes: Vec<u8>| {
                 let mut reply: Reply = decode(&bytes).expect("a node encoded it");

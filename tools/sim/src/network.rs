@@ -199,10 +199,10 @@ impl Network {
     /// which cancels the handler one network delay later.
     pub fn transmit(self: &Arc<Self>, call: Call) -> ResponseFuture {
         let duplication_probability = self.state.lock().conditions.duplication_probability;
-        if call.source != Host::Client && self.scheduler.draw_bool(duplication_probability) {
+        if call.source != Host::Client && self.scheduler.sample_bool(duplication_probability) {
             let delay = self
                 .scheduler
-                .sleep(self.scheduler.draw_duration(Duration::ZERO, Duration::from_secs(2)));
+                .sleep(self.scheduler.sample_duration(Duration::ZERO, Duration::from_secs(2)));
             let duplicate = Arc::clone(self).exchange(call.clone());
             self.scheduler.spawn(ProcessId::ROOT, delay.then(|()| duplicate).map(drop).boxed());
         }
@@ -305,13 +305,13 @@ impl Network {
         self.wait_for_delay(source, destination).await;
         let state = self.state.lock();
         state.blocked_links.get(&(source, destination)).is_none_or(|count| *count == 0)
-            && !self.scheduler.draw_bool(state.conditions.loss_probability)
+            && !self.scheduler.sample_bool(state.conditions.loss_probability)
     }
 
     async fn wait_for_delay(&self, source: Host, destination: Host) {
         let conditions = self.state.lock().conditions;
         let mut delay =
-            self.scheduler.draw_duration(conditions.minimum_delay, conditions.maximum_delay);
+            self.scheduler.sample_duration(conditions.minimum_delay, conditions.maximum_delay);
         if let (Host::Client, Host::Node(name)) | (Host::Node(name), Host::Client) =
             (source, destination)
         {

@@ -119,23 +119,23 @@ async fn respond_erratically(
     request: RelayRequest,
 ) -> Result<Vec<ReplyPacket>, CarrierError> {
     let scheduler = &network.scheduler;
-    let censored = scheduler.draw(|rng| OperatorIndex::ALL.sample_array(rng));
+    let censored = scheduler.sample(|rng| OperatorIndex::ALL.sample_array(rng));
     let behaviors = RelayBehavior::list_all(censored.expect("there are five operators"));
-    let behavior = match scheduler.draw_bool(0.5) {
+    let behavior = match scheduler.sample_bool(0.5) {
         true => RelayBehavior::Honest,
-        false => scheduler.draw(|rng| *behaviors.choose(rng).expect("not empty")),
+        false => scheduler.sample(|rng| *behaviors.choose(rng).expect("not empty")),
     };
     let mut replies = behavior.respond(network, request).await?;
     if let [first, .., last] = &mut replies[..]
-        && scheduler.draw_bool(0.1)
+        && scheduler.sample_bool(0.1)
     {
         std::mem::swap(&mut first.id, &mut last.id);
     }
     for ReplyPacket { body, .. } in &mut replies {
-        if scheduler.draw_bool(0.1) {
-            *body = ReplyBody::Hint(scheduler.draw(|rng| *HINTS.choose(rng).expect("not empty")));
+        if scheduler.sample_bool(0.1) {
+            *body = ReplyBody::Hint(scheduler.sample(|rng| *HINTS.choose(rng).expect("not empty")));
         } else if let ReplyBody::Sealed(bytes) | ReplyBody::Cluster(bytes) = body
-            && scheduler.draw_bool(0.1)
+            && scheduler.sample_bool(0.1)
         {
             bytes[30] ^= 1;
         }

@@ -71,19 +71,19 @@ impl Scheduler {
         self.state.lock().now
     }
 
-    /// Calls `draw` with the simulation's random number generator.
-    pub fn draw<T>(&self, draw: impl FnOnce(&mut ChaCha8Rng) -> T) -> T {
-        draw(&mut self.rng.lock())
+    /// Calls `sample` with the simulation's random number generator.
+    pub fn sample<T>(&self, sample: impl FnOnce(&mut ChaCha8Rng) -> T) -> T {
+        sample(&mut self.rng.lock())
     }
 
     /// Returns `true` with `probability`.
-    pub fn draw_bool(&self, probability: f64) -> bool {
-        probability > 0.0 && self.draw(|rng| rng.random_bool(probability))
+    pub fn sample_bool(&self, probability: f64) -> bool {
+        probability > 0.0 && self.sample(|rng| rng.random_bool(probability))
     }
 
     /// Returns a uniformly distributed duration from `minimum` to `maximum`.
-    pub fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
-        self.draw(|rng| rng.random_range(minimum..=maximum))
+    pub fn sample_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
+        self.sample(|rng| rng.random_range(minimum..=maximum))
     }
 
     /// Completes after `duration` of virtual time.
@@ -190,7 +190,7 @@ impl Scheduler {
         match ready_tasks.len() {
             0 | 1 => ready_tasks.pop(),
             task_count => {
-                Some(ready_tasks.swap_remove(self.draw(|rng| rng.random_range(0..task_count))))
+                Some(ready_tasks.swap_remove(self.sample(|rng| rng.random_range(0..task_count))))
             }
         }
     }

@@ -74,10 +74,10 @@ impl Simulation {
         SimulationConfig { mut settings, node_counts }: SimulationConfig,
     ) -> Self {
         let scheduler = Scheduler::new(seed);
-        let application_key = scheduler.draw(ExchangeKey::generate);
+        let application_key = scheduler.sample(ExchangeKey::generate);
         let audience = Settings::DEFAULT_AUDIENCE.to_owned();
         settings.applications.insert(audience, application_key.get_public_key());
-        let setup = scheduler.draw(|rng| generate_cluster(settings, node_counts, rng));
+        let setup = scheduler.sample(|rng| generate_cluster(settings, node_counts, rng));
         let simulation = Self {
             network: Network::new(&scheduler),
             scheduler,
@@ -160,7 +160,7 @@ impl Simulation {
     /// Replaces all keys of every operator by those of key epoch 1, and retires the previous ones.
     pub fn rotate_keys(&self) {
         for operator in OperatorIndex::ALL {
-            let epoch_keys = self.scheduler.draw(EpochKeys::generate);
+            let epoch_keys = self.scheduler.sample(EpochKeys::generate);
             let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
             let keys = Arc::new(self.get_keys(operator).with_epoch(1, epoch_keys));
             self.set_keys(&keys);

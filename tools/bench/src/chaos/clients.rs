@@ -1,6 +1,6 @@
 //! The owners and guessers of a run.
 //!
-//! The checker excuses refusals on an account after a few failed attempts. So new accounts keep
+//! The checker permits refusals on an account after a few failed attempts. So new accounts keep
 //! coming into use, each gets few operations, and only a few are guessed at.
 
 use std::path::Path;
@@ -174,10 +174,10 @@ impl Clients {
         let newest_account = (index / OPERATIONS_PER_ACCOUNT) as usize;
         let future_account =
             (newest_account + REGISTRATION_LEAD).min(self.workload.count_accounts() - 1);
-        let draw_recent =
+        let sample_recent =
             |newest: usize, count: usize| random_range((newest + 1).saturating_sub(count)..=newest);
         let guessed_account = GUESSED_ACCOUNT_INTERVAL
-            * draw_recent(newest_account / GUESSED_ACCOUNT_INTERVAL, GUESSED_ACCOUNT_COUNT);
+            * sample_recent(newest_account / GUESSED_ACCOUNT_INTERVAL, GUESSED_ACCOUNT_COUNT);
         let account = match random_range(0..1000) {
             0..900 if index.is_multiple_of(OPERATIONS_PER_ACCOUNT) => future_account,
             0..30 => {
@@ -185,8 +185,8 @@ impl Clients {
                 return self.workload.run_guess(cluster, platform, guessed_account).await;
             }
             30..33 => guessed_account,
-            33..400 => draw_recent(newest_account, CONTENDED_ACCOUNT_COUNT),
-            400..900 => draw_recent(newest_account, RECENT_ACCOUNT_COUNT),
+            33..400 => sample_recent(newest_account, CONTENDED_ACCOUNT_COUNT),
+            400..900 => sample_recent(newest_account, RECENT_ACCOUNT_COUNT),
             _ => random_range(0..=newest_account),
         };
         let permit = random_bool(0.1).then(|| self.subset_permits.try_acquire().ok()).flatten();
@@ -196,15 +196,15 @@ impl Clients {
             caller.platform = Arc::clone(&self.fresh_platform);
         }
         if random_bool(0.02)
-            && let Some(version) = self.cluster_versions.lock().draw_version()
+            && let Some(version) = self.cluster_versions.lock().sample_version()
         {
             caller.cluster = version;
         }
-        caller.stretch_delay = draw_duration(0.001, 0.3);
+        caller.stretch_delay = sample_duration(0.001, 0.3);
         caller.has_device_state = random_bool(0.7);
         let lifetime =
-            if random_bool(0.03) { draw_duration(0.001, 0.1) } else { Duration::from_secs(3600) };
-        let action = self.workload.draw_action(account, &*caller.platform);
+            if random_bool(0.03) { sample_duration(0.001, 0.1) } else { Duration::from_secs(3600) };
+        let action = self.workload.sample_action(account, &*caller.platform);
         timeout(lifetime, self.workload.run_action(caller, account, action)).await.ok();
     }
 
@@ -213,6 +213,6 @@ impl Clients {
     }
 }
 
-fn draw_duration(minimum_s: f64, maximum_s: f64) -> Duration {
-    splitpass_sim::workload::draw_duration(&mut rand::rng(), minimum_s, maximum_s)
+fn sample_duration(minimum_s: f64, maximum_s: f64) -> Duration {
+    splitpass_sim::workload::sample_duration(&mut rand::rng(), minimum_s, maximum_s)
 }

@@ -42,7 +42,7 @@ impl ClusterVersions {
     }
 
     /// Returns the oldest version in half of the calls, and otherwise any.
-    pub(super) fn draw_version(&self) -> Option<Arc<Cluster>> {
+    pub(super) fn sample_version(&self) -> Option<Arc<Cluster>> {
         let oldest = self.versions.first().filter(|_| rand::random());
         oldest.or_else(|| self.versions.choose(&mut rand::rng())).cloned()
     }

@@ -1,4 +1,4 @@
-//! Draws faults, undoes them, and records each as an outage until its operators are ready again.
+//! Samples faults, undoes them, and records each as an outage until its operators are ready again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use splitpass_history::{Outage, OutageKind};
 use splitpass_protocol::OperatorIndex;
-use splitpass_sim::workload::draw_duration;
+use splitpass_sim::workload::sample_duration;
 use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 use tokio::runtime::Handle;
 
@@ -121,7 +121,7 @@ impl FaultInjector {
                 rng.set_stream(stream);
                 scope.spawn(move || {
                     while !is_finished.load(Ordering::Relaxed) {
-                        sleep(draw_duration(&mut rng, 0.5, 8.0));
+                        sleep(sample_duration(&mut rng, 0.5, 8.0));
                         self.run_next_fault(cluster_versions, &mut rng)
                             .expect("the fault can be injected");
                     }
@@ -183,7 +183,7 @@ impl FaultInjector {
         let nodes = cluster.list_nodes(operator);
         let node = nodes[rng.random_range(0..nodes.len())];
         let data_directory = cluster.read_config(operator, node).files.data_directory;
-        let duration = draw_duration(rng, 0.05, 12.0);
+        let duration = sample_duration(rng, 0.05, 12.0);
         match fault {
             Fault::Kill => {
                 cluster.kill_node(operator, node);
@@ -260,7 +260,7 @@ impl FaultInjector {
     fn interrupt_randomly(&self, operator: u8, node: u16, rng: &mut ChaCha8Rng) {
         while rng.random_bool(0.35) {
             self.spawn_node(operator, node);
-            sleep(draw_duration(rng, 0.05, 3.0));
+            sleep(sample_duration(rng, 0.05, 3.0));
             self.cluster.kill_node(operator, node);
         }
     }

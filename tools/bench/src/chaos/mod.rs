@@ -81,7 +81,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         save_history(&history, path)?;
     }
     if injector.is_none() {
-        history.excuse_all_refusals();
+        history.permit_all_refusals();
     }
     let mut summary = Summary {
         seed,

@@ -205,7 +205,7 @@ enum Verdict {
     Expected,
     /// The cluster gave no result, as it may during a fault.
     Failed,
-    /// No fault excuses the result.
+    /// No fault permits the result.
     Wrong,
 }
 

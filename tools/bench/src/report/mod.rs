@@ -176,7 +176,7 @@ impl Report {
 
     /// Checks `history` against every promise but availability.
     ///
-    /// A generator does not know which faults were injected, so it excuses every refusal here. The
+    /// A generator does not know which faults were injected, so it permits every refusal here. The
     /// refusals appear as failed operations with infinite latency.
     pub fn check_history(&mut self, mut history: History) {
         history.outages = OperatorIndex::ALL.map(Outage::build_permanent).to_vec();

@@ -1,4 +1,4 @@
-//! Which refusals outages and the guess limit excuse. L is 12, of which 8 are open, and W + 3C is 3690 s.
+//! Which refusals outages and the guess limit permit. L is 12, of which 8 are open, and W + 3C is 3690 s.
 
 use splitpass_history::Action::{Change, Delete, Guess, Login, Reset};
 use splitpass_history::OutageKind::{
@@ -15,9 +15,9 @@ use crate::{
 
 const ALL: &[u8] = &[1, 2, 3, 4, 5];
 
-/// Returns whether `history` excuses a login that the operators in `numbers` throttle at `time_s`.
+/// Returns whether `history` permits a login that the operators in `numbers` throttle at `time_s`.
 #[track_caller]
-fn is_excused(history: &History, numbers: &[u8], time_s: u64, has_device_key: bool) -> bool {
+fn is_permitted(history: &History, numbers: &[u8], time_s: u64, has_device_key: bool) -> bool {
     let login = build_history(&[(OLD_LOGIN, Throttled, time_s, time_s)]).operations[0];
     let mut history = history.clone();
     assert_eq!(list_broken_promises(history.clone()), []);
@@ -74,7 +74,7 @@ fn reset_loses_only_against_a_reset_or_a_deletion() {
 }
 
 #[test]
-fn only_a_recent_reset_excuses_a_refused_change() {
+fn only_a_recent_reset_permits_a_refused_change() {
     let reset = Reset { recovery_code: 0, new_password: 3 };
     assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 27, 28)], &[]);
     assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 20, 21)], &[Availability]);
@@ -84,10 +84,10 @@ fn only_a_recent_reset_excuses_a_refused_change() {
 fn throttling_needs_a_full_open_part() {
     assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
     let mut history = build_guesses(ALL);
-    assert!(is_excused(&history, ALL, 20, false));
-    assert!(!is_excused(&history, ALL, 9, false));
+    assert!(is_permitted(&history, ALL, 20, false));
+    assert!(!is_permitted(&history, ALL, 9, false));
     history.operations.pop();
-    assert!(!is_excused(&history, ALL, 20, false));
+    assert!(!is_permitted(&history, ALL, 20, false));
 }
 
 #[test]
@@ -95,21 +95,21 @@ fn device_key_is_throttled_only_by_the_owners_attempts() {
     let mut rows = vec![(Guess, Unavailable, 1, 2); 100];
     rows.extend([(OLD_LOGIN, Throttled, 3, 4); 3]);
     rows.extend([(NEW_LOGIN, Rejected, 3, 4); 2]);
-    assert!(!is_excused(&build_history(&rows), ALL, 20, true));
+    assert!(!is_permitted(&build_history(&rows), ALL, 20, true));
     rows.push((OLD_LOGIN, Abandoned, 3, 4));
-    assert!(is_excused(&build_history(&rows), ALL, 20, true));
+    assert!(is_permitted(&build_history(&rows), ALL, 20, true));
 }
 
 #[test]
 fn guesses_count_only_at_operators_that_received_or_imported_them() {
     let mut history = build_guesses(&[1, 2]);
-    assert!(!is_excused(&history, ALL, 50, false));
-    assert!(is_excused(&history, &[2, 3, 4], 50, false));
+    assert!(!is_permitted(&history, ALL, 50, false));
+    assert!(is_permitted(&history, &[2, 3, 4], 50, false));
     add_outages(&mut history, &[3], Restart, 20, 21);
-    assert!(!is_excused(&history, ALL, 50, false));
+    assert!(!is_permitted(&history, ALL, 50, false));
     add_outages(&mut history, &[3], Takeover, 30, 31);
-    assert!(is_excused(&history, ALL, 50, false));
-    assert!(!is_excused(&history, ALL, 3702, false));
+    assert!(is_permitted(&history, ALL, 50, false));
+    assert!(!is_permitted(&history, ALL, 3702, false));
 }
 
 #[test]
@@ -119,9 +119,9 @@ fn permanent_lockout_is_a_violation() {
     let retries: Vec<_> =
         (1..37).map(|index| (OLD_LOGIN, Throttled, 100 * index, 100 * index)).collect();
     history.operations.extend(build_history(&retries).operations);
-    assert!(is_excused(&history, ALL, 3701, false));
-    assert!(!is_excused(&history, ALL, 3702, false));
-    assert!(!is_excused(&history, ALL, 1_000_000, false));
+    assert!(is_permitted(&history, ALL, 3701, false));
+    assert!(!is_permitted(&history, ALL, 3702, false));
+    assert!(!is_permitted(&history, ALL, 1_000_000, false));
 }
 
 #[test]
@@ -139,9 +139,9 @@ fn only_unconfirmed_downtime_postpones_expiry() {
         if !has_peers {
             add_outages(&mut history, &[2, 3, 4], Unreachable, 150, 3750);
         }
-        assert!(is_excused(&history, &[1, 2, 3], 3701 + delay_s, false), "{kind:?}");
-        assert!(!is_excused(&history, &[1, 2, 3], 3702 + delay_s, false), "{kind:?}");
-        assert_eq!(is_excused(&history, ALL, 3702, false), !has_peers, "{kind:?}");
+        assert!(is_permitted(&history, &[1, 2, 3], 3701 + delay_s, false), "{kind:?}");
+        assert!(!is_permitted(&history, &[1, 2, 3], 3702 + delay_s, false), "{kind:?}");
+        assert_eq!(is_permitted(&history, ALL, 3702, false), !has_peers, "{kind:?}");
     }
 }
 
@@ -155,7 +155,7 @@ fn successes_count_only_if_fewer_than_three_peers_remember_them() {
     ] {
         let mut history = build_successes();
         add_outages(&mut history, numbers, kind, start_s, 20);
-        assert_eq!(is_excused(&history, &[1, 2, 3], 50, false), expected, "{numbers:?} {kind:?}");
+        assert_eq!(is_permitted(&history, &[1, 2, 3], 50, false), expected, "{numbers:?} {kind:?}");
     }
 }
 
@@ -164,20 +164,20 @@ fn lost_proof_counts_only_at_the_operator_that_missed_it_and_expires() {
     let mut history = build_successes();
     add_outages(&mut history, &[1], Unreachable, 10, 20);
     add_outages(&mut history, &[2, 3], Restart, 15, 16);
-    assert!(is_excused(&history, &[1, 2, 3], 50, false));
-    assert!(!is_excused(&history, &[2, 3, 4], 50, false));
-    assert!(!is_excused(&history, ALL, 50, false));
-    assert!(!is_excused(&history, &[1, 2, 3], 3762, false));
+    assert!(is_permitted(&history, &[1, 2, 3], 50, false));
+    assert!(!is_permitted(&history, &[2, 3, 4], 50, false));
+    assert!(!is_permitted(&history, ALL, 50, false));
+    assert!(!is_permitted(&history, &[1, 2, 3], 3762, false));
 }
 
 #[test]
 fn missed_proof_counts_only_until_three_peers_are_reachable() {
     let mut history = build_successes();
     add_outages(&mut history, &[1], Unreachable, 10, 20);
-    assert!(!is_excused(&history, &[1, 2, 3], 21, false));
+    assert!(!is_permitted(&history, &[1, 2, 3], 21, false));
     add_outages(&mut history, &[4, 5], Unreachable, 15, 100);
-    assert!(is_excused(&history, ALL, 50, false));
-    assert!(!is_excused(&history, &[1, 2, 3], 106, false));
+    assert!(is_permitted(&history, ALL, 50, false));
+    assert!(!is_permitted(&history, &[1, 2, 3], 106, false));
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn throttled_attempts_fill_the_owners_part_only_if_they_overlap_a_write() {
         let mut rows = vec![(NEW_LOGIN, Throttled, 15, 16); 4];
         rows.push((CHANGE, succeed(2), 12, change_end_s));
         history.operations.extend(build_history(&rows).operations);
-        assert_eq!(is_excused(&history, ALL, 20, true), expected);
+        assert_eq!(is_permitted(&history, ALL, 20, true), expected);
     }
 }
 
@@ -211,7 +211,7 @@ fn operator_that_missed_a_reset_keeps_at_most_three_successes() {
         rows.extend([(NEW_LOGIN, succeed(2), 30, 31); 8]);
         let mut history = build_history(&rows);
         add_outages(&mut history, &[1], Unreachable, 20, outage_end_s);
-        assert_eq!(is_excused(&history, &[1, 2, 3], 50, false), expected);
+        assert_eq!(is_permitted(&history, &[1, 2, 3], 50, false), expected);
     }
 }
 
@@ -223,7 +223,7 @@ fn logins_that_fewer_than_three_operators_answer_cause_no_lockout() {
         let mut history = build_history(&[(OLD_LOGIN, Unavailable, 10, 20); 50]);
         add_outages(&mut history, &[3, 4, 5], Unreachable, 5, 30);
         add_outages(&mut history, stopped, Stopped, 5, stop_end_s);
-        assert_eq!(is_excused(&history, ALL, 50, false), expected, "{stopped:?}, {stop_end_s}");
+        assert_eq!(is_permitted(&history, ALL, 50, false), expected, "{stopped:?}, {stop_end_s}");
     }
 }
 

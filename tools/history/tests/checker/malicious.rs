@@ -1,4 +1,4 @@
-//! Malicious operators excuse a wrong result only within the threat model's limits.
+//! Malicious operators permit a wrong result only within the threat model's limits.
 
 use splitpass_history::OutageKind::Unreachable;
 use splitpass_history::Outcome::{Abandoned, Rejected, Throttled};
@@ -21,7 +21,7 @@ fn build_malicious_history(rows: &[Row], malicious_count: u8) -> History {
 #[test]
 fn held_handshake_survives_a_change_only_at_three_malicious_or_stale_operators() {
     let all = &[1, 2, 3, 4, 5][..];
-    for (malicious_count, stale, outage_end_s, operators, held_s, is_excused) in [
+    for (malicious_count, stale, outage_end_s, operators, held_s, is_permitted) in [
         (1, &[4, 5][..], 30, all, 10, true),
         (2, &[5], 30, all, 10, true),
         (0, &[3, 4, 5], 30, all, 10, false),
@@ -40,13 +40,13 @@ fn held_handshake_survives_a_change_only_at_three_malicious_or_stale_operators()
         add_outages(&mut history, stale, Unreachable, 11, outage_end_s);
         history.operations[1].held_us = held_s * 1_000_000;
         history.operations[1].operators = build_set(operators);
-        let expected = if is_excused { vec![] } else { vec![Linearizability, Revocation] };
+        let expected = if is_permitted { vec![] } else { vec![Linearizability, Revocation] };
         assert_eq!(list_broken_promises(history), expected, "{malicious_count}, {stale:?}");
     }
 }
 
 #[test]
-fn abandoned_write_excuses_no_handshake_that_is_held_across_another() {
+fn abandoned_write_permits_no_handshake_that_is_held_across_another() {
     let rival = Action::Change { password: 0, new_password: 2 };
     let rows =
         [(rival, Abandoned, 9, 10), (CHANGE, succeed(2), 11, 13), (OLD_LOGIN, succeed(1), 15, 16)];

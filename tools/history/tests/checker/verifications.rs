@@ -38,7 +38,7 @@ fn three_operators_suffice_for_a_verdict() {
 }
 
 #[test]
-fn malicious_operator_excuses_one_lease_or_two_stale_operators() {
+fn malicious_operator_permits_one_lease_or_two_stale_operators() {
     for (stale, start_s, expected) in
         [(&[][..], 5, vec![]), (&[5], 9, vec![Revocation]), (&[4, 5], 9, vec![])]
     {

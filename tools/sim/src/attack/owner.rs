@@ -28,7 +28,7 @@ impl Attacker {
         self.run_action(0, Action::Delete { password: 1 }, ALL).await;
         let (cluster, client) = (simulation.get_cluster(), simulation.create_client());
         let registration = (simulation.scheduler)
-            .draw(|rng| build_registration(&cluster, "user0", "password 1", rng))
+            .sample(|rng| build_registration(&cluster, "user0", "password 1", rng))
             .expect("the username and the password are valid");
         simulation.rotate_keys();
         for operator in &ALL[..THRESHOLD] {

@@ -66,8 +66,8 @@ impl Scenario {
             };
             let account = self.sample_range(0..super::ACCOUNT_COUNT);
             let action = match may_fail {
-                true => self.workload.draw_action(account, &*driver),
-                false => self.workload.draw_valid_action(account, &*driver),
+                true => self.workload.sample_action(account, &*driver),
+                false => self.workload.sample_valid_action(account, &*driver),
             };
             if !action.is_write() && self.sample_bool(0.2) {
                 caller.timeout = Some(SHORT_TIMEOUT);
@@ -124,13 +124,13 @@ impl Scenario {
         predicate: fn(&Action) -> bool,
     ) {
         let caller = self.build_caller(self.simulation.create_client_driver(), operators);
-        let mut actions = (0..20).map(|_| self.workload.draw_valid_action(0, &*caller.platform));
+        let mut actions = (0..20).map(|_| self.workload.sample_valid_action(0, &*caller.platform));
         if let Some(action) = actions.find(predicate) {
             self.workload.run_action(caller, 0, action).await;
         }
     }
 
-    /// Guesses at the first account only, so that the others' refusals have no excuse.
+    /// Guesses at the first account only, so that the others' refusals are never permitted.
     async fn run_guesser(&self) {
         let driver = self.simulation.create_client_driver();
         while self.is_guessing() {

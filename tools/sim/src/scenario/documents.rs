@@ -7,7 +7,7 @@ use crate::equivocation::Equivocation;
 const EQUIVOCATION_PROBABILITY: f64 = 0.3;
 
 impl Scenario {
-    pub(super) fn draw_equivocation(&self) {
+    pub(super) fn sample_equivocation(&self) {
         if !self.malicious_operators.is_empty() && self.sample_bool(EQUIVOCATION_PROBABILITY) {
             let equivocation = Equivocation::ALL[self.sample_range(0..Equivocation::ALL.len())];
             self.log_event(format!("the malicious operators switch to {equivocation:?}"));

@@ -61,7 +61,7 @@ const FAULTS: [Fault; 19] = {
 };
 
 impl Fault {
-    /// Returns `None` for a fault that excuses no refusal.
+    /// Returns `None` for a fault that permits no refusal.
     fn get_outage_kind(self, has_restarted: bool) -> Option<OutageKind> {
         use Fault::*;
         match self {

@@ -21,7 +21,7 @@ use splitpass_protocol::store::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use crate::malicious::{Behavior, Coalition};
-use crate::workload::{Workload, draw_duration};
+use crate::workload::{Workload, sample_duration};
 use crate::{NetworkConditions, Simulation, SimulationConfig};
 
 /// How long guessers run, and in most scenarios also owners and faults.
@@ -58,7 +58,7 @@ struct Scenario {
     /// How long owners and faults run.
     active_duration: Duration,
     /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
-    /// their accounts stay under even a small limit, so that few refusals have an excuse.
+    /// their accounts stay under even a small limit, so that few refusals are permitted.
     has_owner_errors: bool,
     /// Operators under a fault, which get no second one.
     is_faulty: [Cell<bool>; OPERATOR_COUNT],
@@ -79,7 +79,7 @@ pub fn run_scenario(seed: u64) -> ScenarioResult {
         let mut scenario = Scenario::new(seed);
         scenario.conditions = scenario.sample_packet_faults();
         scenario.simulation.network.set_conditions(scenario.conditions);
-        scenario.draw_equivocation();
+        scenario.sample_equivocation();
         scenario.simulation.block_on(scenario.run());
         let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
         history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
@@ -93,7 +93,7 @@ impl Scenario {
     fn new(seed: u64) -> Self {
         let scheduler = crate::Scheduler::new(!seed);
         let mut config = SimulationConfig::default();
-        let behaviors = scheduler.draw(|rng| {
+        let behaviors = scheduler.sample(|rng| {
             config.settings.guess_limit = *[6, 12, 12, 90, 90].choose(rng).expect("not empty");
             config.settings.guess_window_s = *[36, 60].choose(rng).expect("not empty");
             config.node_counts =
@@ -110,7 +110,7 @@ impl Scenario {
         });
         let operators: Vec<_> = behaviors.keys().copied().collect();
         let mut active_duration = GUESSING_DURATION;
-        if scheduler.draw_bool(LONG_SCENARIO_PROBABILITY) {
+        if scheduler.sample_bool(LONG_SCENARIO_PROBABILITY) {
             active_duration += config.settings.get_attempt_lifetime() + POST_EXPIRY_DURATION;
         }
         let mut events = vec![format!(
@@ -122,10 +122,10 @@ impl Scenario {
             events.push(format!("malicious operators: {behaviors:?}"));
             Coalition::with_behaviors(&simulation, behaviors).install();
         }
-        if scheduler.draw_bool(UNEQUAL_DELAY_PROBABILITY) {
+        if scheduler.sample_bool(UNEQUAL_DELAY_PROBABILITY) {
             for operator in OperatorIndex::ALL {
                 let delay_ms =
-                    scheduler.draw(|rng| *CLIENT_DELAYS_MS.choose(rng).expect("not empty"));
+                    scheduler.sample(|rng| *CLIENT_DELAYS_MS.choose(rng).expect("not empty"));
                 events.push(format!("operator {operator} is {delay_ms} ms farther from clients"));
                 simulation.network.set_client_delay(operator, Duration::from_millis(delay_ms));
             }
@@ -142,7 +142,7 @@ impl Scenario {
             malicious_operators: operators,
             conditions: NetworkConditions::default(),
             active_duration,
-            has_owner_errors: scheduler.draw_bool(0.6),
+            has_owner_errors: scheduler.sample_bool(0.6),
             events: RefCell::new(events),
         }
     }
@@ -173,15 +173,15 @@ impl Scenario {
     }
 
     fn sample_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
-        self.simulation.scheduler.draw(|rng| rng.random_range(range))
+        self.simulation.scheduler.sample(|rng| rng.random_range(range))
     }
 
     fn sample_bool(&self, probability: f64) -> bool {
-        self.simulation.scheduler.draw_bool(probability)
+        self.simulation.scheduler.sample_bool(probability)
     }
 
     fn sample_duration(&self, minimum_s: f64, maximum_s: f64) -> Duration {
-        self.simulation.scheduler.draw(|rng| draw_duration(rng, minimum_s, maximum_s))
+        self.simulation.scheduler.sample(|rng| sample_duration(rng, minimum_s, maximum_s))
     }
 
     async fn sleep_randomly(&self, minimum_s: f64, maximum_s: f64) {

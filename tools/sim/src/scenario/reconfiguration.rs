@@ -44,7 +44,7 @@ impl Scenario {
     pub(super) async fn rotate_keys(&self, operator: OperatorIndex) {
         let simulation = &self.simulation;
         let key_epoch = simulation.get_cluster().get_operator(operator).get_key_epoch() + 1;
-        let epoch_keys = simulation.scheduler.draw(EpochKeys::generate);
+        let epoch_keys = simulation.scheduler.sample(EpochKeys::generate);
         let public_keys =
             epoch_keys.build_public_keys(format!("{operator}.{key_epoch}").into_bytes());
         simulation

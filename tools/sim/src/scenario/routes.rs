@@ -26,7 +26,7 @@ impl Scenario {
             let scheduler = Arc::clone(&self.simulation.scheduler);
             self.simulation.network.set_packet_interceptor(move |network, transmission| {
                 let is_datagram = transmission.carrier == Carrier::Datagram;
-                let is_lost = || is_datagram && scheduler.draw_bool(LOSS_PROBABILITY);
+                let is_lost = || is_datagram && scheduler.sample_bool(LOSS_PROBABILITY);
                 match (is_lost(), is_lost()) {
                     (true, _) => ready(Ok(None)).boxed(),
                     (_, true) => network.transmit_packet(transmission).map(|_| Ok(None)).boxed(),

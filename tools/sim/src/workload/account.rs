@@ -15,7 +15,7 @@ pub(super) struct Account {
     previous_password: Option<PasswordId>,
     /// The passwords of writes that have no result and were not seen to take effect.
     pending_passwords: BTreeSet<PasswordId>,
-    /// Passwords that the owner avoids, because each wrong one excuses later refusals.
+    /// Passwords that the owner avoids, because each wrong one permits later refusals.
     rejected_passwords: BTreeSet<PasswordId>,
     recovery_codes: BTreeMap<PasswordId, RecoveryCode>,
     device: DeviceState,
@@ -33,7 +33,7 @@ impl Account {
         candidates.into_iter().rev().collect()
     }
 
-    pub(super) fn draw_action(&mut self, rng: &mut impl Rng) -> Action {
+    pub(super) fn sample_action(&mut self, rng: &mut impl Rng) -> Action {
         self.last_password_id += 1;
         let new_password = self.last_password_id;
         let is_plausible = |password: &PasswordId| !self.rejected_passwords.contains(password);

@@ -9,7 +9,7 @@ use splitpass_protocol::cluster::{KeyPolicy, Settings};
 use splitpass_protocol::{Nonce, OperatorIndex, THRESHOLD};
 use splitpass_verifier::{Challenge, LoginRequest, VerifyError};
 
-use super::{Caller, HeldLogin, Workload, draw_duration, format_password};
+use super::{Caller, HeldLogin, Workload, format_password, sample_duration};
 
 impl Workload {
     /// Logs in with the account's password, but holds back the last operators' handshakes, or only
@@ -28,7 +28,7 @@ impl Workload {
         let mut operators = OperatorIndex::ALL;
         operators.shuffle(rng);
         let (early_operators, late_operators) = operators.split_at(rng.random_range(1..=THRESHOLD));
-        let challenge = self.draw_challenge(&caller).await;
+        let challenge = self.sample_challenge(&caller).await;
         let (username, text) = (self.format_username(account), format_password(password));
         let (cluster, driver) = (caller.cluster.clone(), caller.platform.clone());
         let mut login = HeldLogin::new(cluster, driver, &username, &text, challenge);
@@ -47,7 +47,7 @@ impl Workload {
             }
         }
         drop(recording);
-        platform.sleep(draw_duration(rng, 0.001, 5.0)).await;
+        platform.sleep(sample_duration(rng, 0.001, 5.0)).await;
         // A malicious operator's signature may be invalid, and a key may have been retired.
         let is_signed = |(_, request): &(_, LoginRequest)| {
             (request.token.decode())
@@ -59,7 +59,7 @@ impl Workload {
     }
 
     /// Returns a new challenge, or sometimes the application's static key with the client's nonce.
-    pub(super) async fn draw_challenge(&self, caller: &Caller) -> Challenge {
+    pub(super) async fn sample_challenge(&self, caller: &Caller) -> Challenge {
         if PlatformRng(&*caller.platform).random_bool(0.8) {
             return self.verifier.create_challenge().await.expect("the memory store evicts");
         }

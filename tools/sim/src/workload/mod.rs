@@ -79,8 +79,8 @@ struct Recording<'a> {
     operation: Operation,
 }
 
-/// Draws a duration whose logarithm is uniform, so that short and long ones both occur.
-pub fn draw_duration(rng: &mut impl Rng, minimum_s: f64, maximum_s: f64) -> Duration {
+/// Samples a duration whose logarithm is uniform, so that short and long ones both occur.
+pub fn sample_duration(rng: &mut impl Rng, minimum_s: f64, maximum_s: f64) -> Duration {
     Duration::from_secs_f64(rng.random_range(minimum_s.ln()..maximum_s.ln()).exp())
 }
 
@@ -188,23 +188,23 @@ impl Workload {
         }
     }
 
-    /// Draws the owner's next action, which sometimes uses an old or wrong password.
-    pub fn draw_action(&self, account: usize, platform: &dyn Platform) -> Action {
-        self.accounts[account].lock().draw_action(&mut PlatformRng(platform))
+    /// Samples the owner's next action, which sometimes uses an old or wrong password.
+    pub fn sample_action(&self, account: usize, platform: &dyn Platform) -> Action {
+        self.accounts[account].lock().sample_action(&mut PlatformRng(platform))
     }
 
-    /// As [`Self::draw_action`], but never with a password that the owner knows to be wrong.
-    pub fn draw_valid_action(&self, account: usize, platform: &dyn Platform) -> Action {
+    /// As [`Self::sample_action`], but never with a password that the owner knows to be wrong.
+    pub fn sample_valid_action(&self, account: usize, platform: &dyn Platform) -> Action {
         let mut account = self.accounts[account].lock();
         loop {
-            let action = account.draw_action(&mut PlatformRng(platform));
+            let action = account.sample_action(&mut PlatformRng(platform));
             if action.get_password().is_none_or(|password| account.is_candidate(password)) {
                 return action;
             }
         }
     }
 
-    /// Runs and records an `action` from [`Self::draw_action`], or a login and its verification.
+    /// Runs and records an `action` from [`Self::sample_action`], or a login and its verification.
     /// Dropping the future records it as abandoned.
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
         let hooks = StretchDelay { duration: caller.stretch_delay, first_end_time: Arc::default() };
@@ -215,7 +215,7 @@ impl Workload {
         (config.relay, config.transport) = (caller.relay.clone(), caller.transport);
         let client = Client::new(Arc::clone(&caller.cluster), Arc::clone(&platform) as _, config);
         let challenge = match action {
-            Action::Login { .. } => Some(self.draw_challenge(&caller).await),
+            Action::Login { .. } => Some(self.sample_challenge(&caller).await),
             _ => None,
         };
         let mut recording = self.start_recording(account, action, &caller.operators);

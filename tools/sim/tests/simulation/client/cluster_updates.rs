@@ -185,7 +185,7 @@ fn verifier_accepts_new_keys_after_an_update() {
 fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_downloads() {
     let fixture = Fixture::new(3);
     let (cluster, victim) = (fixture.get_cluster(), get_name(3).operator);
-    let keys = fixture.scheduler.draw(EpochKeys::generate).build_public_keys(vec![9]);
+    let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![9]);
     let update = cluster.propose_operator_change(victim, OperatorChange::AddKeys(keys));
     let sign = |operator| fixture.get_keys(get_name(operator).operator).sign(&cluster, &update);
     let signatures = vec![sign(1), sign(2)];

@@ -41,7 +41,7 @@ fn reset_against(
         }
     };
     let owner = async {
-        fixture.sleep(fixture.scheduler.draw_duration(SECOND / 2, SECOND)).await;
+        fixture.sleep(fixture.scheduler.sample_duration(SECOND / 2, SECOND)).await;
         let result = fixture.client.reset(VICTIM, code, NEW_PASSWORD, Default::default()).await;
         is_done.set(true);
         result

@@ -26,7 +26,7 @@ fn prepared_registration_is_dealt_again_after_a_rotation() {
     let fixture = Fixture::new(1);
     let cluster = fixture.get_cluster();
     let registration =
-        fixture.scheduler.draw(|rng| build_registration(&cluster, "bob", PASSWORD, rng)).unwrap();
+        fixture.scheduler.sample(|rng| build_registration(&cluster, "bob", PASSWORD, rng)).unwrap();
     let code = registration.recovery_code.clone();
     erase_first_epoch(&fixture);
     fixture.block_on(fixture.client.submit_registration(registration, Default::default())).unwrap();

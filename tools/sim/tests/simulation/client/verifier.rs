@@ -30,7 +30,7 @@ fn verify_login(
     fixture: &Fixture,
     edit: impl FnOnce(&mut Presentation, Session),
 ) -> Result<VerifiedSession, VerifyError> {
-    let (key, nonce) = (fixture.scheduler.draw(ExchangeKey::generate), Nonce([7; 32]));
+    let (key, nonce) = (fixture.scheduler.sample(ExchangeKey::generate), Nonce([7; 32]));
     let application_key = Some(key.get_public_key());
     let request =
         SessionRequest { audience: "shop".to_owned(), nonce: Some(nonce), application_key };

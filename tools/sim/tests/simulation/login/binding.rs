@@ -42,7 +42,7 @@ fn handshake_does_not_finish_after_another_state_replaced_its_version() {
     let mut states = [("first password", SUBSETS[0]), ("second password", SUBSETS[1])].map(
         |(password, signers)| {
             let registration = (simulation.scheduler)
-                .draw(|rng| build_registration(&cluster, "bob", password, rng))
+                .sample(|rng| build_registration(&cluster, "bob", password, rng))
                 .expect("the inputs are valid");
             let WriteValue::Register { credential, recovery_key } = registration.value else {
                 panic!("the value is not a registration");

@@ -180,7 +180,7 @@ fn evaluation_under_another_account_tests_nothing() {
     let fixture = Fixture::new(10);
     let (simulation, cluster) = (&fixture.simulation, fixture.simulation.get_cluster());
     let registration =
-        simulation.scheduler.draw(|rng| build_registration(&cluster, "bob", PASSWORD, rng));
+        simulation.scheduler.sample(|rng| build_registration(&cluster, "bob", PASSWORD, rng));
     let WriteValue::Register { credential, recovery_key } = registration.expect("valid").value
     else {
         panic!("not a registration");

@@ -260,10 +260,11 @@ fn resharding_moves_the_attempts() {
 /// Injects one random fault, holds it for up to a minute and repairs it.
 async fn run_random_fault(fixture: &Fixture) {
     let (simulation, scheduler) = (&fixture.simulation, &fixture.simulation.scheduler);
-    let draw_node = || NodeName::from(ALL[scheduler.draw(|rng| rng.random_range(0..ALL.len()))]);
-    let (name, duration) = (draw_node(), scheduler.draw_duration(SECOND, 60 * SECOND));
-    match scheduler.draw(|rng| rng.random_range(0..6)) {
-        0 => simulation.partition(&[name, draw_node()]),
+    let sample_node =
+        || NodeName::from(ALL[scheduler.sample(|rng| rng.random_range(0..ALL.len()))]);
+    let (name, duration) = (sample_node(), scheduler.sample_duration(SECOND, 60 * SECOND));
+    match scheduler.sample(|rng| rng.random_range(0..6)) {
+        0 => simulation.partition(&[name, sample_node()]),
         1 => simulation.crash(name),
         2 => simulation.wipe(name),
         3 => simulation.suspend(name, duration).await,

@@ -17,7 +17,7 @@ use super::{
 async fn run_logins(fixture: &Fixture, rate: u32, duration: Duration) {
     let simulation = &fixture.simulation;
     let run_login = |_| async {
-        simulation.sleep(simulation.scheduler.draw_duration(Duration::ZERO, duration)).await;
+        simulation.sleep(simulation.scheduler.sample_duration(Duration::ZERO, duration)).await;
         fixture.login(PASSWORD).await.expect("a correct login succeeds");
     };
     join_all((0..u64::from(rate) * duration.as_secs()).map(run_login)).await;
@@ -65,7 +65,7 @@ fn logins_that_time_out_in_an_overload_leave_the_account_usable() {
     let config = ClientConfig { timeout: SECOND, ..Simulation::build_client_config(&ALL) };
     let client = fixture.client.with_config(config);
     let run_login = |_| async {
-        simulation.sleep(simulation.scheduler.draw_duration(Duration::ZERO, 4 * SECOND)).await;
+        simulation.sleep(simulation.scheduler.sample_duration(Duration::ZERO, 4 * SECOND)).await;
         client.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await.is_ok()
     };
     let success_count =

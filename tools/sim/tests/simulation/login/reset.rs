@@ -40,7 +40,7 @@ fn deal_credential(fixture: &Fixture, password: &str) -> Credential {
     let username = Username::parse(USERNAME).expect("the username is valid");
     let password = Password::parse(password).expect("the password is valid");
     (fixture.simulation.scheduler)
-        .draw(|rng| build_credential(&cluster, &username, &password, &fixture.device_key, rng))
+        .sample(|rng| build_credential(&cluster, &username, &password, &fixture.device_key, rng))
         .expect("the keys are valid")
 }
 

@@ -34,7 +34,7 @@ async fn run_under_load(simulation: &Simulation, scenario: impl Future<Output = 
                 .into_iter()
                 .all(|name| simulation.is_running(name) && simulation.get_node(name).is_ready());
             let pause = if is_busy { SECOND / 10 } else { SECOND };
-            simulation.sleep(simulation.scheduler.draw_duration(Duration::ZERO, pause)).await;
+            simulation.sleep(simulation.scheduler.sample_duration(Duration::ZERO, pause)).await;
             if is_done.get() {
                 break;
             } else if (round + index) % 4 == 0 {

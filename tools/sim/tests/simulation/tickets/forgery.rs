@@ -15,7 +15,7 @@ fn deal_credential(fixture: &Fixture, password: &str) -> Credential {
     let (cluster, key) = (fixture.get_cluster(), &fixture.device_key);
     fixture
         .scheduler
-        .draw(|rng| build_credential(&cluster, &username, &password, key, rng))
+        .sample(|rng| build_credential(&cluster, &username, &password, key, rng))
         .unwrap()
 }
 

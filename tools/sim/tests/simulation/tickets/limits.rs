@@ -70,7 +70,7 @@ fn operator_suspends_a_registrar_by_itself() {
     let expiry = fixture.get_time() + 600 * SECOND;
     let grant = fixture
         .scheduler
-        .draw(|rng| Grant::issue(cluster.get_id(), &username, &fixture.registrar, expiry, rng));
+        .sample(|rng| Grant::issue(cluster.get_id(), &username, &fixture.registrar, expiry, rng));
     let register = || {
         let options = RegisterOptions { grant: Some(&grant), ..Default::default() };
         fixture.block_on(fixture.client.register("bob", PASSWORD, options))

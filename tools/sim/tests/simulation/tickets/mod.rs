@@ -84,7 +84,7 @@ impl Fixture {
     fn issue_ticket_at(&self, username: &str, action: Action, time: Timestamp) -> Ticket {
         let (cluster, username) = (self.get_cluster(), Username::parse(username).unwrap());
         let lifetime = Ticket::DEFAULT_LIFETIME;
-        let ticket = self.scheduler.draw(|rng| {
+        let ticket = self.scheduler.sample(|rng| {
             Ticket::issue(&cluster, &username, action, &self.registrar, time, lifetime, rng)
         });
         Ticket::parse(&ticket.unwrap().expose_text()).unwrap()

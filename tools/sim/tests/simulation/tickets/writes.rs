@@ -208,7 +208,7 @@ fn required_change_ticket_is_not_bypassed_by_a_key_for_recovery_codes() {
 fn approved_reset_needs_no_change_ticket() {
     let fixture = Fixture::new(13);
     fixture.require_change_tickets();
-    let code = fixture.scheduler.draw(RecoveryCode::generate);
+    let code = fixture.scheduler.sample(RecoveryCode::generate);
     let reset_key = code.derive_key(&fixture.account).get_public_key();
     for operator in 1..=3 {
         let node = fixture.get_node(get_name(operator));

@@ -176,7 +176,7 @@ fn three_operators_hold_an_acknowledged_write_after_a_power_loss() {
         let fixture = Fixture::new(seed);
         for name in fixture.list_nodes() {
             let latency =
-                fixture.scheduler.draw_duration(Duration::ZERO, Duration::from_millis(80));
+                fixture.scheduler.sample_duration(Duration::ZERO, Duration::from_millis(80));
             fixture.get_disk(name).set_sync_latency(latency);
         }
         measure_acknowledgement(&fixture, &fixture.authorize_change(NEW_PASSWORD));

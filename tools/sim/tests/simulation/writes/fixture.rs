@@ -302,7 +302,7 @@ impl Fixture {
 pub fn deal_registration(simulation: &Simulation, username: &str, password: &str) -> Registration {
     let cluster = simulation.get_cluster();
     let registration =
-        simulation.scheduler.draw(|rng| build_registration(&cluster, username, password, rng));
+        simulation.scheduler.sample(|rng| build_registration(&cluster, username, password, rng));
     registration.expect("the inputs are valid")
 }
 

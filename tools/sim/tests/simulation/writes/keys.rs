@@ -16,7 +16,7 @@ fn build_branch(
     genesis: &Cluster,
     keys: &OperatorKeys,
 ) -> (Cluster, OperatorKeys) {
-    let epoch_keys = fixture.scheduler.draw(EpochKeys::generate);
+    let epoch_keys = fixture.scheduler.sample(EpochKeys::generate);
     let addition = OperatorChange::AddKeys(epoch_keys.build_public_keys(vec![5]));
     let keys = keys.with_epoch(1, epoch_keys);
     let branch = (genesis.change_own_entry(&keys, addition))
@@ -66,7 +66,7 @@ fn nodes_rebuild_a_write_under_a_forked_key_after_the_replacement() {
     let fixture = Fixture::new(2);
     let record = commit_under_forked_key(&fixture);
     let (genesis, epoch_keys) =
-        (fixture.get_cluster(), fixture.scheduler.draw(EpochKeys::generate));
+        (fixture.get_cluster(), fixture.scheduler.sample(EpochKeys::generate));
     let mut entry = genesis.get_document().genesis.operators[4].clone();
     entry.keys = epoch_keys.build_public_keys(vec![6]);
     let update = genesis.propose_operator_change(get_operator(5), OperatorChange::Replace(entry));

@@ -122,7 +122,7 @@ fn lifecycle_works_with_any_one_operator_down() {
 #[test]
 fn recovery_code_works_once_and_is_replaced() {
     let fixture = Fixture::new(0);
-    let wrong_code = fixture.scheduler.draw(RecoveryCode::generate);
+    let wrong_code = fixture.scheduler.sample(RecoveryCode::generate);
     assert_eq!(reset(&fixture, &wrong_code, NEW_PASSWORD), Err(ClientError::InvalidCredentials));
     let receipt =
         reset(&fixture, &fixture.recovery_code, OTHER_PASSWORD).expect("the code is current");
@@ -141,7 +141,7 @@ fn reset_proof_and_authorization_serve_one_password_once() {
     let fixture = Fixture::new(0);
     let [value, other_value] = [NEW_PASSWORD, OTHER_PASSWORD].map(|password| WriteValue::Reset {
         credential: fixture.deal_credential(password),
-        recovery_key: fixture.scheduler.draw(SigningKey::generate).get_public_key(),
+        recovery_key: fixture.scheduler.sample(SigningKey::generate).get_public_key(),
     });
     let (account, expiry) = (fixture.account, fixture.get_time() + Duration::from_secs(3));
     let input = build_reset_proof_input(
@@ -196,7 +196,7 @@ fn authorization_lasts_a_few_seconds_at_most() {
 #[test]
 fn reset_by_approval_needs_three_operators_and_works_once() {
     let fixture = Fixture::new(0);
-    let code = fixture.scheduler.draw(RecoveryCode::generate);
+    let code = fixture.scheduler.sample(RecoveryCode::generate);
     approve(&fixture, &[1, 2], &code);
     assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
     approve(&fixture, &[4], &code);
@@ -212,7 +212,7 @@ fn reset_by_approval_needs_three_operators_and_works_once() {
 #[test]
 fn approval_ends_with_its_lifetime_and_with_a_password_change() {
     let fixture = Fixture::new(0);
-    let code = fixture.scheduler.draw(RecoveryCode::generate);
+    let code = fixture.scheduler.sample(RecoveryCode::generate);
     approve(&fixture, &ALL_OPERATORS, &code);
     fixture.advance_time(HOUR);
     assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));

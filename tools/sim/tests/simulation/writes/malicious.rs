@@ -237,7 +237,7 @@ fn flood_of_high_ballots_does_not_starve_honest_proposers() {
                     [1, 2].into_iter().flat_map(|it| HONEST_OPERATORS.map(|to| (it, to)))
                 {
                     let lead =
-                        fixture.scheduler.draw_duration(Duration::ZERO, paxos::MAX_BALLOT_SKEW);
+                        fixture.scheduler.sample_duration(Duration::ZERO, paxos::MAX_BALLOT_SKEW);
                     let ballot =
                         Ballot { time: fixture.get_time() + lead, ..fixture.build_ballot(sender) };
                     let authorization = Box::new(request.authorization.clone());

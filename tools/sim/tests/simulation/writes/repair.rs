@@ -18,7 +18,7 @@ fn build_records(fixture: &Fixture, count: usize) -> Vec<Record> {
         unreachable!("the fixture's first write is a registration")
     };
     let build_record = |_| {
-        let account = AccountId(fixture.scheduler.draw(rand::RngExt::random));
+        let account = AccountId(fixture.scheduler.sample(rand::RngExt::random));
         let sign = |vote: &_| fixture.sign([1, 2, 3], vote);
         Record::certify_registration(account, credential.clone(), *recovery_key, sign)
     };

@@ -108,19 +108,20 @@ fn split_writes_settle_on_one_password_after_a_partition() {
         let scheduler = Arc::clone(&fixture.scheduler);
         fixture.drop_peer_requests(move |_, request| {
             matches!(request, PeerRequest::Write(_) | PeerRequest::Repair(_))
-                && scheduler.draw_bool(0.5)
+                && scheduler.sample_bool(0.5)
         });
         let requests = [NEW_PASSWORD, OTHER_PASSWORD].map(|it| fixture.authorize_change(it));
         let sends = ALL_OPERATORS.map(|operator| {
-            fixture.send_write(operator, &requests[usize::from(fixture.scheduler.draw_bool(0.5))])
+            fixture.send_write(operator, &requests[usize::from(fixture.scheduler.sample_bool(0.5))])
         });
         let client_lifetime =
-            fixture.scheduler.draw_duration(Duration::ZERO, Duration::from_secs(2));
+            fixture.scheduler.sample_duration(Duration::ZERO, Duration::from_secs(2));
         drop(fixture.block_on(select(join_all(sends), fixture.scheduler.sleep(client_lifetime))));
 
         fixture.drop_peer_requests(|_, _| true);
         let committed = ALL_OPERATORS.map(|operator| fixture.read_record(operator).state);
-        for name in fixture.list_nodes().into_iter().filter(|_| fixture.scheduler.draw_bool(0.3)) {
+        for name in fixture.list_nodes().into_iter().filter(|_| fixture.scheduler.sample_bool(0.3))
+        {
             fixture.restart(name);
         }
         fixture.advance_time(OUTAGE_DURATION);
