@@ -1,0 +1,89 @@
+"""An application that logs users in through the login service, with Authlib's stock client.
+
+Usage: relying_party.py [--issuer URL] [--port PORT] [--client-id ID]
+The client's secret comes from the environment variable CLIENT_SECRET.
+"""
+
+import argparse
+import os
+import secrets
+from typing import Any
+
+from authlib.integrations.base_client import OAuthError
+from authlib.integrations.flask_client import OAuth
+from flask import Flask, redirect, render_template_string, request, session, url_for
+from werkzeug import Response
+
+PAGE = """<!doctype html><html lang="en"><title>Example application</title>
+<h1>Example application</h1>
+{% if claims %}
+  <p>Logged in as <b id="email">{{ claims.email }}</b>, with the subject
+  <b id="subject">{{ claims.sub }}</b>. <a href="/logout">Log out</a>
+{% else %}
+  <p>{{ error }} <a href="/login">Log in</a>
+{% endif %}"""
+
+
+def create_application(issuer: str, client_id: str, client_secret: str) -> Flask:
+    """Return the application. Its session cookie holds the user's tokens."""
+    application = Flask(__name__)
+    application.secret_key = secrets.token_bytes(32)
+    client = OAuth(application).register(  # type: ignore[no-untyped-call]
+        "login",
+        client_id=client_id,
+        client_secret=client_secret,
+        server_metadata_url=f"{issuer}/.well-known/openid-configuration",
+        client_kwargs={"scope": "openid email", "code_challenge_method": "S256"},
+    )
+
+    @application.get("/")
+    def show_user() -> str:
+        # The request fails once the user's session at the login service has ended.
+        claims: dict[str, Any] | None = None
+        if "token" in session:
+            endpoint = client.load_server_metadata()["userinfo_endpoint"]
+            response = client.get(endpoint, token=session["token"])
+            claims = response.json() if response.ok else None
+        return render_template_string(PAGE, claims=claims)
+
+    @application.get("/login")
+    def start_login() -> Response:
+        response: Response = client.authorize_redirect(
+            url_for("finish_login", _external=True), prompt=request.args.get("prompt")
+        )
+        return response
+
+    @application.get("/callback")
+    def finish_login() -> Response:
+        # Checks the state, sends the PKCE verifier, and validates the ID token and its nonce.
+        session["token"] = client.authorize_access_token()
+        return redirect("/")
+
+    @application.get("/logout")
+    def log_out() -> Response:
+        response: Response = client.logout_redirect(
+            post_logout_redirect_uri=url_for("show_user", _external=True),
+            id_token_hint=session.pop("token", {}).get("id_token"),
+        )
+        return response
+
+    @application.errorhandler(OAuthError)
+    def show_error(error: OAuthError) -> tuple[str, int]:
+        return render_template_string(PAGE, error=error.error), 401
+
+    return application
+
+
+def main() -> None:
+    """Serve the application on loopback."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--issuer", default="http://localhost:3000")
+    parser.add_argument("--port", type=int, default=3003)
+    parser.add_argument("--client-id", default="example")
+    options = parser.parse_args()
+    application = create_application(options.issuer, options.client_id, os.environ["CLIENT_SECRET"])
+    application.run("127.0.0.1", options.port)
+
+
+if __name__ == "__main__":
+    main()

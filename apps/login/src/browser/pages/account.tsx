@@ -1,0 +1,168 @@
+// The pages for a user who is logged in.
+
+import { useRef } from "preact/hooks";
+
+import type { AccountAction, AccountSummary } from "../../protocol.js";
+import { explainWrongCredentials, hasCode, post } from "../api.js";
+import { AddressField, Form, PasswordField, View } from "../components.js";
+import { loadClient, provePassword, startSession } from "../flows.js";
+import { completeLogin, MailSentView } from "./completion.js";
+import { ConfirmationView } from "./login.js";
+
+interface Props {
+  account: AccountSummary;
+}
+
+const ACTIONS = {
+  password: { title: "Change your password", ActionForm: PasswordForm },
+  address: { title: "Change your e-mail address", ActionForm: AddressForm },
+  "recovery-code": { title: "Create a new recovery code", ActionForm: RecoveryCodeForm },
+  delete: { title: "Delete your account", ActionForm: DeleteForm },
+};
+
+const explainWrongPassword = explainWrongCredentials("The password is wrong.");
+
+export function AccountPage(props: Props & { action?: AccountAction; needsLink: boolean }) {
+  const { account, action, needsLink } = props;
+  if (!action) return <Overview account={account} />;
+  if (needsLink)
+    return <ConfirmationView email={account.email} returnPath={`/account/${action}`} />;
+  const { title, ActionForm } = ACTIONS[action];
+  return (
+    <View title={title}>
+      <ActionForm account={account} />
+      <a href="/account">Back to your account</a>
+    </View>
+  );
+}
+
+function Overview({ account }: Props) {
+  const logOut = (isEverywhere: boolean) =>
+    post("account/logout", { isEverywhere }).then(() => "/logged-out");
+  return (
+    <View title="Your account">
+      <p>
+        You are logged in as <b>{account.email}</b>.
+      </p>
+      {!account.isCodeSaved && (
+        <p class="notice">You have not confirmed that you saved your recovery code.</p>
+      )}
+      <ul class="menu">
+        {Object.entries(ACTIONS).map(([action, { title }]) => (
+          <li key={action}>
+            <a href={`/account/${action}`}>{title}</a>
+          </li>
+        ))}
+      </ul>
+      <Form button="Log out" onSubmit={() => logOut(false)} />
+      <Form button="Log out everywhere" variant="secondary" onSubmit={() => logOut(true)} />
+    </View>
+  );
+}
+
+function PasswordForm({ account: { email, username } }: Props) {
+  /** The new password of a change that may have taken effect. */
+  const sentPassword = useRef<string>(undefined);
+
+  async function changePassword(oldPassword: string, newPassword: string) {
+    const logIn = () => startSession(username, newPassword, { keepsRecoveryCode: true });
+    if (sentPassword.current === newPassword) {
+      try {
+        return await logIn();
+      } catch (error) {
+        if (!hasCode(error, "invalid_credentials")) throw error;
+      }
+    }
+    const options = await post("account/change-ticket", {});
+    const client = await loadClient();
+    await client.changePassword(username, oldPassword, newPassword, options).catch((error) => {
+      if (hasCode(error, "outcome_unknown")) sentPassword.current = newPassword;
+      explainWrongCredentials("The current password is wrong.")(error);
+    });
+    sentPassword.current = newPassword;
+    return logIn();
+  }
+
+  async function submit(getValue: (name: string) => string) {
+    await changePassword(getValue("current-password"), getValue("new-password"));
+    return (
+      <View title="Your password was changed">
+        <p>All of your other sessions have ended. Your recovery code stays the same.</p>
+        <a href="/account">Back to your account</a>
+      </View>
+    );
+  }
+
+  return (
+    <Form button="Change the password" onSubmit={submit}>
+      <AddressField value={email} />
+      <PasswordField label="Current password" />
+      <PasswordField isNew />
+    </Form>
+  );
+}
+
+function AddressForm({ account: { username } }: Props) {
+  async function submit(email: string, password: string) {
+    const { proof } = await provePassword(username, password).catch(explainWrongPassword);
+    await post("account/address", { ...proof, email });
+    return <MailSentView email={email} />;
+  }
+  return (
+    <Form
+      button="Send the link"
+      onSubmit={(getValue) => submit(getValue("email"), getValue("current-password"))}
+    >
+      <p>The change takes effect when you open the link that we send to the new address.</p>
+      <AddressField label="New e-mail address" />
+      <PasswordField />
+    </Form>
+  );
+}
+
+function RecoveryCodeForm({ account }: Props) {
+  async function submit(password: string) {
+    // A typo must not mark the current code as replaced.
+    await provePassword(account.username, password).catch(explainWrongPassword);
+    const { ticket, codeSerial } = await post("account/code-ticket", {});
+    const client = await loadClient();
+    const { recoveryCode } = await client.replaceRecoveryCode(account.username, password, {
+      ticket,
+    });
+    return completeLogin({ account: { ...account, codeSerial }, recoveryCode }, "/account");
+  }
+  return (
+    <Form button="Create the code" onSubmit={(getValue) => submit(getValue("current-password"))}>
+      <p>Your current code will stop working.</p>
+      <AddressField value={account.email} />
+      <PasswordField />
+    </Form>
+  );
+}
+
+function DeleteForm({ account: { email, username } }: Props) {
+  async function submit(password: string) {
+    const { proof } = await provePassword(username, password).catch(explainWrongPassword);
+    const options = await post("account/delete", proof);
+    // The account has ended. If this last step fails, the service's cleanup takes over.
+    await (await loadClient()).delete(username, password, options).catch(console.warn);
+    return (
+      <View title="Your account was deleted">
+        <p>You can close this page.</p>
+      </View>
+    );
+  }
+  return (
+    <Form
+      button="Delete the account"
+      variant="danger"
+      onSubmit={(getValue) => submit(getValue("current-password"))}
+    >
+      <p>
+        This cannot be undone. You will lose access to every application that uses this account.
+      </p>
+      <AddressField value={email} />
+      <PasswordField />
+    </Form>
+  );
+}

@@ -1,0 +1,146 @@
+// The pages for a user who is not logged in.
+
+import type { VNode } from "preact";
+
+import { explainWrongCredentials, hasCode } from "../api.js";
+import { AddressField, CodeField, Form, getPagePath, PasswordField, View } from "../components.js";
+import { logIn, type LoginResult, migrate, type Migration, recover } from "../flows.js";
+import { completeLogin, requestLink } from "./completion.js";
+
+interface Props {
+  returnPath: string;
+}
+
+export function LoginPage({ returnPath }: Props) {
+  async function submit(email: string, password: string): Promise<VNode | string> {
+    try {
+      return continueLogin(await logIn(email, password), email, returnPath);
+    } catch (error) {
+      const props = { email, returnPath };
+      if (hasCode(error, "throttled")) return <ThrottledView password={password} {...props} />;
+      if (hasCode(error, "link_required")) return <ConfirmationView {...props} />;
+      throw error;
+    }
+  }
+  return (
+    <View title="Log in">
+      <Form
+        button="Log in"
+        onSubmit={(getValue) => submit(getValue("email"), getValue("current-password"))}
+      >
+        <AddressField />
+        <PasswordField />
+      </Form>
+      <p class="links">
+        <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
+        <a href={getPagePath("sign-up", returnPath)}>Create an account</a>
+      </p>
+    </View>
+  );
+}
+
+export function SignUpPage({ returnPath }: Props) {
+  return (
+    <View title="Create an account">
+      <p>We will send you a link to confirm your address. Then you choose a password.</p>
+      <Form
+        button="Send the link"
+        onSubmit={(getValue) => requestLink("sign-up", getValue("email"), returnPath)}
+      >
+        <AddressField />
+      </Form>
+      <a href={returnPath}>I already have an account</a>
+    </View>
+  );
+}
+
+export function ForgotPasswordPage({ returnPath }: Props) {
+  return (
+    <View title="Forgot your password?">
+      <p>We will send you a link to choose a new one.</p>
+      <Form
+        button="Send the link"
+        onSubmit={(getValue) => requestLink("forgot-password", getValue("email"), returnPath)}
+      >
+        <AddressField />
+      </Form>
+      <p class="links">
+        <a href={getPagePath("recover", returnPath)}>Use my recovery code</a>
+        <a href={returnPath}>Back to login</a>
+      </p>
+    </View>
+  );
+}
+
+export function RecoverPage({ returnPath }: Props) {
+  async function submit(getValue: (name: string) => string) {
+    const result = await recover(getValue("email"), getValue("code"), getValue("new-password"));
+    return completeLogin(result, returnPath);
+  }
+  return (
+    <View title="Use your recovery code">
+      <Form button="Set the password" onSubmit={submit}>
+        <AddressField />
+        <CodeField />
+        <PasswordField isNew />
+      </Form>
+      <a href={getPagePath("forgot-password", returnPath)}>Send me a link instead</a>
+    </View>
+  );
+}
+
+export function ConfirmationView({ email, returnPath }: Props & { email: string }) {
+  return (
+    <View title="Confirm that it is you">
+      <p>
+        This step needs a link that we send to <b>{email}</b>.
+      </p>
+      <Form button="Send the link" onSubmit={() => requestLink("login", email, returnPath)} />
+    </View>
+  );
+}
+
+function continueLogin(result: LoginResult | Migration, email: string, returnPath: string) {
+  if ("account" in result) return completeLogin(result, returnPath);
+  const submit = async (password: string) =>
+    completeLogin(await migrate(result, password), returnPath);
+  return (
+    <View title="Choose a new password">
+      <p>Your password is correct, but it has a length or a character that we no longer support.</p>
+      <Form button="Set the password" onSubmit={(getValue) => submit(getValue("new-password"))}>
+        <AddressField value={email} />
+        <PasswordField isNew />
+      </Form>
+    </View>
+  );
+}
+
+function ThrottledView({
+  email,
+  password,
+  returnPath,
+}: Props & { email: string; password: string }) {
+  async function submitCode(code: string) {
+    const result = await logIn(email, password, code).catch(
+      explainWrongCredentials("The password was wrong. Reload the page to enter it again."),
+    );
+    return continueLogin(result, email, returnPath);
+  }
+  return (
+    <View title="Too many wrong passwords">
+      <p>
+        Someone has tried too many passwords for <b>{email}</b>. To log in from this browser,
+        confirm that the account is yours.
+      </p>
+      <Form button="Send me a link" onSubmit={() => requestLink("login", email, returnPath)} />
+      <Form
+        button="Use the code"
+        variant="secondary"
+        onSubmit={(getValue) => submitCode(getValue("code"))}
+      >
+        <CodeField />
+      </Form>
+      <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
+    </View>
+  );
+}

@@ -1,0 +1,98 @@
+// The types that the server and its page share.
+
+import type { Challenge, Token } from "splitpass";
+
+/** `password` links set a password, `login` links admit a browser, `address` links confirm one. */
+export type LinkPurpose = "password" | "login" | "address";
+export type MailKind = "sign-up" | "forgot-password" | "login";
+export type AccountAction = "password" | "address" | "recovery-code" | "delete";
+
+export interface AccountSummary {
+  email: string;
+  username: string;
+  /** Counts the account's recovery codes. A confirmation names the one that the user saw. */
+  codeSerial: number;
+  isCodeSaved: boolean;
+}
+
+export type Page =
+  | { name: "login" | "sign-up" | "forgot-password" | "recover"; returnPath: string }
+  | { name: "link" }
+  | { name: "account"; account: AccountSummary; action?: AccountAction; needsLink: boolean }
+  | { name: "logout"; form: string }
+  | { name: "message"; title: string; text: string };
+
+export interface PageData {
+  serviceName: string;
+  page: Page;
+}
+
+/** A ticket is absent if the link does not justify it, or the cluster does not grant it. */
+export type Tickets = Partial<Record<"register" | "reset" | "change" | "admit", string>>;
+
+export interface LoginProof {
+  username: string;
+  token: Token;
+  proof: string;
+}
+
+export interface LoginContext {
+  /** The link that this login completes. */
+  link?: string;
+  /** From `legacy/check`. The server must not store it. */
+  deletionKey?: string;
+  /** Whether a new password came from a change, which keeps the recovery code. */
+  keepsRecoveryCode?: boolean;
+}
+
+type Empty = Record<string, never>;
+
+/** Each path under `/api/`, with its request and its response. */
+export interface Api {
+  lookup: [{ email: string }, { username: string; isLegacy: boolean; canRecover: boolean }];
+  challenge: [Empty, Challenge];
+  login: [LoginProof & LoginContext, AccountSummary];
+  mail: [{ kind: MailKind; email: string; returnPath: string }, Empty];
+  "link/inspect": [
+    { link: string },
+    {
+      purpose: LinkPurpose;
+      email: string;
+      returnPath: string;
+      isSignUp: boolean;
+      needsRecoveryCode: boolean;
+    },
+  ];
+  "link/claim": [{ link: string }, { username: string; tickets: Tickets }];
+  "legacy/check": [{ email: string; password: string }, { ticket: string; deletionKey: string }];
+  "account/change-ticket": [Empty, { ticket?: string }];
+  "account/code-ticket": [Empty, { ticket: string; codeSerial: number }];
+  "account/confirm-code": [{ codeSerial: number }, Empty];
+  "account/address": [LoginProof & { email: string }, Empty];
+  "account/delete": [LoginProof, { ticket?: string }];
+  "account/logout": [{ isEverywhere: boolean }, Empty];
+}
+
+export const ERROR_STATUSES = {
+  invalid_request: 400,
+  invalid_address: 400,
+  invalid_credentials: 401,
+  login_required: 401,
+  forbidden_origin: 403,
+  cookies_required: 403,
+  link_required: 403,
+  not_granted: 403,
+  invalid_link: 410,
+  address_taken: 409,
+  code_replaced: 409,
+  throttled: 429,
+  rate_limited: 429,
+  internal_error: 500,
+  unavailable: 503,
+} as const;
+
+export class ApiError extends Error {
+  constructor(readonly code: keyof typeof ERROR_STATUSES) {
+    super(code);
+  }
+}

@@ -1,0 +1,114 @@
+import { createHmac, randomUUID } from "node:crypto";
+import { domainToASCII } from "node:url";
+
+import { type Selectable, sql, type UpdateObject } from "kysely";
+
+import type { AccountSummary } from "../protocol.js";
+import type { AccountTable, Database } from "./database.js";
+
+export type AccountRow = Selectable<AccountTable>;
+/** An account that has not been deleted. */
+export type Account = AccountRow & { email: string; username: string };
+type Changes = UpdateObject<{ accounts: AccountTable }, "accounts">;
+
+/** How many of an address's usernames one query tests. */
+const CANDIDATE_COUNT = 8;
+const ADDRESS_PATTERN = /^([^\s\p{C}\ufffd@"(),:;<>[\\\]]+)@([\p{L}\p{M}\p{N}.-]+)$/u;
+
+/** Returns the one spelling that is stored and that mail goes to, or `undefined` for no address. */
+export function normalizeAddress(text: string): string | undefined {
+  const [, localPart, domain] = ADDRESS_PATTERN.exec(text.trim().toLowerCase().normalize()) ?? [];
+  const asciiDomain = domain && domainToASCII(domain);
+  const address = `${localPart}@${asciiDomain}`;
+  return asciiDomain && address.length <= 254 ? address : undefined;
+}
+
+export function isLive(row: AccountRow | undefined): row is Account {
+  return Boolean(row?.email);
+}
+
+export function isUnmoved(account: Account): boolean {
+  return account.has_legacy_account === 1 && account.subject === null;
+}
+
+export function summarizeAccount(account: Account): AccountSummary {
+  const { email, username, code_serial: codeSerial } = account;
+  return { email, username, codeSerial, isCodeSaved: account.saved_code_serial === codeSerial };
+}
+
+export function incrementColumn(name: keyof AccountTable) {
+  return sql<number>`${sql.ref(name)} + 1`;
+}
+
+export class Accounts {
+  constructor(
+    private readonly database: Database,
+    private readonly lookupKey: string,
+  ) {}
+
+  findRow(column: "id" | "username", value: string): Promise<AccountRow | undefined> {
+    return this.database
+      .selectFrom("accounts")
+      .selectAll()
+      .where(column, "=", value)
+      .executeTakeFirst();
+  }
+
+  async findById(id: string): Promise<Account | undefined> {
+    const row = await this.findRow("id", id);
+    return isLive(row) ? row : undefined;
+  }
+
+  /**
+   * Returns the account of `email` and its username. For an unknown address, the username is the
+   * one that a sign-up would get, so that neither the answer nor its change reveals an account.
+   */
+  async lookUp(email: string): Promise<{ account?: Account; username: string }> {
+    for (let firstIndex = 0; ; firstIndex += CANDIDATE_COUNT) {
+      const candidates = Array.from({ length: CANDIDATE_COUNT }, (_, offset) =>
+        this.deriveUsername(email, firstIndex + offset),
+      );
+      const rows = await this.database
+        .selectFrom("accounts")
+        .selectAll()
+        .where((where) => where("email", "=", email).or("username", "in", candidates))
+        .execute();
+      const account = rows.filter(isLive).find((row) => row.email === email);
+      const username =
+        account?.username ?? candidates.find((name) => rows.every((row) => row.username !== name));
+      if (username) return { account, username };
+    }
+  }
+
+  async findOrCreate(email: string): Promise<Account> {
+    for (;;) {
+      const { account, username } = await this.lookUp(email);
+      if (account) return account;
+      await this.database
+        .insertInto("accounts")
+        .values({ id: randomUUID(), email, username, is_email_verified: 1, has_legacy_account: 0 })
+        .onConflict((conflict) => conflict.doNothing())
+        .execute();
+    }
+  }
+
+  /** Changes the account if it is live and has the `expected` values, and returns the result. */
+  async update(
+    id: string,
+    changes: Changes,
+    expected: Partial<Pick<Account, "generation" | "code_serial" | "link_epoch">> = {},
+  ): Promise<AccountRow | undefined> {
+    return this.database
+      .updateTable("accounts")
+      .set(changes)
+      .where((where) => where.and({ id, ...expected }))
+      .where("email", "is not", null)
+      .returningAll()
+      .executeTakeFirst();
+  }
+
+  deriveUsername(email: string, index: number): string {
+    const mac = createHmac("sha256", this.lookupKey).update(`username ${index} ${email}`);
+    return mac.digest().toString("hex", 0, 16);
+  }
+}

@@ -1,0 +1,54 @@
+#!/usr/bin/env node
+import { once } from "node:events";
+import { parseArgs } from "node:util";
+
+import { createSecrets, readConfig } from "./config.js";
+
+const USAGE = `Usage: splitpass-login COMMAND [--config FILE]
+
+  create-secrets       Write the secrets file, unless it exists
+  serve                Run the service until SIGINT or SIGTERM
+  import-users FILE    Add the users of a CSV file with the columns id and email
+
+  --config FILE        Default: login.json`;
+
+async function runCommand(): Promise<number> {
+  const { values, positionals } = parseArgs({
+    allowPositionals: true,
+    options: { config: { type: "string", default: "login.json" }, help: { type: "boolean" } },
+  });
+  const [command, path, extraArgument] = values.help ? [] : positionals;
+
+  if (command === "create-secrets" && !path) {
+    const { secretsFile } = readConfig(values.config);
+    createSecrets(secretsFile);
+    console.log(`Wrote ${secretsFile}. Back it up, and give every instance a copy.`);
+    return 0;
+  }
+  if (command === "serve" && !path) {
+    const config = readConfig(values.config);
+    const stopServer = await (await import("./server.js")).startServer(config);
+    console.log(`Serving ${config.origin} on ${config.host}:${config.port}`);
+    await Promise.race([once(process, "SIGINT"), once(process, "SIGTERM")]);
+    await stopServer();
+    return 0;
+  }
+  if (command === "import-users" && path && !extraArgument) {
+    const { importUsers } = await import("./import-users.js");
+    const { added, existing, rejected } = await importUsers(readConfig(values.config), path);
+    console.log(`${added} added, ${existing} already present, ${rejected} rejected`);
+    return rejected > 0 ? 1 : 0;
+  }
+  console[values.help ? "log" : "error"](USAGE);
+  return values.help ? 0 : 2;
+}
+
+// Only the owner may read the SQLite files.
+process.umask(0o077);
+try {
+  process.exitCode = await runCommand();
+} catch (error) {
+  const { message, code } = error as NodeJS.ErrnoException;
+  console.error(`error: ${message || code}`);
+  process.exit(1);
+}

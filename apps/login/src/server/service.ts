@@ -1,0 +1,38 @@
+import Sqlite from "better-sqlite3";
+import { LegacyAccounts } from "splitpass";
+
+import { Accounts } from "./accounts.js";
+import { openCluster } from "./cluster.js";
+import { type Config, readSecrets, readTextFile } from "./config.js";
+import { openDatabase } from "./database.js";
+import { Links } from "./links.js";
+import { Mailer } from "./mail.js";
+import { Sessions } from "./sessions.js";
+
+export type Service = Awaited<ReturnType<typeof openService>>;
+
+export async function openService(config: Config) {
+  const secrets = readSecrets(config.secretsFile);
+  const database = await openDatabase(config.database);
+  const cluster = await openCluster(config, database);
+  const accounts = new Accounts(database, secrets.lookupKey);
+  const legacy =
+    config.legacy &&
+    (await LegacyAccounts.open({
+      cluster: cluster.document,
+      migrationKey: readTextFile(config.legacy.migrationKeyFile),
+      table: new Sqlite(config.legacy.table, { fileMustExist: true }),
+      decoyFraction: config.legacy.decoyFraction,
+    }));
+  return {
+    config,
+    secrets,
+    database,
+    cluster,
+    accounts,
+    legacy,
+    sessions: new Sessions(config, database, accounts, cluster.verifier),
+    links: new Links(config.origin, database, accounts),
+    mailer: new Mailer(config),
+  };
+}

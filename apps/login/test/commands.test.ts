@@ -1,0 +1,151 @@
+// The service's command line: its configuration, the import of users, and the development command.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { statSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+
+import { launchBrowser } from "../../../sdk/test/support/browser.js";
+import {
+  createTemporaryDirectory,
+  PASSWORD,
+  reservePorts,
+  startServer,
+  TIMEOUT_MS,
+  waitUntil,
+} from "../../../sdk/test/support/processes.js";
+import { openDatabase } from "../src/server/database.js";
+import { APP_DIRECTORY } from "./support/deployment.js";
+import { submitForm, waitForResult } from "./support/device.js";
+
+const CONFIG = {
+  origin: "https://login.example",
+  mail: { url: "smtp://127.0.0.1", from: "login@example.com" },
+  relay: "http://127.0.0.1",
+  clients: [],
+};
+
+function createProject(configText = JSON.stringify(CONFIG)) {
+  const directory = createTemporaryDirectory();
+  const write = (name: string, content: string | Buffer) =>
+    writeFileSync(join(directory, name), content);
+  const run = (...args: string[]) =>
+    spawnSync(process.execPath, [join(APP_DIRECTORY, "dist/server/main.js"), ...args], {
+      cwd: directory,
+      encoding: "utf8",
+    });
+  write("login.json", configText);
+  return { directory, write, run, setup: run("create-secrets") };
+}
+
+async function importUsers(...contents: (string | Buffer)[]) {
+  const { directory, write, run } = createProject();
+  const results = contents.map((content) => {
+    write("users.csv", content);
+    return run("import-users", "users.csv");
+  });
+  await using database = await openDatabase(join(directory, "login.sqlite"));
+  const query = database.selectFrom("accounts").select(["id", "email", "is_email_verified"]);
+  return {
+    ...results.at(-1),
+    rows: (await query.orderBy("id").execute()).map((row) => Object.values(row).join(" ")),
+  };
+}
+
+describe("the configuration", () => {
+  it("may have a byte-order mark, and its secrets are private and never replaced", () => {
+    const { directory, run, setup } = createProject(`\ufeff${JSON.stringify(CONFIG)}\r\n`);
+    assert.equal(setup.status, 0);
+    assert.equal(statSync(join(directory, "secrets.json")).mode & 0o077, 0);
+    assert.match(run("create-secrets").stderr, /already exists/);
+  });
+
+  it("is refused with the file and the cause", () => {
+    for (const [text, pattern] of [
+      [JSON.stringify({ ...CONFIG, databse: "" }), /Unrecognized key: "databse"/],
+      [JSON.stringify({ ...CONFIG, origin: "http://login.example" }), /expected https/],
+      ['{"secret": hunter2}', /^(?!.*hunter2).*JSON syntax error/s],
+    ] as const) {
+      const { status, stderr } = createProject(text).setup;
+      assert.equal(status, 1);
+      assert.match(stderr, /login.json is invalid/);
+      assert.match(stderr, pattern);
+    }
+  });
+});
+
+describe("import-users", () => {
+  const text = "id,email,email_verified\n1,Zoë@Example.com,true\n2,b@example.com,\n";
+  const expectedRows = ["1 zoë@example.com 1", "2 b@example.com 0"];
+
+  it("reads files as spreadsheets and databases export them", async () => {
+    for (const variant of [
+      text,
+      `\ufeff${text.replaceAll("\n", "\r\n").replaceAll(",", ";")};;\r\n\r\n`,
+      Buffer.from(`\ufeff${text.replaceAll(",", "\t").normalize("NFD")}`, "utf16le"),
+      'Hash, ID ,EMAIL,email_verified\n"$a,b;c","1", zoë@example.com ,t\nx,2,b@example.com,f',
+    ]) {
+      const { rows, stdout } = await importUsers(text, variant);
+      assert.deepEqual([stdout, rows], ["0 added, 2 already present, 0 rejected\n", expectedRows]);
+    }
+  });
+
+  it("names each bad row, and imports the others", async () => {
+    const badRows = [
+      "3,B@example.com,",
+      "2,c@example.com,",
+      "4,nobody,",
+      ",d@example.com,",
+      "1.2E+11,e@example.com,",
+      "5,f@example.com,a,b",
+    ];
+    const { rows, status, stderr } = await importUsers(text + badRows.join("\n"));
+    assert.deepEqual([status, rows], [1, expectedRows]);
+    assert.deepEqual(stderr?.match(/(?<=^users.csv:)\d+/gm)?.sort(), [
+      "4",
+      "5",
+      "6",
+      "7",
+      "8",
+      "9",
+    ]);
+  });
+
+  it("refuses a file without the columns, and text that is not Unicode", async () => {
+    assert.match((await importUsers("id,address\n1,a@b.c\n")).stderr ?? "", /no column "email"/);
+    assert.match((await importUsers(Buffer.from(text, "latin1"))).stderr ?? "", /:2: .*UTF-8/);
+  });
+});
+
+describe("the development command", () => {
+  it("serves a sign-up through its relay and inbox, and leaves nothing running", async (context) => {
+    const [port, basePort] = [await reservePorts(), await reservePorts()] as [number, number];
+    const args = [
+      join(APP_DIRECTORY, "dist/development/main.js"),
+      `--dir=${createTemporaryDirectory()}`,
+      `--port=${port}`,
+      `--base-port=${basePort}`,
+    ];
+    const { stop } = await startServer(process.execPath, args, /Ctrl-C/, {});
+    context.after(stop);
+    const browser = await launchBrowser();
+    context.after(() => browser.close());
+    const page = await browser.newPage();
+    page.setDefaultTimeout(TIMEOUT_MS);
+
+    await page.goto(`http://localhost:${port}/sign-up`);
+    await submitForm(page, "Send the link", { "E-mail address": "alice@example.com" });
+    assert.equal(await waitForResult(page), "Check your e-mail");
+    const link = page.getByRole("link", { name: "/link#" });
+    await waitUntil("the link arrives", () =>
+      page.goto(`http://localhost:${port + 1}`).then(() => link.count()),
+    );
+    await page.goto(await link.innerText());
+    await submitForm(page, "Create the account", { "New password": PASSWORD });
+    assert.equal(await waitForResult(page), "Save your recovery code");
+
+    assert.equal(await stop(), 0);
+    await assert.rejects(fetch(`http://127.0.0.1:${basePort + 2}/readyz`));
+  });
+});

@@ -1,0 +1,78 @@
+// A cluster that requires a ticket for every change, and grants neither `reset` nor `erase`.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, it } from "node:test";
+
+import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
+import {
+  createAddress,
+  createCookies,
+  Deployment,
+  NEW_PASSWORD,
+  PASSWORD,
+} from "./support/deployment.js";
+import { submitForm, waitForResult } from "./support/device.js";
+
+const deployment = new Deployment();
+before(() => {
+  const registrarKeyFile = join(deployment.directory, "registrar.key");
+  const publicKey = runCommand(BINARY, ["setup", "registrar-key", registrarKeyFile], {}).trim();
+  const clusterArguments = [
+    `--add-registrar=${publicKey}=register,admit,recovery-code,change`,
+    "--require-change-ticket=true",
+  ];
+  return deployment.start({ database: "SQLite", clusterArguments, registrarKeyFile });
+});
+after(() => deployment.stop());
+
+it("gives a password alone no ticket, new address or deletion", async () => {
+  const username = await deployment.getUsername((await deployment.createUser()).email);
+  const prove = () => deployment.prove(username, PASSWORD);
+  const cookies = createCookies();
+  await deployment.post("login", await prove(), cookies);
+  for (const reply of [
+    await deployment.post("account/change-ticket", {}, cookies),
+    await deployment.post(
+      "account/address",
+      { ...(await prove()), email: createAddress() },
+      cookies,
+    ),
+    await deployment.post("account/delete", await prove(), cookies),
+  ]) {
+    assert.deepEqual(reply, { code: "link_required" });
+  }
+});
+
+it("changes the password and deletes the account after a link", async () => {
+  await using device = await deployment.createDevice();
+  const { email } = await deployment.createUser();
+  const username = await deployment.getUsername(email);
+  const page = await device.open("/account/password");
+  await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+  assert.equal(await waitForResult(page), "Confirm that it is you");
+  await page.goto(await device.requestLink(page, email));
+  await submitForm(page, "Log in", { Password: PASSWORD });
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  await submitForm(page, "Change the password", fields);
+  assert.equal(await waitForResult(page), "Your password was changed");
+
+  await page.goto(`${deployment.origin}/account/delete`);
+  await submitForm(page, "Delete the account", { Password: NEW_PASSWORD });
+  assert.equal(await waitForResult(page), "Your account was deleted");
+  await assert.rejects(deployment.prove(username, NEW_PASSWORD), { code: "invalid_credentials" });
+});
+
+it("resets a password with a link and the recovery code together", async () => {
+  await using device = await deployment.createDevice();
+  const { email, recoveryCode = "" } = await deployment.createUser();
+  const page = await device.open("/recover");
+  const fields = { "Recovery code": recoveryCode, "New password": NEW_PASSWORD };
+  await submitForm(page, "Set the password", { "E-mail address": email, ...fields });
+  assert.match(await waitForResult(page), /^error: .*by e-mail/);
+  await page.goto(`${deployment.origin}/forgot-password`);
+  await page.goto(await device.requestLink(page, email, undefined, { "E-mail address": email }));
+  await submitForm(page, "Set the password", fields);
+  assert.equal(await device.continueFlow(page), "Your account");
+  assert.equal(device.savedCodes.length, 1);
+});

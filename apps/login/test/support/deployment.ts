@@ -1,0 +1,286 @@
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+
+import type { Browser, BrowserContextOptions } from "playwright-core";
+import { Client } from "splitpass";
+
+import { launchBrowser } from "../../../../sdk/test/support/browser.js";
+import {
+  BINARY,
+  createTemporaryDirectory,
+  PASSWORD,
+  reservePorts,
+  startServer,
+  TestCluster,
+  TIMEOUT_MS,
+  waitUntil,
+} from "../../../../sdk/test/support/processes.js";
+import { Inbox } from "../../src/development/inbox.js";
+import type { Api, LoginProof } from "../../src/protocol.js";
+import type { ConfigFile } from "../../src/server/config.js";
+import { type Database, openDatabase } from "../../src/server/database.js";
+import { Device, readSubject, submitForm } from "./device.js";
+import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js";
+import type { Routes } from "./network.js";
+import { startPostgresql } from "./postgresql.js";
+
+export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
+
+export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
+export const CLIENT_SECRET = "the example's secret";
+const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
+
+export interface User {
+  email: string;
+  password: string;
+  subject: string;
+  recoveryCode?: string;
+}
+
+interface Options {
+  /** PostgreSQL gets two instances of the service. */
+  database: "SQLite" | "PostgreSQL";
+  clusterArguments?: string[];
+  /** Default: the development key, which has every action. */
+  registrarKeyFile?: string;
+  legacyUsers?: LegacyUser[];
+}
+
+/** Five nodes, a relay, the service, its database, an SMTP server, a relying party and Chromium. */
+export class Deployment {
+  readonly directory = createTemporaryDirectory();
+  readonly inbox = new Inbox();
+  cluster!: TestCluster;
+  browser!: Browser;
+  database!: Database;
+  routes!: Routes;
+  config!: ConfigFile;
+  stopRelay!: () => Promise<unknown>;
+  stoppedOperator?: number;
+  origin = "";
+  applicationUrl = "";
+  #stopFunctions: (() => Promise<unknown>)[] = [];
+  #instances: { stop: () => Promise<unknown> }[] = [];
+
+  async start({
+    database,
+    clusterArguments = [],
+    registrarKeyFile,
+    legacyUsers,
+  }: Options): Promise<void> {
+    const port = (await reservePorts()) as number;
+    const [mailPort, applicationPort, databasePort] = [port + 2, port + 3, port + 4];
+    const [relayAddress, relayMetricsAddress] = [`127.0.0.1:${port + 5}`, `127.0.0.1:${port + 6}`];
+    this.origin = `http://localhost:${port}`;
+    this.applicationUrl = `http://127.0.0.1:${applicationPort}`;
+    this.cluster = await TestCluster.start("--argon2=minimal", ...clusterArguments);
+    this.#stopFunctions.push(() => this.cluster.stop());
+    const operatorPorts = [1, 2, 3, 4, 5].map((index) => this.cluster.getPort(index) as number);
+    this.routes = {
+      instancePorts: database === "SQLite" ? [port] : [port, port + 1],
+      otherPorts: [applicationPort, ...operatorPorts],
+    };
+    const relayOptions = [
+      `--listen=${relayAddress}`,
+      `--metrics-listen=${relayMetricsAddress}`,
+      "--no-rate-limit",
+      "--worker-threads=1",
+    ];
+    const relay = spawn(
+      BINARY,
+      ["relay", "--stop-at-end-of-input", `--cluster=${this.cluster.clusterPath}`, ...relayOptions],
+      { stdio: ["pipe", "ignore", "ignore"] },
+    );
+    const relayExit = once(relay, "exit");
+    this.stopRelay = () => (relay.kill("SIGKILL"), relayExit);
+    this.#stopFunctions.push(this.stopRelay);
+    await waitUntil("the relay is ready", () =>
+      fetch(`http://${relayMetricsAddress}/readyz`).then(
+        ({ ok }) => ok,
+        () => false,
+      ),
+    );
+    await this.inbox.listen(mailPort);
+    this.#stopFunctions.push(() => this.inbox.close());
+    const postgresql = database === "SQLite" ? undefined : await startPostgresql(databasePort);
+    if (postgresql) this.#stopFunctions.push(postgresql.stop);
+
+    this.config = {
+      origin: this.origin,
+      name: "Example",
+      database: postgresql?.url,
+      clusterFile: this.cluster.clusterPath,
+      registrarKeyFile: registrarKeyFile ?? join(this.cluster.directory, "registrar.key"),
+      relay: `http://${relayAddress}`,
+      mail: { url: `smtp://127.0.0.1:${mailPort}`, from: "login@example.com" },
+      clients: [
+        {
+          client_id: "example",
+          client_secret: CLIENT_SECRET,
+          grant_types: ["authorization_code", "refresh_token"],
+          redirect_uris: [`${this.applicationUrl}/callback`],
+          post_logout_redirect_uris: [`${this.applicationUrl}/`],
+        },
+      ],
+      // All of the tests' users share one address.
+      rateLimits: { requestsPerMinute: 1e6, legacyChecksPerMinute: 1e6, mailsPerHour: 1e6 },
+      legacy: legacyUsers && { migrationKeyFile: "migration.key", table: "legacy.sqlite" },
+    };
+    writeFileSync(join(this.directory, "login.json"), JSON.stringify(this.config));
+    assert.equal(this.runCommand("create-secrets").status, 0);
+    if (legacyUsers) {
+      await writeLegacyFile(this.directory, legacyUsers);
+      importLegacyFile(this);
+    }
+    await this.startInstances();
+    this.#stopFunctions.push(() => this.stopInstances());
+    this.database = await openDatabase(postgresql?.url ?? join(this.directory, "login.sqlite"));
+    this.#stopFunctions.push(() => this.database.destroy());
+
+    const script = join(APP_DIRECTORY, "example/relying_party.py");
+    const args = ["-u", script, `--issuer=${this.origin}`, `--port=${applicationPort}`];
+    const options = { env: { ...process.env, CLIENT_SECRET }, stdio: ["ignore", "pipe", "ignore"] };
+    this.#stopFunctions.push((await startServer("python", args, /Debug mode/, options)).stop);
+    this.browser = await launchBrowser(this.cluster);
+    this.#stopFunctions.push(() => this.browser.close());
+  }
+
+  async stop(): Promise<void> {
+    for (const stop of this.#stopFunctions.splice(0).reverse()) await stop();
+  }
+
+  async startInstances(): Promise<void> {
+    const startInstance = (port: number) => {
+      const path = join(this.directory, `instance-${port}.json`);
+      writeFileSync(path, JSON.stringify({ ...this.config, port }));
+      return startServer(process.execPath, [MAIN_PATH, "serve", "--config", path], /Serving/, {});
+    };
+    this.#instances = await Promise.all(this.routes.instancePorts.map(startInstance));
+  }
+
+  async stopInstances(): Promise<void> {
+    const statuses = await Promise.all(this.#instances.splice(0).map(({ stop }) => stop()));
+    for (const status of statuses) assert.equal(status, 0);
+  }
+
+  stopOperator(operator: number): Promise<void> {
+    this.stoppedOperator = operator;
+    return this.cluster.stopOperators(operator);
+  }
+
+  runCommand(...args: string[]) {
+    const options = { cwd: this.directory, encoding: "utf8" } as const;
+    return spawnSync(process.execPath, [MAIN_PATH, ...args], options);
+  }
+
+  createDevice(options?: BrowserContextOptions): Promise<Device> {
+    return Device.create(this, options);
+  }
+
+  /** Returns a client of the cluster on a new device. */
+  createClient(operators?: number[]): Promise<Client> {
+    const items = new Map<string, Uint8Array>();
+    return Client.create({
+      cluster: this.cluster.readFile("cluster.json"),
+      audience: this.origin,
+      operators,
+      timeoutMs: TIMEOUT_MS,
+      storage: { get: (key) => items.get(key), set: (key, value) => void items.set(key, value) },
+    });
+  }
+
+  /** Calls the page's API without a browser. `cookies` is read and updated. */
+  async post<Path extends keyof Api>(
+    path: Path,
+    body: Api[Path][0],
+    cookies = new Map<string, string>(),
+  ) {
+    const cookie = [...cookies].map((entry) => entry.join("=")).join("; ");
+    const response = await fetch(`${this.origin}/api/${path}`, {
+      method: "POST",
+      headers: { origin: this.origin, "content-type": "application/json", cookie },
+      body: JSON.stringify(body),
+    });
+    for (const header of response.headers.getSetCookie()) {
+      cookies.set(...(header.split(/[=;]/, 2) as [string, string]));
+    }
+    return (await response.json()) as Api[Path][1] & { code?: string };
+  }
+
+  async getUsername(email: string): Promise<string> {
+    return (await this.post("lookup", { email })).username;
+  }
+
+  listMessages(email: string) {
+    return this.inbox.messages.filter(({ to }) => to === email);
+  }
+
+  listLinks(email: string): string[] {
+    return this.listMessages(email).flatMap(({ text }) => /^\S+#\S+/m.exec(text) ?? []);
+  }
+
+  async waitForLink(email: string, index: number): Promise<string> {
+    await waitUntil(`link ${index} for ${email} arrives`, () => this.listLinks(email)[index]);
+    return this.listLinks(email)[index] ?? "";
+  }
+
+  waitForMessage(email: string, subject: string): Promise<void> {
+    return waitUntil(`"${subject}" arrives`, () =>
+      this.listMessages(email).some((message) => message.subject === `Example: ${subject}`),
+    );
+  }
+
+  /** Signs a new user up in `device`, which stays logged in. */
+  async signUp(device: Device, email = createAddress()): Promise<User> {
+    const page = await device.openApplication();
+    await page.getByRole("link", { name: "Create an account" }).click();
+    await page.waitForURL(/sign-up/);
+    await page.goto(await device.requestLink(page, email, undefined, { "E-mail address": email }));
+    await submitForm(page, "Create the account", { "New password": PASSWORD });
+    assert.equal(await device.continueFlow(page), "Example application");
+    const subject = await readSubject(page);
+    await page.close();
+    return { email, password: PASSWORD, subject, recoveryCode: device.savedCodes.at(-1) };
+  }
+
+  /** Makes the page's requests for a sign-up, which is faster without a browser. */
+  async createUser(): Promise<User> {
+    const [email, cookies] = [createAddress(), createCookies()];
+    await this.post("mail", { kind: "sign-up", email, returnPath: "" });
+    const link = new URL(await this.waitForLink(email, 0)).hash.slice(1);
+    const { username, tickets } = await this.post("link/claim", { link }, cookies);
+    const client = await this.createClient();
+    const { recoveryCode } = await client.register(username, PASSWORD, {
+      ticket: tickets.register,
+    });
+    const proof = await this.prove(username, PASSWORD);
+    const { codeSerial } = await this.post("login", { ...proof, link }, cookies);
+    assert.deepEqual(await this.post("account/confirm-code", { codeSerial }, cookies), {});
+    const row = await this.database
+      .selectFrom("accounts")
+      .select("id")
+      .where("email", "=", email)
+      .executeTakeFirstOrThrow();
+    return { email, password: PASSWORD, subject: row.id, recoveryCode };
+  }
+
+  async prove(username: string, password: string): Promise<LoginProof> {
+    const client = await this.createClient();
+    const challenge = await this.post("challenge", {});
+    const { token, proof } = await client.login(username, password, { challenge });
+    return { username, token, proof };
+  }
+}
+
+/** Returns the cookies of a new browser. */
+export function createCookies(): Map<string, string> {
+  return new Map([["login-browser", randomUUID()]]);
+}
+
+export function createAddress(): string {
+  return `user-${randomUUID().slice(0, 8)}@example.com`;
+}

@@ -1,0 +1,57 @@
+import { pbkdf2Sync, randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+
+import argon2 from "argon2";
+import bcrypt from "bcrypt";
+
+import { BINARY, runCommand } from "../../../../sdk/test/support/processes.js";
+import type { Deployment } from "./deployment.js";
+
+export interface LegacyUser {
+  id: string;
+  email: string;
+  password: string;
+}
+
+const HASH_FUNCTIONS = [
+  (password: string) => bcrypt.hash(password, 4),
+  (password: string) => argon2.hash(password, { memoryCost: 1024, timeCost: 2 }),
+  (password: string) => {
+    const salt = randomBytes(9).toString("hex");
+    const digest = pbkdf2Sync(password, salt, 1000, 32, "sha256").toString("base64");
+    return Promise.resolve(`pbkdf2_sha256$1000$${salt}$${digest}`);
+  },
+];
+
+export function createLegacyUser(index: number, password = `the old café ${index} `): LegacyUser {
+  return { id: `legacy-${index}`, email: `legacy-${index}@example.com`, password };
+}
+
+/** Writes `users.csv`, which both imports read. */
+export async function writeLegacyFile(directory: string, users: LegacyUser[]): Promise<void> {
+  const lines = users.map(async ({ id, email, password }, index) => {
+    const hash = await HASH_FUNCTIONS[index % HASH_FUNCTIONS.length]?.(password);
+    return `${id},${email},"${hash}"\n`;
+  });
+  writeFileSync(
+    join(directory, "users.csv"),
+    ["id,email,hash\n", ...(await Promise.all(lines))].join(""),
+  );
+}
+
+/** Runs both imports, as the guide for providers does. */
+export function importLegacyFile(deployment: Deployment): void {
+  const { directory, cluster } = deployment;
+  const registrarKey = join(cluster.directory, "registrar.key");
+  const options = [
+    "--migration-key=migration.key",
+    "--table=legacy.sqlite",
+    `--registrar-key=${registrarKey}`,
+  ];
+  runCommand(BINARY, ["import", "users.csv", ...options, `--cluster=${cluster.clusterPath}`], {
+    cwd: directory,
+  });
+  const { status, stderr } = deployment.runCommand("import-users", "users.csv");
+  if (status !== 0) throw new Error(stderr);
+}

@@ -1,0 +1,36 @@
+# The login service
+
+## Problem
+
+A provider's applications speak OpenID Connect, and its users expect sign-up and recovery by e-mail. Each flow writes to two systems,
+the cluster from the browser and the service's database from the server, and the network can fail between any two requests.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Usernames | Random names, with a MAC of the address as the fake. The answer for an address then changes at its sign-up. | The first free one of MAC(address, 0), MAC(address, 1), ... The fake is the name that a sign-up gets. |
+| Single-use links | Spent when opened: scanners spend them. Spent at the first submission: a network cut strands the user. | Claimed by a browser at the first submission, and spent by the verified login that ends every flow. |
+| What voids a reset link | Any password change, as is usual. A thief could then keep voiding the owner's links. | A completed reset by link, or a new address |
+| The mail limit | An error past the limit. It shows the state of an address, and lets an attacker block the owner's link. | Silence. A quota lasts no longer than its links, so the owner has valid ones. |
+| First login of an account | Trusting that only the service's ticket can register the name. Open sign-up or a second registrar breaks that. | The browser must also hold a permit from a link or the legacy password. |
+| Ending sessions | Deleting oidc-provider's rows by account, which races with requests that write them again | One session of the service. A grant's id starts with the session's, and `findAccount` checks it. |
+| Noticing a new password | The page's report, which a cut loses and other clients never send | The token's `gen`, and `isCurrent` at each use of a session |
+| Order of a deletion | The cluster first. A cut leaves an account that nobody can log in to or delete. | The row first, then the page deletes the record, and a background job finishes with `erase`. |
+| A lost recovery code | A `recovery-code` ticket at the next login. A password alone would then give a code. | The browser's backup, and otherwise a notice and a link |
+
+oidc-provider 9 names Node.js 22 as its minimum. Version 8 supports 20, but is no longer the maintained line, and 9 passes these tests on 20.
+
+## Wrong guesses
+
+- `prompt=login` compared the session's time with the interaction's `iat`, which has whole seconds. A login in the same second would have
+  counted as new. The service now records the start in milliseconds.
+- axe-core passed pages that had no colours, and black text on black. The bundler rewrites `light-dark()`, which then needs a
+  `color-scheme` rule. Only the screenshots showed it. The test now also checks the background.
+- `argon2` 0.45 installs on Node.js 20 without an error, and crashes the process. 0.44 works.
+
+## Cost of the tests
+
+A sign-up through the relying party takes 6.4 s of CPU time with Chromium and 3.8 s with its headless shell, on a loaded machine. The service's
+share is 0.25 s. Reusing a browser profile, `--disable-gpu` and `--process-per-site` gained nothing, because navigations are the cost. So the
+tests create users without a browser, and the two databases take alternate cut points.
