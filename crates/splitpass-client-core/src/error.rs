@@ -159,6 +159,13 @@ impl ClientError {
     }
 }
 
+/// Shortens another party's `text`, and replaces its control characters.
+pub(super) fn sanitize_text(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 200;
+    let characters = text.chars().take(MAX_CHARACTER_COUNT);
+    characters.map(|c| if c.is_control() { '\u{fffd}' } else { c }).collect()
+}
+
 fn describe_character(character: char) -> String {
     let code_point = format!("U+{:04X}", u32::from(character));
     match character {

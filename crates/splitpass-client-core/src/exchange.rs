@@ -14,6 +14,7 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::Hint;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use super::error::sanitize_text;
 use super::operation::{Failure, Operation};
 use super::router::{RequestKind, RouteError, Router, RouterEvent, Urgency};
 use super::{Carrier, ClientError, PlatformFuture, ThreadSafe};
@@ -327,7 +328,6 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     /// Returns each operator's status, with the control characters in its text replaced.
     pub fn describe_operators(&self) -> String {
-        const MAX_CHARACTER_COUNT: usize = 200;
         let descriptions = self.operation.get_operators().iter().map(|operator| {
             let text = match &self.statuses[operator.to_offset()] {
                 Status::NotContacted => "not contacted".to_owned(),
@@ -336,10 +336,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                 Status::Answered => "answered".to_owned(),
                 Status::Failed(failure) => failure.to_string(),
             };
-            let characters = text.chars().take(MAX_CHARACTER_COUNT);
-            let text: String =
-                characters.map(|c| if c.is_control() { '\u{fffd}' } else { c }).collect();
-            format!("operator {operator}: {text}")
+            format!("operator {operator}: {}", sanitize_text(&text))
         });
         descriptions.collect::<Vec<_>>().join("; ")
     }
@@ -385,6 +382,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
 
     fn handle_reply(&mut self, operator: OperatorIndex, sequence: u32, reply: &[u8]) {
         let result = self.operation.read_reply(operator, reply);
+        // The first depends on the source address, and the second on a node's memory of duplicates.
+        if let Err(Failure::Refused(Refusal::RateLimited(_) | Refusal::UnknownHandshake)) = result {
+            self.router.avoid_relay(operator);
+        }
         let Some(index) = self.tags.iter().position(|it| it.0 == sequence) else { return };
         let (_, tag) = self.tags.swap_remove(index);
         self.request_cluster_update(operator);

@@ -154,7 +154,7 @@ impl Node {
         let (cluster, key_epoch) = (self.get_cluster(), sealed.key_epoch);
         cluster.get_operator(self.operator).get_transport_key(key_epoch)?;
         if let Some(channel) = self.endpoint.find_channel(sealed) {
-            let request = decode(&channel.keys.open_request(sealed)?);
+            let request = decode(&channel.keys.open_request(self.id, sealed)?);
             return Some((channel, request));
         }
         let job = DecapsulationJob {
@@ -163,7 +163,7 @@ impl Node {
             encapsulated_key: sealed.encapsulated_key,
         };
         let keys = NodeChannel(self.environment.decapsulate(job).await?);
-        let request = decode(&keys.open_request(sealed)?);
+        let request = decode(&keys.open_request(self.id, sealed)?);
 
         // A duplicate may have added the channel during the key exchange.
         let mut shard = self.endpoint.channels.lock_shard(&sealed.encapsulated_key);

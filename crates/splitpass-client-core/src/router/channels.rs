@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use splitpass_crypto::{PublicSealingKey, Zeroizing};
-use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{ClientChannel, SealedRequest};
+use splitpass_protocol::{NodeId, OperatorIndex};
 
 use crate::operation::Operation;
 use crate::{Carriers, Platform, PlatformRng};
@@ -32,7 +32,7 @@ impl Channels {
         &mut self,
         operation: &Operation,
         operators: OperatorSet,
-        operator: OperatorIndex,
+        (operator, node): (OperatorIndex, NodeId),
         request: &[u8],
     ) -> Option<(usize, SealedRequest)> {
         let get_recipient = |operator| {
@@ -53,7 +53,7 @@ impl Channels {
         let index = self.find_channel(&recipient)?;
         let shedding_tag =
             self.shedding_tag.get_or_insert_with(|| u32::from_le_bytes(platform.generate_bytes()));
-        Some((index, self.entries[index].1.seal_request(*shedding_tag, request)))
+        Some((index, self.entries[index].1.seal_request(node, *shedding_tag, request)))
     }
 
     pub(super) fn open_reply(

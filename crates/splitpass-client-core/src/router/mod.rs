@@ -98,6 +98,9 @@ struct OperatorState {
     carrier: Option<Carrier>,
     error: Option<RouteError>,
     has_replied: bool,
+    /// Whether its last reply came through the relay, and whether later requests avoid the relay.
+    is_relayed: bool,
+    avoids_relay: bool,
 }
 
 /// One request until its reply opens. All times are monotonic.
@@ -165,8 +168,12 @@ impl Router {
         request: &[u8],
         kind: RequestKind,
     ) -> u32 {
-        let sealed =
-            operation.channels.lock().seal_request(operation, self.operators, operator, request);
+        let sealed = operation.channels.lock().seal_request(
+            operation,
+            self.operators,
+            (operator, node),
+            request,
+        );
         match sealed {
             Some((channel, sealed)) => {
                 let is_large =
@@ -255,6 +262,17 @@ impl Router {
         self.deliveries.iter_mut().for_each(|delivery| delivery.carrier_time = now);
     }
 
+    /// Sends later requests to `operator` directly, if its last reply came through the relay.
+    ///
+    /// A relay can provoke some sealed refusals, and would win the race against another carrier.
+    pub fn avoid_relay(&mut self, operator: OperatorIndex) {
+        let state = &mut self.states[operator.to_offset()];
+        if state.is_relayed {
+            (state.avoids_relay, state.carrier) =
+                (true, state.carrier.max(Some(Carrier::Datagram)));
+        }
+    }
+
     /// Returns the latest error since the last reply of `operator`.
     pub fn get_error(&self, operator: OperatorIndex) -> Option<&RouteError> {
         self.states[operator.to_offset()].error.as_ref()
@@ -302,7 +320,9 @@ impl Router {
             return;
         };
         let schedules = Carrier::ALL.map(|other| {
-            let is_used = other <= carrier && is_allowed(operation, is_large, other);
+            let is_avoided = other == Carrier::Relay && state.avoids_relay;
+            let is_used = other == carrier
+                || other < carrier && !is_avoided && is_allowed(operation, is_large, other);
             Schedule {
                 count: 0,
                 first_time: now,

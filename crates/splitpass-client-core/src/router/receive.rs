@@ -10,6 +10,7 @@ use splitpass_protocol::transport::{Hint, RelayResponse, ReplyBody, ReplyPacket}
 
 use super::transmit::select_carrier;
 use super::{Post, RequestKind, RouteError, Router, RouterEvent};
+use crate::error::sanitize_text;
 use crate::operation::Operation;
 use crate::{Carrier, CarrierError};
 
@@ -154,7 +155,8 @@ impl Router {
         let mut delivery = self.deliveries.remove(index);
         let (operator, now) = (delivery.packet.operator, operation.get_monotonic_time());
         let state = &mut self.states[operator.to_offset()];
-        (state.error, state.has_replied) = (None, true);
+        (state.error, state.has_replied, state.is_relayed) =
+            (None, true, carrier == Carrier::Relay);
         if carrier == Carrier::Relay {
             operation.channels.lock().has_working_relay = true;
         }
@@ -213,5 +215,7 @@ impl Router {
 /// Quotes the start of a response that is not a packet, such as a proxy's error page.
 fn build_response_error(body: &[u8]) -> CarrierError {
     let text = String::from_utf8_lossy(&body[..body.len().min(120)]);
-    CarrierError(["the response is not a packet of version 2: ", text.trim()].concat())
+    CarrierError(
+        ["the response is not a packet of version 2: ", &sanitize_text(text.trim())].concat(),
+    )
 }

@@ -2,7 +2,7 @@
 //!
 //! No key and nonce encrypt two plaintexts. A request's nonce is its counter, which only
 //! [`ClientChannel`] assigns. A reply's nonce is random, because a replayed request may reach a
-//! restarted node, or two nodes, with the same keys.
+//! restarted node, or two processes of one node, with the same keys.
 
 use rand_core::CryptoRng;
 use splitpass_crypto::{
@@ -11,7 +11,7 @@ use splitpass_crypto::{
 
 use super::SealedRequest;
 use crate::encoding::encode_with_domain;
-use crate::{ClusterId, OperatorIndex};
+use crate::{ClusterId, NodeId, OperatorIndex};
 
 /// A client's end of a channel. It is not `Clone`, because two copies would repeat a counter.
 #[derive(Debug)]
@@ -57,11 +57,17 @@ impl ClientChannel {
         self.key_epoch
     }
 
-    /// Encrypts the channel's next request. A retransmission must send the result again.
-    pub fn seal_request(&mut self, shedding_tag: u32, request: &[u8]) -> SealedRequest {
+    /// Encrypts the channel's next request for `node`. A retransmission must send the result again.
+    pub fn seal_request(
+        &mut self,
+        node: NodeId,
+        shedding_tag: u32,
+        request: &[u8],
+    ) -> SealedRequest {
         let counter = self.request_count;
         self.request_count = counter.checked_add(1).expect("an operation has a deadline");
-        let (nonce, associated_data) = (build_nonce(counter), shedding_tag.to_le_bytes());
+        let (nonce, associated_data) =
+            (build_nonce(counter), build_associated_data(node, shedding_tag));
         SealedRequest {
             key_epoch: self.key_epoch,
             shedding_tag,
@@ -78,10 +84,14 @@ impl ClientChannel {
 }
 
 impl NodeChannel {
-    /// Returns `None` unless the channel's client sealed `request`.
-    pub fn open_request(&self, request: &SealedRequest) -> Option<Zeroizing<Vec<u8>>> {
+    /// Returns `None` unless the channel's client sealed `request` for `node`.
+    pub fn open_request(
+        &self,
+        node: NodeId,
+        request: &SealedRequest,
+    ) -> Option<Zeroizing<Vec<u8>>> {
         let (nonce, associated_data) =
-            (build_nonce(request.counter), request.shedding_tag.to_le_bytes());
+            (build_nonce(request.counter), build_associated_data(node, request.shedding_tag));
         self.0.request_key.decrypt_with_nonce(&nonce, &associated_data, &request.ciphertext).ok()
     }
 
@@ -95,6 +105,13 @@ impl NodeChannel {
         [&nonce[..], &self.0.reply_key.encrypt_with_nonce(nonce, &counter.to_le_bytes(), reply)]
             .concat()
     }
+}
+
+/// Only one node can recognize duplicates. A copy that another node forwarded to the owner would use
+/// up a handshake, and the client would get a refusal in place of its signature.
+fn build_associated_data(node: NodeId, shedding_tag: u32) -> [u8; 6] {
+    let ([a, b], [c, d, e, f]) = (node.0.to_le_bytes(), shedding_tag.to_le_bytes());
+    [a, b, c, d, e, f]
 }
 
 /// Returns 20 zero bytes and the little-endian `counter`.
@@ -115,6 +132,7 @@ mod tests {
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId([1; 32]);
+    const NODE: NodeId = NodeId(1);
     const OPERATOR: OperatorIndex = OperatorIndex::ALL[0];
 
     fn open_client(seed: u64) -> ClientChannel {
@@ -138,13 +156,14 @@ mod tests {
 
     #[test]
     fn seal_binds_cluster_operator_and_every_header_field() {
-        let request = open_client(0).seal_request(9, b"start");
+        let request = open_client(0).seal_request(NODE, 9, b"start");
         let open = |request: &SealedRequest, cluster, operator| {
-            open_node(request, cluster, operator).open_request(request).map(|it| it.to_vec())
+            open_node(request, cluster, operator).open_request(NODE, request).map(|it| it.to_vec())
         };
         assert_eq!(open(&request, CLUSTER, OPERATOR), Some(b"start".to_vec()));
         assert_eq!(open(&request, ClusterId([3; 32]), OPERATOR), None);
         assert_eq!(open(&request, CLUSTER, OperatorIndex::ALL[1]), None);
+        assert!(open_node(&request, CLUSTER, OPERATOR).open_request(NodeId(2), &request).is_none());
         let changes: [fn(&mut SealedRequest); 5] = [
             |it| it.key_epoch += 1,
             |it| it.shedding_tag += 1,
@@ -163,7 +182,7 @@ mod tests {
     #[test]
     fn reply_opens_only_for_its_own_request() {
         let mut client = open_client(0);
-        let request = client.seal_request(0, b"start");
+        let request = client.seal_request(NODE, 0, b"start");
         let reply = open_node(&request, CLUSTER, OPERATOR).seal_reply(0, b"answer", &[1; 24]);
         assert_eq!(*client.open_reply(0, &reply).unwrap(), b"answer");
         assert!(client.open_reply(1, &reply).is_none());
@@ -175,7 +194,7 @@ mod tests {
     #[test]
     fn requests_never_share_a_nonce() {
         let mut client = open_client(0);
-        let requests = [(); 2].map(|()| client.seal_request(0, &[0; 32]));
+        let requests = [(); 2].map(|()| client.seal_request(NODE, 0, &[0; 32]));
         assert_ne!(requests[0].ciphertext[..32], requests[1].ciphertext[..32]);
     }
 }

@@ -23,8 +23,8 @@ define_byte_array!(
     Cookie, 16
 );
 
-/// A request with its routing. Only `body` is authenticated, so the other fields may differ between
-/// transmissions of one request.
+/// A request with its routing. A sealed `body` opens only at the intended operator and node. The
+/// other fields may differ between transmissions of one request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestPacket {
     /// The operator that a relay forwards the packet to.

@@ -43,7 +43,8 @@ impl RawChannel {
     }
 
     pub fn seal_bytes(&mut self, plaintext: &[u8]) -> RequestPacket {
-        let body = RequestBody::Sealed(self.channel.seal_request(self.shedding_tag, plaintext));
+        let body =
+            RequestBody::Sealed(self.channel.seal_request(NodeId(1), self.shedding_tag, plaintext));
         RequestPacket { operator: self.operator, node: NodeId(1), cookie: None, body }
     }
 

@@ -23,7 +23,8 @@ pub fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> Re
     let (cluster, operator) = (cluster.read_cluster(), OperatorIndex::try_from(operator).unwrap());
     let recipient = (operator, 0, *cluster.get_operator(operator).get_transport_key(0).unwrap());
     let channels = ClientChannel::open_all(cluster.get_id(), &[recipient], &mut rand::rng());
-    let sealed = channels.into_iter().flatten().next().unwrap().seal_request(0, &encode(request));
+    let sealed =
+        channels.into_iter().flatten().next().unwrap().seal_request(NodeId(1), 0, &encode(request));
     RequestPacket { operator, node: NodeId(1), cookie: None, body: RequestBody::Sealed(sealed) }
 }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use itertools::Itertools as _;
 use splitpass_client_core::{Carriers, PlatformFuture};
+use splitpass_protocol::message::Refusal;
 use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
@@ -171,4 +172,23 @@ fn change_of_route_repeats_the_sealed_start() {
     );
     assert_eq!(starts[0].packet, starts[1].packet);
     assert_eq!(fixture.list_starts().len(), 5);
+}
+
+#[test]
+fn relay_that_operators_rate_limit_is_left_for_a_direct_route() {
+    for udp in [Udp::Open, Udp::Absent] {
+        let fixture = Fixture::new(7);
+        let capture = fixture.capture_packets();
+        fixture.edit_replies(move |operator, reply| {
+            let mut transmissions = capture.list_transmissions().into_iter();
+            let latest = transmissions.rfind(|it| it.destination == get_name(operator)).unwrap();
+            let is_copy =
+                |it: &Transmission| it.packet == latest.packet && it.carrier == Carrier::Relay;
+            if capture.list_transmissions().iter().any(is_copy) {
+                reply.result = Err(Refusal::RateLimited("20 per second".to_owned()));
+            }
+        });
+        let client = fixture.create_routed_client(udp, Some(RelayBehavior::Honest));
+        assert!(fixture.measure_login(&client) < SECOND);
+    }
 }

@@ -54,15 +54,14 @@ fn duplicate_gets_the_same_reply_and_is_not_served() {
 }
 
 #[test]
-fn restarted_node_and_second_node_reply_under_new_nonces() {
-    let config = SimulationConfig { node_counts: [2, 1, 1, 1, 1], ..Default::default() };
-    let fixture = Fixture::with_config(1, config);
-    let start = fixture.record_login(PASSWORD).remove(0);
-    let copies =
-        [1, 2].map(|id| Transmission { destination: NodeName::new(1, id), ..start.clone() });
-    let mut replies = fixture.replay(&copies);
-    fixture.restart_nodes();
-    replies.extend(fixture.replay(&copies));
+fn restarted_node_replies_under_a_new_nonce() {
+    let fixture = Fixture::new(1);
+    let start = &fixture.record_login(PASSWORD)[..1];
+    let mut replies = Vec::new();
+    for _ in 0..4 {
+        replies.extend(fixture.replay(start));
+        fixture.restart_nodes();
+    }
     let nonces = replies.iter().map(|reply| match reply {
         ReplyBody::Sealed(bytes) => &bytes[..24],
         _ => panic!("{reply:?}"),
@@ -92,11 +91,15 @@ fn node_accepts_no_retired_epoch_even_on_a_channel_in_memory() {
 }
 
 #[test]
-fn packet_opens_at_no_other_operator() {
-    let fixture = Fixture::new(4);
-    let mut start = fixture.record_login(PASSWORD).remove(0);
-    (start.destination, start.packet.operator) = (get_name(2), get_name(2).operator);
-    assert_eq!(fixture.replay(&[start]), [ReplyBody::Hint(Hint::UnknownKey)]);
+fn packet_opens_at_no_other_operator_or_node() {
+    let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+    let fixture = Fixture::with_config(4, config);
+    let start = fixture.record_login(PASSWORD).remove(0);
+    for destination in fixture.list_nodes().into_iter().filter(|it| *it != start.destination) {
+        let mut copy = Transmission { destination, ..start.clone() };
+        (copy.packet.operator, copy.packet.node) = (destination.operator, destination.id);
+        assert_eq!(fixture.replay(&[copy]), [ReplyBody::Hint(Hint::UnknownKey)]);
+    }
 }
 
 #[test]
