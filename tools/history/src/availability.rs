@@ -7,13 +7,15 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use crate::entries::{Entries, EntryKind, EntryModel};
 use crate::outages::Outages;
 use crate::writes::Writes;
-use crate::{Action, Operation, OperatorSet, Outcome, Parameters};
+use crate::{Action, Operation, OperatorSet, OutageKind, Outcome, Parameters};
 
 /// How long after an outage a client may need to retry and finish. An earlier outage permits no refusal.
 pub(crate) const RETRY_DELAY_US: u64 = 6_000_000;
 
 /// How long after its client's result a reset may keep operators from authorizing other writes.
 const RESET_PRECEDENCE_US: u64 = 5_000_000;
+/// The same for a `reset` or `erase` ticket.
+const TICKET_PRECEDENCE_US: u64 = 9_000_000;
 
 /// Tells which operations on one account the cluster had to serve.
 pub(crate) struct Obligations<'a> {
@@ -91,18 +93,20 @@ impl<'a> Obligations<'a> {
             & self.outages.list_working(compute_retry_time(operation), operation.end_us)
     }
 
-    /// Returns whether `operation` is a write by password that a reset which did not succeed may have
-    /// held back at `time_us` or later.
+    /// Returns whether `operation` is a write that a reset or an erasure which did not succeed may
+    /// have held back at `time_us` or later.
     fn may_await_reset(&self, operation: &Operation, time_us: u64) -> bool {
-        matches!(operation.action, Action::Change { .. } | Action::Delete { .. })
+        let is_by_password = operation.action.is_write() && operation.action.is_attempt();
+        (is_by_password || matches!(operation.action, Action::Reset { .. }))
             && self.operations.iter().any(|reset| {
-                let end_us = match reset.outcome {
-                    Outcome::Ok { .. } => return false,
-                    _ => reset.end_us.saturating_add(RESET_PRECEDENCE_US),
+                let precedence_us = match (reset.action, reset.outcome) {
+                    (_, Outcome::Ok { .. }) => return false,
+                    (Action::Reset { .. }, _) if is_by_password => RESET_PRECEDENCE_US,
+                    (action, _) if action.is_by_provider() => TICKET_PRECEDENCE_US,
+                    _ => return false,
                 };
-                matches!(reset.action, Action::Reset { .. })
-                    && reset.start_us <= operation.end_us
-                    && time_us <= end_us
+                reset.start_us <= operation.end_us
+                    && time_us <= reset.end_us.saturating_add(precedence_us)
             })
     }
 
@@ -130,25 +134,35 @@ impl<'a> Obligations<'a> {
         operation: &Operation,
         has_device_key: bool,
     ) -> bool {
-        let count_entries = |kind| -> usize {
+        let count_where = |predicate: &dyn Fn(&Entries<'_>) -> bool| -> usize {
             (self.entries.get_or_init(|| self.list_entries()).iter())
-                .filter(|it| it.kind == kind)
+                .filter(|it| predicate(it))
                 .map(|it| it.count_against(operator, operation))
                 .sum()
         };
+        let count_entries = |kind| count_where(&|it| it.kind == kind);
         let guess_limit = self.parameters.guess_limit as usize;
-        let (open_limit, unreserved_limit) =
-            (guess_limit - guess_limit / 3, (guess_limit / 4).max(1));
+        let (open_limit, ticket_limit) = self.parameters.compute_parts();
+        let unreserved_limit = (guess_limit / 4).max(1);
         let unreserved_count = count_entries(EntryKind::Unreserved).min(unreserved_limit);
         let open_count = (count_entries(EntryKind::Guess) + unreserved_count).min(open_limit);
         let entry_count = open_count + count_entries(EntryKind::Owner);
         let held_count = usize::from(guess_limit / 3 >= 2);
+        // Entries that a takeover imports can fill the ticket holders' part.
+        let has_ticket_capacity = || {
+            operation
+                .ticket
+                .is_some_and(|ticket| ticket.is_authentic && !operation.action.is_write())
+                && count_where(&|it| it.attempt.ticket.is_some()) < ticket_limit
+                && (self.outages.iter_overlapping(0, operation.end_us))
+                    .all(|it| it.kind != OutageKind::Takeover)
+        };
         match has_device_key {
             true => {
-                entry_count < guess_limit - held_count
+                entry_count + ticket_limit < guess_limit - held_count
                     || held_count > 0 && self.is_first_with_new_password(operation)
             }
-            false => entry_count < open_limit,
+            false => entry_count < open_limit || has_ticket_capacity(),
         }
     }
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::outages::Outages;
 use crate::writes::{Writes, has_competitor};
 use crate::{
-    History, Operation, OperatorSet, Outcome, availability, guesses, linearizability, verifications,
+    History, Operation, OperatorSet, Outcome, availability, guesses, linearizability, tickets,
+    verifications,
 };
 
 /// The most violations that a [`Report`] describes.
@@ -30,6 +31,9 @@ pub enum Promise {
     Validity,
     /// No window holds more wrong guesses than the bound.
     GuessLimit,
+    /// A ticket permits only its own action on its own account, once, and only if it was issued
+    /// after the account's last write.
+    Authority,
 }
 
 /// One broken promise.
@@ -110,6 +114,11 @@ pub fn check(history: &mut History) -> Report {
             if must_serve && (is_refused || is_false_conflict()) {
                 add_violation(Promise::Availability, format!("{operation:?}"));
             }
+            if let Some((promise, detail)) =
+                tickets::find_violation(operations, operation, must_serve)
+            {
+                add_violation(promise, detail);
+            }
         }
         for (write, operation) in list_revoked_successes(operations) {
             add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
@@ -182,7 +191,7 @@ fn list_revoked_successes(operations: &[Operation]) -> Vec<(&Operation, &Operati
         })
     };
     let mut writes: Vec<_> =
-        iter_successes().filter(|(operation, _)| operation.action.is_write()).collect();
+        iter_successes().filter(|(operation, _)| operation.action.ends_generation()).collect();
     writes.sort_by_key(|(write, _)| write.end_us);
     let mut writes = writes.into_iter().peekable();
     let mut newest_write = None;

@@ -22,7 +22,7 @@ type EndTimes = [Option<u64>; OPERATOR_COUNT];
 /// What limits the number of entries of one kind at an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EntryKind {
-    /// An attacker's guess, which fits only in the open part of the limit.
+    /// An attacker's guess, which does not fit in the owner's part of the limit.
     Guess,
     /// An attempt that may carry an owner proof.
     Owner,
@@ -32,7 +32,7 @@ pub(crate) enum EntryKind {
 
 /// Equal entries that one attempt may have left.
 pub(crate) struct Entries<'a> {
-    attempt: &'a Operation,
+    pub(crate) attempt: &'a Operation,
     pub(crate) kind: EntryKind,
     count: usize,
     /// How many of them can refuse the attempt itself: those at versions that a write replaced.

@@ -11,6 +11,7 @@ mod guesses;
 mod linearizability;
 mod operation;
 mod outages;
+mod tickets;
 mod verifications;
 mod writes;
 
@@ -18,4 +19,5 @@ pub use check::{Promise, Report, Violation, check};
 pub use file::FileError;
 pub use operation::{
     Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters, PasswordId,
+    TicketUse,
 };

@@ -207,6 +207,13 @@ impl State {
             Action::Reset { recovery_code, new_password } => {
                 (self.recovery_code == Some(recovery_code), Self::new(Some(new_password)))
             }
+            Action::ReplaceCode { password, new_code } => {
+                (self.password == Some(password), Self { recovery_code: Some(new_code), ..self })
+            }
+            Action::ProviderReset { new_password } => {
+                (self.password.is_some(), Self::new(Some(new_password)))
+            }
+            Action::Erase => (self.password.is_some(), Self::new(None)),
             Action::Delete { password } => (self.password == Some(password), Self::new(None)),
             Action::Guess | Action::Verify { .. } => (false, self),
         };

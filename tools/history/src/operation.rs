@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use splitpass_client_core::ClientError;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::Settings;
+use splitpass_protocol::ticket;
 
 /// Names a password within one account. A registration or reset also gives this number to the
 /// recovery code that it creates.
@@ -35,6 +36,9 @@ pub struct Parameters {
     pub malicious_count: u8,
     /// Every account's password before its first operation, or `None` if none is registered.
     pub initial_password: Option<PasswordId>,
+    /// Whether a part of the guess limit is reserved for the holders of `admit` tickets.
+    #[serde(default)]
+    pub has_ticket_part: bool,
 }
 
 /// One call of the client library or of a verifier, or one guess.
@@ -59,6 +63,19 @@ pub struct Operation {
     pub operators: OperatorSet,
     /// Whether the client held the account's current device key.
     pub has_device_key: bool,
+    /// The ticket of a write, or the `admit` ticket of a login or a guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<TicketUse>,
+}
+
+/// What the checker needs of a ticket. It must not expire, and its key must stay under every cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TicketUse {
+    /// The issue time that the ticket states.
+    pub issued_us: u64,
+    /// Whether a key with the operation's action signed it for that action and that account.
+    pub is_authentic: bool,
 }
 
 /// A request.
@@ -83,6 +100,15 @@ pub enum Action {
     Delete {
         password: PasswordId,
     },
+    /// A new recovery code, which the password authorizes and outlasts.
+    ReplaceCode {
+        password: PasswordId,
+        new_code: PasswordId,
+    },
+    ProviderReset {
+        new_password: PasswordId,
+    },
+    Erase,
     /// An attacker's test of a wrong password. [`Outcome::Rejected`] means that it ruled one out.
     Guess,
     /// The application's verdict on a session that three operators signed for `generation`.
@@ -103,6 +129,8 @@ pub enum Outcome {
     },
     /// `invalid_credentials`.
     Rejected,
+    /// Operators refused the ticket, or required one.
+    TicketRefused,
     /// The username is registered.
     Taken,
     /// Another write won.
@@ -183,6 +211,7 @@ impl History {
             guess_window_s: settings.guess_window_s,
             malicious_count: 0,
             initial_password,
+            has_ticket_part: settings.has_action(ticket::Action::Admit),
         };
         Self { parameters, operations: Vec::new(), outages: Vec::new() }
     }
@@ -210,8 +239,9 @@ impl Action {
         match self {
             Self::Login { password }
             | Self::Change { password, .. }
-            | Self::Delete { password } => Some(password),
-            Self::Register { .. } | Self::Reset { .. } | Self::Guess | Self::Verify { .. } => None,
+            | Self::Delete { password }
+            | Self::ReplaceCode { password, .. } => Some(password),
+            _ => None,
         }
     }
 
@@ -220,9 +250,29 @@ impl Action {
         match self {
             Self::Register { new_password }
             | Self::Change { new_password, .. }
-            | Self::Reset { new_password, .. } => Some(new_password),
-            Self::Login { .. } | Self::Delete { .. } | Self::Guess | Self::Verify { .. } => None,
+            | Self::Reset { new_password, .. }
+            | Self::ProviderReset { new_password } => Some(new_password),
+            _ => None,
         }
+    }
+
+    /// Returns the recovery code that the action sets.
+    pub fn get_new_code(self) -> Option<PasswordId> {
+        match self {
+            Self::ReplaceCode { new_code, .. } => Some(new_code),
+            Self::Change { .. } => None,
+            _ => self.get_new_password(),
+        }
+    }
+
+    /// Returns whether the action is a write that ends the account's password.
+    pub fn ends_generation(self) -> bool {
+        self.is_write() && !matches!(self, Self::ReplaceCode { .. })
+    }
+
+    /// Returns whether a ticket alone authorizes the action.
+    pub fn is_by_provider(self) -> bool {
+        matches!(self, Self::ProviderReset { .. } | Self::Erase)
     }
 
     /// Returns whether the action changes the account when it succeeds.
@@ -240,10 +290,31 @@ impl Action {
     }
 }
 
+impl Outcome {
+    /// Returns the version of [`Self::Ok`].
+    pub fn get_version(self) -> Option<u64> {
+        match self {
+            Self::Ok { version } => Some(version),
+            _ => None,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns the sizes of the open part and of the ticket holders' part of the guess limit. They
+    /// do not come from the node's code, which they check.
+    pub(crate) fn compute_parts(&self) -> (usize, usize) {
+        let limit = self.guess_limit as usize;
+        let open_limit = if self.has_ticket_part { limit.div_ceil(2) } else { limit - limit / 3 };
+        (open_limit, limit - limit / 3 - open_limit)
+    }
+}
+
 impl From<&ClientError> for Outcome {
     fn from(error: &ClientError) -> Self {
         match error {
             ClientError::InvalidCredentials => Self::Rejected,
+            ClientError::InvalidTicket(_) => Self::TicketRefused,
             ClientError::UsernameTaken => Self::Taken,
             ClientError::Conflict => Self::Conflict,
             ClientError::Throttled { .. } => Self::Throttled,

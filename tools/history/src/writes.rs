@@ -54,11 +54,10 @@ impl Writes {
         attempt: &Operation,
         initial_password: Option<PasswordId>,
     ) -> Option<PasswordId> {
-        let get_version = |write: &&Write| match write.operation.outcome {
-            Outcome::Ok { version } => Some(version),
-            _ => None,
-        };
-        let latest = (self.iter_begun(attempt))
+        let get_version = |write: &&Write| write.operation.outcome.get_version();
+        let iter_writes =
+            || self.iter_begun(attempt).filter(|it| it.operation.action.ends_generation());
+        let latest = iter_writes()
             .filter(|it| get_version(it).is_some() && it.operation.end_us < attempt.get_call_time())
             .max_by_key(get_version);
         let is_superseded = |write: &Write| {
@@ -68,7 +67,7 @@ impl Writes {
             })
         };
         let password = latest.map_or(initial_password, |it| it.operation.action.get_new_password());
-        password.filter(|_| self.iter_begun(attempt).all(is_superseded))
+        password.filter(|_| iter_writes().all(is_superseded))
     }
 
     /// Returns the operators that may have evaluated `attempt` at another version than its result's.
@@ -101,6 +100,7 @@ impl Writes {
     ) -> impl Iterator<Item = &Write> {
         self.0.iter().filter(move |Write { operation, .. }| {
             operation.start_us <= time_us
+                && operation.action.ends_generation()
                 && !matches!(operation.outcome, Outcome::Ok { version } if version <= generation)
         })
     }
@@ -114,7 +114,8 @@ impl Writes {
 
 /// Returns whether another of the account's `operations` may have won against `write`.
 ///
-/// No write loses against a refresh, and no reset against a change.
+/// No write loses against a refresh, no reset against a change, and a provider's write only
+/// against another of those.
 pub(crate) fn has_competitor(
     outages: &Outages,
     operations: &[Operation],
@@ -123,6 +124,9 @@ pub(crate) fn has_competitor(
     let mut writes = Writes::new(outages, operations);
     if matches!(write.action, Action::Reset { .. }) {
         writes.0.retain(|it| !matches!(it.operation.action, Action::Change { .. }));
+    }
+    if write.action.is_by_provider() {
+        writes.0.retain(|it| it.operation.action.is_by_provider());
     }
     writes.list_divergent(write) & !outages.list_permanent() != OperatorSet::EMPTY
 }

@@ -320,6 +320,7 @@ impl User {
             operators: OperatorSet::ALL,
             held_us: 0,
             has_device_key: self.device.is_some(),
+            ticket: None,
         }
     }
 }

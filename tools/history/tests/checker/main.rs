@@ -2,6 +2,7 @@
 
 mod availability;
 mod malicious;
+mod tickets;
 mod verifications;
 
 use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
@@ -35,6 +36,7 @@ fn build_history(rows: &[Row]) -> History {
         end_us: end_s * 1_000_000,
         operators: OperatorSet::ALL,
         has_device_key: false,
+        ticket: None,
     }));
     history
 }

@@ -141,7 +141,7 @@ impl Scenario {
         }
     }
 
-    fn is_guessing(&self) -> bool {
+    pub(super) fn is_guessing(&self) -> bool {
         self.simulation.scheduler.get_elapsed_time() < GUESSING_DURATION
     }
 

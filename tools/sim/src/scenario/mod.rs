@@ -3,6 +3,7 @@
 mod clients;
 mod documents;
 mod faults;
+mod provider;
 mod reconfiguration;
 mod routes;
 mod thief;
@@ -11,7 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use rand::RngExt as _;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
@@ -20,6 +21,7 @@ use splitpass_history::{History, Outage, Report, check};
 use splitpass_protocol::store::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+use self::provider::Provider;
 use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, sample_duration};
 use crate::{NetworkConditions, Simulation, SimulationConfig};
@@ -36,7 +38,7 @@ const SETTLING_DURATION: Duration = Duration::from_secs(10);
 const UNEQUAL_DELAY_PROBABILITY: f64 = 0.4;
 /// The additional one-way delays in those. Round trips differ by more than a client waits before a retry.
 const CLIENT_DELAYS_MS: [u64; 5] = [0, 0, 5, 25, 70];
-/// The accounts of the random owners. One more is the thief's victim.
+/// The accounts of the random owners. One more is the thief's victim, and one the provider's.
 const ACCOUNT_COUNT: usize = 3;
 
 /// What [`run_scenario`] recorded and found.
@@ -55,6 +57,7 @@ struct Scenario {
     malicious_operators: Vec<OperatorIndex>,
     /// The network's conditions outside faults.
     conditions: NetworkConditions,
+    provider: Option<Provider>,
     /// How long owners and faults run.
     active_duration: Duration,
     /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
@@ -117,6 +120,8 @@ impl Scenario {
             "L = {}, window = {} s, node_counts = {:?}, active_duration = {active_duration:?}",
             config.settings.guess_limit, config.settings.guess_window_s, config.node_counts
         )];
+        let provider = Provider::select(seed, &mut config.settings);
+        let account_count = ACCOUNT_COUNT + 1 + usize::from(provider.is_some());
         let simulation = Simulation::with_config(seed, config);
         if !operators.is_empty() {
             events.push(format!("malicious operators: {behaviors:?}"));
@@ -132,7 +137,8 @@ impl Scenario {
         }
         let outages = operators.iter().copied().map(Outage::build_permanent);
         Self {
-            workload: Workload::for_simulation(&simulation, ACCOUNT_COUNT + 1),
+            workload: Workload::for_simulation(&simulation, account_count),
+            provider,
             simulation,
             is_faulty: OperatorIndex::ALL.map(|operator| Cell::new(operators.contains(&operator))),
             lost_disk_count: Cell::new(0),
@@ -149,7 +155,7 @@ impl Scenario {
 
     async fn run(&self) {
         let fault_loops = join_all((0..self.sample_range(1..=4)).map(|_| self.run_faults()));
-        join(fault_loops, join(self.run_clients(), self.run_thief())).await;
+        join(fault_loops, join3(self.run_clients(), self.run_thief(), self.run_provider())).await;
         self.simulation.sleep(SETTLING_DURATION).await;
         let names = self.simulation.list_nodes();
         for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {

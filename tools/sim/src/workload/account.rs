@@ -92,7 +92,7 @@ impl Account {
         device: DeviceState,
         write_count_at_begin: u64,
     ) {
-        self.recovery_codes.extend(action.get_new_password().zip(recovery_code));
+        self.recovery_codes.extend(action.get_new_code().zip(recovery_code));
         self.rejected_passwords
             .extend(action.get_password().filter(|_| outcome == Outcome::Rejected));
         if outcome == Outcome::Unknown {
@@ -100,7 +100,10 @@ impl Account {
         }
         self.pending_write_count -= u64::from(action.is_write());
         let password = match (action, outcome) {
-            (Action::Login { password }, Outcome::Ok { .. }) => Some(password),
+            (
+                Action::Login { password } | Action::ReplaceCode { password, .. },
+                Outcome::Ok { .. },
+            ) => Some(password),
             _ => action.get_new_password(),
         };
         self.pending_passwords.retain(|pending| Some(*pending) != password);

@@ -15,11 +15,12 @@ use rand::seq::IndexedRandom as _;
 use rand::{Rng, RngExt as _};
 use splitpass_client_core::{
     Carrier, Client, ClientError, DeviceState, LoginOptions, Platform, PlatformRng, RecoveryCode,
-    RegisterOptions, Session, SessionRequest, WriteOptions, WriteReceipt,
+    RegisterOptions, Session, SessionRequest, Ticket, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::SigningKey;
-use splitpass_history::{Action, Operation, Outcome, PasswordId, Report};
+use splitpass_history::{Action, Operation, Outcome, PasswordId, Report, TicketUse};
 use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::message::OwnerProof;
 use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
 use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
 
@@ -59,6 +60,8 @@ pub struct Caller {
     pub refresh_at_login: bool,
     /// The client's timeout, or `None` for the default.
     pub timeout: Option<Duration>,
+    /// The provider's ticket, and how the history records it.
+    pub ticket: Option<(Ticket, TicketUse)>,
     /// As [`splitpass_client_core::ClientConfig::relay`].
     pub relay: Option<String>,
     /// As [`splitpass_client_core::ClientConfig::transport`].
@@ -100,6 +103,7 @@ impl Caller {
             has_device_state: true,
             refresh_at_login: true,
             timeout: None,
+            ticket: None,
             relay: None,
             transport: None,
         }
@@ -219,6 +223,8 @@ impl Workload {
             _ => None,
         };
         let mut recording = self.start_recording(account, action, &caller.operators);
+        let (ticket, ticket_use) = caller.ticket.clone().unzip();
+        recording.operation.ticket = ticket_use;
         let (mut device, write_count) = self.accounts[account].lock().begin(action);
         if !caller.has_device_state {
             device = DeviceState::default();
@@ -226,7 +232,9 @@ impl Workload {
         let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
         let had_device_key = device.device_key.is_some() && has_current_key();
         let call_time = platform.get_monotonic_time();
-        let result = self.call_client(&client, account, action, challenge, &mut device).await;
+        let result = self
+            .call_client(&client, account, action, challenge, &mut device, ticket.as_ref())
+            .await;
         let outcome = result
             .as_ref()
             .map_or_else(Outcome::from, |success| Outcome::Ok { version: success.version });
@@ -300,6 +308,10 @@ impl Workload {
         do_contexts_combine: bool,
     ) {
         let mut recording = self.start_recording(account, Action::Guess, operators);
+        if let Some(OwnerProof::Ticket(ticket)) = &guess.request.owner_proof {
+            let issued_us = ticket.claims.issued_at.0 * 1000;
+            recording.operation.ticket = Some(TicketUse { issued_us, is_authentic: true });
+        }
         guess.request_evaluations(operators).await;
         let has_output = |subset| guess.compute_oprf_output(subset).is_some();
         let is_decided =
@@ -315,6 +327,7 @@ impl Workload {
         action: Action,
         challenge: Option<Challenge>,
         device: &mut DeviceState,
+        ticket: Option<&Ticket>,
     ) -> Result<Success, ClientError> {
         let (username, device) = (&self.format_username(account), Some(device));
         let WriteReceipt { version, recovery_code, .. } = match action {
@@ -327,7 +340,7 @@ impl Workload {
                         username,
                         &format_password(password),
                         &request,
-                        LoginOptions { device, ..Default::default() },
+                        LoginOptions { device, ticket },
                     )
                     .await?;
                 let version = session.certified.statement.generation;
@@ -338,7 +351,7 @@ impl Workload {
                     .register(
                         username,
                         &format_password(new_password),
-                        RegisterOptions { device, ..Default::default() },
+                        RegisterOptions { device, ticket, ..Default::default() },
                     )
                     .await?
             }
@@ -350,7 +363,7 @@ impl Workload {
                         username,
                         &password,
                         &new_password,
-                        WriteOptions { device, ..Default::default() },
+                        WriteOptions { device, ticket },
                     )
                     .await?
             }
@@ -361,19 +374,24 @@ impl Workload {
                         username,
                         &recovery_code,
                         &format_password(new_password),
-                        WriteOptions { device, ..Default::default() },
+                        WriteOptions { device, ticket },
                     )
                     .await?
             }
             Action::Delete { password } => {
                 client
-                    .delete(
-                        username,
-                        &format_password(password),
-                        WriteOptions { device, ..Default::default() },
-                    )
+                    .delete(username, &format_password(password), WriteOptions { device, ticket })
                     .await?
             }
+            Action::ReplaceCode { password, .. } => {
+                let options = WriteOptions { device, ticket };
+                client.replace_recovery_code(username, &format_password(password), options).await?
+            }
+            Action::ProviderReset { new_password } => {
+                let options = WriteOptions { device, ticket };
+                client.reset_with_ticket(username, &format_password(new_password), options).await?
+            }
+            Action::Erase => client.erase(username, WriteOptions { device, ticket }).await?,
             Action::Guess | Action::Verify { .. } => {
                 unreachable!("{action:?} is no call of a client")
             }
@@ -381,7 +399,8 @@ impl Workload {
         Ok(Success { version, recovery_code, session: None })
     }
 
-    fn format_username(&self, account: usize) -> String {
+    /// Returns the username of `account`.
+    pub fn format_username(&self, account: usize) -> String {
         format!("{}{account}", self.username_prefix)
     }
 
@@ -401,6 +420,7 @@ impl Workload {
             end_us: start_us,
             operators: operators.into(),
             has_device_key: false,
+            ticket: None,
         };
         Recording { workload: self, operation }
     }

@@ -1,6 +1,7 @@
 //! The ticket holders' part of the guess limit. With L = 12, the three parts have 6, 2 and 4 entries.
 
-use splitpass_protocol::message::OwnerProof;
+use splitpass_client_core::{Carrier, SessionRequest};
+use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, OwnerProof};
 use splitpass_sim::guesser::{Guess, SUBSETS};
 
 use super::*;
@@ -146,4 +147,25 @@ fn owner_keeps_its_part_when_tickets_are_enabled_during_an_attack() {
     let ticket = fixture.issue_ticket(Action::Admit);
     assert_eq!(fill_part(&fixture, |guess| guess.add_ticket_proof(&ticket)), 0);
     assert_eq!(fill_part(&fixture, |guess| guess.add_device_proof(&fixture.device_key)), 3);
+}
+
+#[test]
+fn start_with_a_ticket_and_the_longest_audience_fits_a_datagram() {
+    let fixture = Fixture::new(8);
+    fill_part(&fixture, |_| {});
+    fixture.network.set_packet_interceptor(|network, transmission| {
+        assert_eq!(transmission.carrier, Carrier::Datagram);
+        network.transmit_packet(transmission)
+    });
+    let mut config = Simulation::build_client_config(&ALL);
+    config.transport = Some(Carrier::Datagram);
+    let request = SessionRequest {
+        audience: "a".repeat(MAX_AUDIENCE_BYTES),
+        nonce: None,
+        application_key: Some(fixture.application_key.get_public_key()),
+    };
+    let (client, ticket) =
+        (fixture.client.with_config(config), fixture.issue_ticket(Action::Admit));
+    let options = LoginOptions { ticket: Some(&ticket), ..Default::default() };
+    fixture.block_on(client.login(USERNAME, PASSWORD, &request, options)).unwrap();
 }
