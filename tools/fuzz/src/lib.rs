@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, RngExt as _};
 use rand_chacha::ChaCha8Rng;
-use splitpass_client_core::{DeviceState, Grant, Password, RecoveryCode, Username};
+use splitpass_client_core::{DeviceState, Grant, Password, RecoveryCode, Ticket, Username};
 use splitpass_fixtures::generate_value;
 use splitpass_node::{PeerRequest, login, ownership, paxos, repair, takeover};
 use splitpass_protocol::cluster::{
@@ -182,6 +182,7 @@ fn parse_secrets(bytes: &[u8]) {
     parse_application_key(text).ok();
     parse_registrar_key(text).ok();
     Grant::parse(text).ok();
+    Ticket::parse(text).ok();
     RecoveryCode::parse(text).ok();
     Password::parse(text).ok();
 }

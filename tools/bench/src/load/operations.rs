@@ -232,7 +232,7 @@ fn classify_outcome(kind: Kind, outcome: Outcome) -> Verdict {
 fn get_result_name(outcome: Outcome) -> &'static str {
     match outcome {
         Outcome::Ok { .. } => "ok",
-        Outcome::Rejected => "invalid_credentials",
+        Outcome::Rejected | Outcome::TicketRefused => "invalid_credentials",
         Outcome::Taken | Outcome::Conflict => "conflict",
         Outcome::Throttled => "throttled",
         Outcome::Unavailable => "unavailable",
