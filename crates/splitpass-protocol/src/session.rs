@@ -136,3 +136,32 @@ fn encode_claims(claims: &SessionClaims) -> Vec<u8> {
     }
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use rand_chacha::rand_core::SeedableRng as _;
+
+    use super::*;
+
+    #[test]
+    fn claims_without_a_reset_keep_the_encodings_of_version_1() {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let claims = SessionClaims {
+            provider_reset_version: None,
+            ..splitpass_fixtures::generate_value(rng)
+        };
+        let fields = (
+            (
+                claims.cluster_id,
+                claims.subject,
+                &claims.audience,
+                claims.issued_at,
+                claims.expires_at,
+            ),
+            (claims.attempt, claims.nonce, claims.client_key, claims.account),
+            (claims.version, claims.generation, claims.epochs),
+        );
+        assert_eq!(encode_claims(&claims), encode_with_domain("splitpass/1/claims", &fields));
+        assert!(!serde_json::to_string(&claims).expect("no map has keys").contains("\"rst\""));
+    }
+}

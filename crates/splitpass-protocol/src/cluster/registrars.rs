@@ -108,3 +108,31 @@ impl Settings {
         self.tickets.as_ref().map_or(&[], |tickets| &tickets.permissions)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ticket::TicketClaims;
+
+    #[test]
+    fn ticket_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Settings>("version-2/settings");
+        splitpass_fixtures::check_encoding::<RegistrarLimits>("version-2/registrar-limits");
+        splitpass_fixtures::check_encoding::<TicketClaims>("version-2/ticket-claims");
+    }
+
+    #[test]
+    fn settings_keep_format_version_1_until_a_key_has_another_action() {
+        let (mut settings, key) = (Settings::default(), PublicSigningKey([1; 32]));
+        settings.put_registrar(key, &[Action::Register]);
+        assert_eq!(
+            (settings.get_actions(&key), &settings.tickets),
+            (&[Action::Register][..], &None)
+        );
+        settings.put_registrar(key, &[Action::Erase, Action::RecoveryCode, Action::Erase]);
+        let text = serde_json::to_string(&settings).expect("all map keys are strings");
+        assert!(text.contains(r#""actions":["recovery-code","erase"]"#), "{text}");
+        settings.remove_registrar(&key);
+        assert_eq!(settings.get_actions(&key), []);
+    }
+}

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use splitpass_protocol::cluster::Settings;
+use splitpass_setup::Proposal;
 use splitpass_testkit::{CommandOutput, TestCluster, run_command, wait_until};
 
 use crate::raw_http::read_metric;
@@ -138,4 +140,14 @@ fn three_operators_set_the_actions_and_require_change_tickets() {
     let output = cluster.run_client(&["passwd", "alice"], &secrets);
     assert!(output.assert_result("invalid_credentials").stdout.contains("requires a ticket"));
     run_with_ticket(&cluster, "passwd", "change", &secrets).assert_result("ok");
+}
+
+#[test]
+fn signers_see_the_removal_of_the_ticket_settings() {
+    let cluster = TestCluster::create(Default::default()).read_cluster();
+    let settings = Settings { tickets: None, ..cluster.get_settings().clone() };
+    let changes = Proposal::for_settings(&cluster, settings).unwrap().describe_changes(&cluster);
+    assert!(
+        matches!(&changes.unwrap()[..], [line] if line.starts_with("tickets: ") && line.ends_with("null"))
+    );
 }

@@ -116,8 +116,9 @@ impl Scenario {
     async fn run_admitted_logins(&self, provider: &Provider) {
         while self.is_active() {
             self.sleep_randomly(1.0, 15.0).await;
-            let action =
-                self.workload.draw_valid_action(GUESSED, &*self.simulation.create_client_driver());
+            let action = self
+                .workload
+                .sample_valid_action(GUESSED, &*self.simulation.create_client_driver());
             if !action.is_write() {
                 let ticket =
                     self.issue_ticket(provider, GUESSED, TicketAction::Admit, Duration::ZERO);
@@ -164,7 +165,7 @@ impl Scenario {
             .expect("the username is valid");
         let (cluster, time) =
             (self.simulation.get_cluster(), Timestamp(self.workload.get_time_us() / 1000) + lead);
-        let ticket = self.simulation.scheduler.draw(|rng| {
+        let ticket = self.simulation.scheduler.sample(|rng| {
             Ticket::issue(
                 &cluster,
                 &username,

@@ -158,6 +158,20 @@ fn acceptor_votes_for_one_value_per_ballot_across_a_power_loss() {
 }
 
 #[test]
+fn one_value_with_two_times_is_two_outcomes() {
+    let (fixture, mut request) = create_fixture();
+    let ballot = fixture.build_ballot(1);
+    let [first, second] = [ballot.time, ballot.time + MILLISECOND].map(|time| {
+        request.authorization.statement.time = Some(time);
+        request.authorization.signatures =
+            fixture.sign([3, 4, 5], &request.authorization.statement);
+        fixture.build_proposal(&request, ballot, [1, 2, 4])
+    });
+    assert_response!(fixture.accept(ACCEPTOR, &first), Ok(PeerResponse::Accepted(_)));
+    assert_response!(fixture.accept(ACCEPTOR, &second), Ok(PeerResponse::Preempted));
+}
+
+#[test]
 fn first_proposal_needs_the_authorized_value_and_three_promises() {
     let (fixture, request) = create_fixture();
     let ballot = fixture.build_ballot(1);
