@@ -103,6 +103,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node sheds logins. Add cores or nodes."
+      - alert: SplitpassNoDatagrams
+        expr: |
+          rate(splitpass_connections_total{result="established"}[15m]) > 10
+            and ignoring(result) sum without (source, result) (rate(splitpass_packets_total{source="unvalidated"}[15m])) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Clients connect, but no datagram arrives. Open the client port for UDP: HTTPS is slower and costs several times the CPU."
       - alert: SplitpassSlowLogins
         expr: histogram_quantile(0.99, rate(splitpass_request_duration_seconds_bucket{kind="start"}[5m])) > 0.1
         for: 10m

@@ -74,6 +74,26 @@ require_chromium() {
     export CHROMIUM
 }
 
+# Provides nginx and HAProxy on Debian. Elsewhere, the tests that need them run if PATH has them.
+require_proxies() {
+    if ! hash nginx haproxy 2>/dev/null && grep -qsx ID=debian /etc/os-release; then
+        install_once proxies unpack_debian_proxies
+    fi
+}
+
+# Usage: unpack_debian_proxies DIRECTORY
+unpack_debian_proxies() {
+    local name triplet
+    triplet=$(uname -m)-linux-gnu
+    unpack_debian_packages "$1" nginx haproxy
+    mkdir -p "$1/bin"
+    for name in nginx haproxy; do
+        printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" exec "%s" "$@"\n' \
+            "$1/lib/$triplet:$1/usr/lib/$triplet" "$1/usr/sbin/$name" >"$1/bin/$name"
+        chmod +x "$1/bin/$name"
+    done
+}
+
 # Usage: unpack_debian_packages DIRECTORY PACKAGE...
 # Unpacks the packages, and those of their dependencies that the system lacks, without installing them.
 unpack_debian_packages() {

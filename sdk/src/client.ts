@@ -24,6 +24,8 @@ interface Outcome<T> {
   value: T;
   error?: SplitpassError;
   deviceState?: Uint8Array;
+  /** Whether only the priority token of `deviceState` is new. */
+  hasSameKeys?: boolean;
 }
 
 /** A user's client of one cluster. Operations reject with a `SplitpassError`, and may overlap. */
@@ -211,7 +213,12 @@ export abstract class BaseClient {
     workers.prepareWorker(core.getArgon2MemoryKib());
 
     const outcome = await waitForOutcome<T>(operation, signal);
-    if (outcome.deviceState) await this.#saveItem(deviceItem, outcome.deviceState);
+    if (outcome.deviceState) {
+      // A new priority token must not undo the device key that a concurrent operation has saved.
+      const isSuperseded =
+        outcome.hasSameKeys && (await this.#loadItem(deviceItem))?.join() !== deviceState?.join();
+      if (!isSuperseded) await this.#saveItem(deviceItem, outcome.deviceState);
+    }
     if (core.getClusterDigest() !== this.#savedDigest) {
       this.#savedDigest = core.getClusterDigest();
       await this.#saveItem(CLUSTER_ITEM, core.encodeCluster());

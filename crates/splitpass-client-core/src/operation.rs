@@ -12,6 +12,7 @@ use splitpass_protocol::message::{
     AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response,
 };
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use super::documents::ClusterView;
@@ -51,6 +52,8 @@ pub(super) struct Operation {
     /// them first, because each other subset costs an Argon2id run.
     pub opening_subset: Option<OperatorSet>,
     pub channels: Arc<Mutex<Channels>>,
+    /// The device's token from its last login.
+    pub priority_token: Option<PriorityToken>,
     /// How often [`Self::extend_deadline`] has moved `deadline`.
     extension_count: usize,
     epoch_selector: EpochSelector,
@@ -85,6 +88,7 @@ impl Operation {
             epoch_selector: EpochSelector::default(),
             is_clock_refused: false,
             channels: Default::default(),
+            priority_token: None,
             reports: Default::default(),
         }
     }

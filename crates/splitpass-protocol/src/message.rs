@@ -12,6 +12,7 @@ use crate::cluster::{AcceptedEpochs, ClusterDocument};
 use crate::encoding::{DecodeError, decode, encode};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};
+use crate::transport::PriorityToken;
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
 /// The HTTP path to which a client posts every [`Request`].
@@ -279,6 +280,8 @@ pub struct FinishPayload {
     pub key_epochs: [u32; OPERATOR_COUNT],
     /// Asks that only one in this many logins refresh an outdated credential.
     pub refresh_interval: u32,
+    /// For the device's next login.
+    pub priority_token: PriorityToken,
 }
 
 impl FinishPayload {

@@ -17,6 +17,7 @@ use splitpass_protocol::{OperatorIndex, Timestamp};
 use crate::PeerClient;
 use crate::audit_log::AuditLog;
 use crate::batch::Batcher;
+use crate::padding::PaddingTimer;
 
 /// Exceeds the time to read a record from a solid-state disk. See `journal/fake-credential-timing.md`.
 const PADDED_DURATION: Duration = Duration::from_millis(1);
@@ -31,13 +32,15 @@ thread_local! {
 /// Timers and tasks belong to the runtime of the calling thread, so a request stays on its worker.
 pub(crate) struct SystemEnvironment {
     start_time: Instant,
+    padding_timer: PaddingTimer,
     peers: PeerClient,
     audit_log: Arc<AuditLog>,
 }
 
 impl SystemEnvironment {
-    pub(crate) fn new(peers: PeerClient, audit_log: Arc<AuditLog>) -> Self {
-        Self { start_time: Instant::now(), peers, audit_log }
+    pub(crate) fn new(peers: PeerClient, audit_log: Arc<AuditLog>) -> std::io::Result<Self> {
+        let start_time = Instant::now();
+        Ok(Self { start_time, padding_timer: PaddingTimer::start(start_time)?, peers, audit_log })
     }
 }
 
@@ -58,11 +61,8 @@ impl Environment for SystemEnvironment {
         Box::pin(tokio::time::sleep(duration))
     }
 
-    /// A tokio timer sleeps for whole milliseconds, which would preserve the work's duration.
     fn pad_duration(&self, start_time: Duration) -> BoxFuture<'static, ()> {
-        let deadline = self.start_time + start_time + PADDED_DURATION;
-        let sleep = move || std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
-        tokio::task::spawn_blocking(sleep).map(drop).boxed()
+        self.padding_timer.sleep_until(start_time + PADDED_DURATION).boxed()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

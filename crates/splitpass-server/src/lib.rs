@@ -23,6 +23,7 @@ mod memory;
 mod moderation;
 mod monitoring;
 mod overload;
+mod padding;
 mod peer;
 mod rate_limit;
 mod relay_link;

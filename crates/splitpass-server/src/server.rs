@@ -16,7 +16,7 @@ use crate::datagrams::{DatagramSocket, serve_datagrams};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::serve_clients;
-use crate::ingress::{Cookies, MAX_NEW_REQUEST_COUNT};
+use crate::ingress::{Cookies, MAX_NEW_REQUEST_COUNT, Priorities};
 use crate::monitoring::{Metrics, serve_monitoring};
 use crate::overload::OverloadControl;
 use crate::peer::serve_peers;
@@ -44,6 +44,7 @@ pub(crate) struct Server {
     pub(crate) client_connections: Arc<ConnectionLimit>,
     pub(crate) new_requests: Arc<ConnectionLimit>,
     pub(crate) cookies: Arc<Cookies>,
+    pub(crate) priorities: Priorities,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
     pub(crate) overload: Arc<OverloadControl>,
     pub(crate) relay_links: RelayLinks,
@@ -130,6 +131,7 @@ impl Server {
         let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
         let tls = watch::Sender::new(Arc::new(tls));
         let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
+        let environment = SystemEnvironment::new(peers, Arc::clone(&audit_log));
         let node = Node::start(NodeParameters {
             operator: config.operator,
             id: config.node,
@@ -137,7 +139,7 @@ impl Server {
             keys: Arc::clone(&credentials.keys),
             store_origin: store.get_origin(),
             store: Arc::clone(&store) as _,
-            environment: Arc::new(SystemEnvironment::new(peers, Arc::clone(&audit_log))),
+            environment: Arc::new(environment.map_err(ServerError::Runtime)?),
         })
         .map_err(ServerError::for_file(&config.files.data_directory))?;
         store.acknowledge_origin()?;
@@ -148,6 +150,7 @@ impl Server {
             client_connections: ConnectionLimit::new(max_connections),
             new_requests: ConnectionLimit::new(MAX_NEW_REQUEST_COUNT),
             cookies: Arc::new(Cookies::new()),
+            priorities: Priorities::new(node.get_keys().get_enumeration_key()),
             rate_limiter: RateLimiter::new(&config.rate_limit),
             overload: OverloadControl::new(
                 node.get_keys().get_enumeration_key(),

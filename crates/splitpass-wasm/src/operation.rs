@@ -64,14 +64,15 @@ impl Operation {
         let cancellation = Rc::new(Cancellation { sender, has_sent_write: Cell::new(false) });
         let mut device = DeviceState::decode(device_state).unwrap_or_default();
         let operation = async move {
-            let initial_state = device.encode();
+            let initial_state = device.clone();
             let result = match run(&mut device).await {
                 Ok(value) => ("value", value),
                 Err(error) => ("error", error.into()),
             };
-            let state = Some(device.encode()).filter(|state| *state != initial_state);
+            let state = Some(device.encode()).filter(|state| *state != initial_state.encode());
             build_object(&[
                 result,
+                ("hasSameKeys", device.has_same_keys(&initial_state).into()),
                 ("deviceState", state.map(|state| Uint8Array::from(&state[..])).into()),
             ])
         };

@@ -30,6 +30,15 @@ pub fn requires_avx2(_: TokenStream, test: TokenStream) -> TokenStream {
     skip_unless(is_supported, "the processor does not support AVX2 and FMA", test)
 }
 
+/// Skips the test unless a directory in `PATH` has the program that the string literal names.
+#[proc_macro_attribute]
+pub fn requires_program(name: TokenStream, test: TokenStream) -> TokenStream {
+    let (name, path) = (name.to_string(), std::env::var_os("PATH").unwrap_or_default());
+    let name = name.trim_matches('"');
+    let is_present = std::env::split_paths(&path).any(|directory| directory.join(name).exists());
+    skip_unless(is_present, &format!("{name} is not in PATH"), test)
+}
+
 /// Skips the test unless the directory of the RFC vectors is configured or the default one exists.
 #[proc_macro_attribute]
 pub fn requires_vectors(_: TokenStream, test: TokenStream) -> TokenStream {

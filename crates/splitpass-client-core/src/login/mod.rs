@@ -19,7 +19,8 @@ use splitpass_protocol::message::{
 use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::ticket::Action as TicketAction;
-use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, Timestamp};
+use splitpass_protocol::transport::PriorityToken;
+use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use self::decision::{Action, KeyChange, Retry, Verdict, select_action};
 pub(super) use self::handshake::Handshake;
@@ -67,6 +68,7 @@ struct Login {
     expiry: Option<Timestamp>,
     payloads: SignatureCollector<Statement, CredentialDetails>,
     refresh_interval: u32,
+    priority_tokens: [Option<PriorityToken>; OPERATOR_COUNT],
 }
 
 /// Why a key may admit the login to a reserved part of the guess limit.
@@ -86,12 +88,16 @@ pub(super) async fn prove_password(
     device: Option<&mut DeviceState>,
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
+    operation.priority_token = device.as_ref().and_then(|device| device.priority_token.clone());
     let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref(), ticket);
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
     match (&result, device) {
         (Ok(proof), Some(device)) => {
             device.failed_on_partial_answers = false;
+            if let Some(token) = login.find_priority_token() {
+                device.priority_token = Some(token.clone());
+            }
             if let Some(device_key) = proof.unwrap_device_key() {
                 device.set_device_key(Some(device_key));
             }
@@ -169,6 +175,7 @@ impl Login {
             expiry: None,
             payloads: SignatureCollector::default(),
             refresh_interval: u32::MAX,
+            priority_tokens: Default::default(),
             exchange: Exchange::new(operation),
         }
     }
@@ -396,8 +403,15 @@ impl Login {
         let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
         self.state.get_operator_mut(operator).may_hold_capacity = false;
         self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
+        self.priority_tokens[operator.to_offset()] = Some(payload.priority_token);
         let details = (payload.wrapped_device_key, payload.key_epochs);
         self.payloads.insert(operator, payload.statement, details, payload.signature)
+    }
+
+    /// Returns the token that three operators issued. Fewer could hand out a useless one.
+    fn find_priority_token(&self) -> Option<&PriorityToken> {
+        let tokens = || self.priority_tokens.iter().flatten();
+        tokens().find(|token| tokens().filter(|other| other == token).count() >= THRESHOLD)
     }
 
     fn take_proof(&mut self) -> Option<Proof> {

@@ -29,8 +29,9 @@ use crate::{Carrier, CarrierError, Carriers, PlatformFuture};
 
 /// How long an operator is silent before a failed connection marks it as unreachable.
 const UNREACHABLE_DELAY: Duration = Duration::from_millis(1500);
-/// The longest encoded request that fits a datagram together with its header, cookie and tag.
-const MAX_DATAGRAM_REQUEST_BYTES: usize = splitpass_protocol::transport::MAX_DATAGRAM_BYTES - 160;
+/// The longest encoded request that fits a datagram together with its header, cookie, priority proof
+/// and tag.
+const MAX_DATAGRAM_REQUEST_BYTES: usize = splitpass_protocol::transport::MAX_DATAGRAM_BYTES - 176;
 
 /// The outstanding requests of one phase of an operation.
 pub(crate) struct Router {
@@ -329,10 +330,14 @@ impl Router {
                 next_time: if is_used { now } else { Duration::MAX },
             }
         });
+        let mut packet = RequestPacket { operator, node, cookie: None, priority: None, body };
+        if let Some(token) = &operation.priority_token {
+            packet.priority = token.prove(&packet, operation.estimate_time());
+        }
         self.deliveries.push(Delivery {
             sequence: self.delivery_count,
             kind,
-            packet: RequestPacket { operator, node, cookie: None, body },
+            packet,
             channel,
             is_large,
             is_superseded: false,

@@ -148,11 +148,6 @@ impl Queues {
         output
     }
 
-    pub(super) fn has_reservation(&self, account: &AccountId, attempt: &AttemptId) -> bool {
-        let shard = self.get_shard(account).lock();
-        shard.get(account).is_some_and(|queue| queue.find_reservation(attempt).is_some())
-    }
-
     /// Frees the memory of abandoned reservations. It needs no account lock.
     pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.0 {

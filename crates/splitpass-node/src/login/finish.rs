@@ -9,6 +9,7 @@ use splitpass_protocol::message::{
     FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
 };
 use splitpass_protocol::statement::{Authorization, Certified, SessionClaims, Statement};
+use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AccountId, Epochs, Timestamp};
 
 use super::attempts::{EntryKey, Limits};
@@ -104,7 +105,12 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
             })
         }
     };
-    let payload = build_payload(node, &cluster, statement, credential).await;
+    let priority_token = (node.login.priority_key).issue(
+        &handshake.account,
+        &handshake.key.attempt,
+        handshake.timestamp,
+    );
+    let payload = build_payload(node, &cluster, statement, credential, priority_token).await;
     node.login.counters.count_finish();
     Ok(Response::Finish(payload.encrypt(&session_key)))
 }
@@ -163,6 +169,7 @@ async fn build_payload(
     cluster: &Cluster,
     statement: Statement,
     credential: &LoginCredential,
+    priority_token: PriorityToken,
 ) -> FinishPayload {
     let header = &credential.header;
     let refresh_interval = match is_outdated(cluster, header.argon2_profile, &header.key_epochs) {
@@ -175,5 +182,6 @@ async fn build_payload(
         wrapped_device_key: header.wrapped_device_key,
         key_epochs: header.key_epochs,
         refresh_interval,
+        priority_token,
     }
 }

@@ -19,7 +19,6 @@ mod sweep;
 mod transfer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +27,7 @@ use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Confirmation, OperatorSignature, Signable};
 use splitpass_protocol::store::StoreError;
+use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
 
 pub(super) use self::admission::release;
@@ -66,8 +66,7 @@ pub enum PeerResponse {
 }
 
 pub(super) struct State {
-    /// Starts whose keyed hash is below this value are shed.
-    shed_threshold: AtomicU32,
+    priority_key: PriorityKey,
     admission: admission::Queues,
     handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
     /// The highest version whose password each recent attempt proved.
@@ -79,9 +78,9 @@ pub(super) struct State {
 }
 
 impl State {
-    pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
+    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         Ok(Self {
-            shed_threshold: AtomicU32::new(0),
+            priority_key: PriorityKey::new(parameters.keys.get_enumeration_key()),
             admission: admission::Queues::new(),
             handshakes: ExpiringMap::new(MAX_HANDSHAKE_COUNT),
             confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
@@ -90,17 +89,6 @@ impl State {
             refresh_limiter: refresh::RefreshLimiter::default(),
             counters: statistics::Counters::default(),
         })
-    }
-}
-
-impl Node {
-    /// Sets the fraction of start requests, from 0 to 1, to refuse before any cryptography.
-    ///
-    /// All operators rank starts by the same keyed hash, so the starts that a node sheds include
-    /// those that any node with a lower `fraction` sheds.
-    pub fn set_shed_fraction(&self, fraction: f32) {
-        let threshold = f64::from(fraction) * f64::from(u32::MAX);
-        self.login.shed_threshold.store(threshold as u32, Ordering::Relaxed);
     }
 }
 

@@ -1,7 +1,6 @@
 //! The first round of a login: admit, record, evaluate while the record syncs, answer.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -27,8 +26,6 @@ use crate::{Node, records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
-/// Starts of one account whose timestamps fall in one such interval are shed together.
-const SHED_BUCKET_MS: u64 = 250;
 
 /// Serves a [`StartRequest`]. With `needs_reservation`, a new attempt is not evaluated at once.
 pub(crate) async fn start(
@@ -123,9 +120,6 @@ async fn serve_start(
         progress,
         read_time,
     };
-    if start.should_shed(&request) {
-        return Err(Refusal::Overloaded);
-    }
     if request.sync {
         repair::sync_account(node, account).await;
     }
@@ -178,21 +172,6 @@ impl Start<'_> {
         };
         self.progress = Progress::NothingToUndo;
         Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
-    }
-
-    fn should_shed(&self, request: &StartRequest) -> bool {
-        let state = &self.node.login;
-        let threshold = state.shed_threshold.load(Ordering::Relaxed);
-        if threshold == 0
-            || request.claim_reservation
-                && state.admission.has_reservation(&self.account, &self.attempt)
-        {
-            return false;
-        }
-        let bucket = (request.timestamp.0 / SHED_BUCKET_MS).to_le_bytes();
-        let key = self.keys.get_enumeration_key();
-        let [a, b, c, d, ..] = key.compute_mac("splitpass/1/shed", &[&self.account.0, &bucket]).0;
-        u32::from_le_bytes([a, b, c, d]) <= threshold
     }
 
     /// Returns the OPRF context and its version tag.

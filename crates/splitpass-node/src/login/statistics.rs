@@ -15,8 +15,6 @@ pub struct LoginStatistics {
     pub evaluation_count: u64,
     /// Counter: starts answered with a reservation.
     pub reservation_count: u64,
-    /// Counter: starts refused by load shedding.
-    pub shed_count: u64,
     /// Counter: statements signed after a valid `KE3`.
     pub finish_count: u64,
     /// Counter: attempts removed on three peers' signatures.
@@ -37,7 +35,6 @@ pub struct LoginStatistics {
 pub(super) struct Counters {
     evaluation_count: AtomicU64,
     reservation_count: AtomicU64,
-    shed_count: AtomicU64,
     finish_count: AtomicU64,
     peer_confirmation_count: AtomicU64,
     pub census: Census,
@@ -51,7 +48,6 @@ impl Node {
         LoginStatistics {
             evaluation_count: counters.evaluation_count.load(Relaxed),
             reservation_count: counters.reservation_count.load(Relaxed),
-            shed_count: counters.shed_count.load(Relaxed),
             finish_count: counters.finish_count.load(Relaxed),
             peer_confirmation_count: counters.peer_confirmation_count.load(Relaxed),
             handshake_count: state.handshakes.count_entries() as u64,
@@ -68,7 +64,6 @@ impl Counters {
         let counter = match result {
             Ok(StartResponse { evaluation: Some(_), .. }) => &self.evaluation_count,
             Ok(StartResponse { evaluation: None, .. }) => &self.reservation_count,
-            Err(Refusal::Overloaded) => &self.shed_count,
             Err(_) => return,
         };
         counter.fetch_add(1, Relaxed);

@@ -6,6 +6,7 @@
 mod channel;
 pub mod link;
 mod packet;
+mod priority;
 mod relay;
 
 pub use self::channel::{ClientChannel, NodeChannel, build_channel_info};
@@ -13,6 +14,9 @@ pub use self::packet::{
     Cookie, Hint, MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION,
     PADDED_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
     SealedRequest,
+};
+pub use self::priority::{
+    PRIORITY_TOKEN_LIFETIME, PriorityKey, PriorityProof, PriorityToken, PriorityUse,
 };
 pub use self::relay::{
     MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{EncapsulatedKey, define_byte_array};
 
+use super::PriorityProof;
 use crate::encoding::DecodeError;
 use crate::message::MAX_REQUEST_BYTES;
 use crate::{NodeId, OperatorIndex};
@@ -33,6 +34,8 @@ pub struct RequestPacket {
     pub node: NodeId,
     /// From that node's [`Hint::Cookie`].
     pub cookie: Option<Cookie>,
+    /// Lets the request precede others at an overloaded node.
+    pub priority: Option<PriorityProof>,
     /// The request.
     pub body: RequestBody,
 }
@@ -190,7 +193,13 @@ mod tests {
 
     fn build_packet() -> RequestPacket {
         let body = RequestBody::GetCluster(RequestId { channel: [7; 8], counter: 1 });
-        RequestPacket { operator: OperatorIndex::ALL[1], node: NodeId(3), cookie: None, body }
+        RequestPacket {
+            operator: OperatorIndex::ALL[1],
+            node: NodeId(3),
+            cookie: None,
+            priority: None,
+            body,
+        }
     }
 
     #[test]

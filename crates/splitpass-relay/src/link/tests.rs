@@ -52,7 +52,8 @@ impl Fixture {
 
     fn submit_packet(&mut self, counter: u32) -> Arc<Round> {
         let (body, operator) = (RequestBody::GetCluster(build_id(counter)), OperatorIndex::ALL[0]);
-        let packet = RequestPacket { operator, node: NodeId(1), cookie: None, body };
+        let packet =
+            RequestPacket { operator, node: NodeId(1), cookie: None, priority: None, body };
         let packet = ForwardedPacket { source: Some([198, 51, 100, 1].into()), packet };
         let round = Round::new(1, 1);
         self.state.submit_packet(packet, round.create_waiter(true), self.now);

@@ -164,23 +164,8 @@ impl Connection<'_> {
                 Ok(build_preflight_response())
             }
             (Method::POST, VERSION_1_PATH) => {
-                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
+                self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
                 self.limit_unsealed_request(origin).await?;
-                // BEGIN version 1
-                if let Ok(request) = splitpass_protocol::encoding::decode(&body) {
-                    let server = Arc::clone(self.server);
-                    let serve = async move {
-                        let (_in_flight, start_time) =
-                            (server.shutdown.track_request(), Instant::now());
-                        let kind = crate::monitoring::RequestKind::from(&request);
-                        let reply = server.node.handle_request(request).await;
-                        server.metrics.record_request(kind, &reply, start_time.elapsed());
-                        splitpass_protocol::encoding::encode(&reply)
-                    };
-                    let body = tokio::spawn(serve).await.unwrap_or_default();
-                    return Ok(build_binary_response(StatusCode::OK, body));
-                }
-                // END version 1
                 let reason = b": this node needs a newer Splitpass client\n";
                 let body = [&[PACKET_VERSION][..], reason].concat();
                 Ok(build_binary_response(StatusCode::BAD_REQUEST, body))

@@ -4,17 +4,20 @@
 //! precede the key exchange.
 
 mod cookies;
+mod priorities;
 
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use splitpass_protocol::Timestamp;
 use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::transport::{
     Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
 };
 
 pub(crate) use self::cookies::Cookies;
+pub(crate) use self::priorities::Priorities;
 use crate::monitoring::{PacketResult, RequestKind};
 use crate::overload::{Admission, Job, Level, Rank, Verdict};
 use crate::rate_limit::Excess;
@@ -105,16 +108,28 @@ impl Server {
     }
 
     fn rank_packet(&self, packet: &RequestPacket, origin: Origin) -> Rank {
+        let time = self.node.get_time();
         let level = match origin.class {
+            _ if self.has_priority(packet, time) => Level::Token,
             SourceClass::Unvalidated if self.overload.is_flooded() => Level::Unvalidated,
             _ => Level::Ordinary,
         };
         match &packet.body {
-            RequestBody::Sealed(sealed) => {
-                self.overload.rank_tag(level, sealed.shedding_tag, self.node.get_time())
-            }
+            RequestBody::Sealed(sealed) => self.overload.rank_tag(level, sealed.shedding_tag, time),
             RequestBody::GetCluster(_) => Rank::draw(level),
         }
+    }
+
+    /// Without a backlog the order does not matter, so the token is neither checked nor charged.
+    fn has_priority(&self, packet: &RequestPacket, time: Timestamp) -> bool {
+        let has_priority = packet.priority.is_some()
+            && (packet.operator, packet.node) == (self.config.operator, self.config.node)
+            && self.overload.has_backlog()
+            && self.priorities.admit(packet, time);
+        if has_priority {
+            self.metrics.priority_packets.inc();
+        }
+        has_priority
     }
 
     fn select_shedding_hint(&self, rank: Rank, origin: Origin) -> Option<Hint> {

@@ -24,6 +24,7 @@ pub(crate) struct Metrics {
     packet_counters: [Vec<Counter>; 3],
     link_messages: Family<Label<&'static str>, Counter>,
     pub(crate) capped_relay_packets: Counter,
+    pub(crate) priority_packets: Counter,
     pub(crate) peer_handshake_failures: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -92,6 +93,7 @@ impl Default for Metrics {
             connections: Family::default(),
             link_messages: Family::default(),
             capped_relay_packets: Counter::default(),
+            priority_packets: Counter::default(),
             peer_handshake_failures: Counter::default(),
             has_reload_failed: Gauge::default(),
         }
@@ -128,6 +130,11 @@ impl Metrics {
             self.request_durations.clone(),
         );
         registry.register("packets", "Client packets on all carriers", self.packets.clone());
+        registry.register(
+            "priority_packets",
+            "Packets that a priority token moved ahead of a backlog",
+            self.priority_packets.clone(),
+        );
         registry.register("connections", "Client connections", self.connections.clone());
         registry.register(
             "peer_handshake_failures",

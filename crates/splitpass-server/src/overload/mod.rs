@@ -5,6 +5,7 @@
 //! that is equal at all of them, and they serve the same logins. See `journal/overload-control.md`.
 
 mod queue;
+mod recent;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use splitpass_protocol::Timestamp;
 use tokio::sync::oneshot;
 
 use self::queue::Queue;
+pub(crate) use self::recent::RecentHashes;
 
 /// The cost of the jobs that begin in one pass. Sixteen packets fill eight SIMD lanes twice.
 const PASS_BUDGET: u32 = 16;
@@ -27,8 +29,6 @@ const PASS_BUDGET: u32 = 16;
 const HANDSHAKE_COST: u32 = 4;
 /// How long the rank of a tag or an address holds.
 const TIME_BUCKET_MS: u64 = 2000;
-/// Exceeds the logins that a node serves in one time bucket.
-const USED_HASH_COUNT: usize = 1 << 19;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A rank above this multiple of the served fraction may be shed by other operators.
 const MARGINAL_FACTOR: f32 = 0.8;
@@ -47,7 +47,7 @@ thread_local! {
 pub(crate) struct OverloadControl {
     timeout: Duration,
     hasher: SipHasher24,
-    used_hashes: Box<[AtomicU32]>,
+    used_hashes: RecentHashes,
     /// Of the current interval. Jobs with a token do not count.
     served_count: AtomicU64,
     shed_count: AtomicU64,
@@ -134,7 +134,7 @@ impl OverloadControl {
         Arc::new(Self {
             timeout,
             hasher: SipHasher24::new_with_key(key),
-            used_hashes: (0..USED_HASH_COUNT).map(|_| AtomicU32::new(0)).collect(),
+            used_hashes: RecentHashes::new(),
             served_count: AtomicU64::new(0),
             shed_count: AtomicU64::new(0),
             total_delay_us: AtomicU64::new(0),
@@ -184,6 +184,12 @@ impl OverloadControl {
     pub(crate) fn can_afford_hint(&self, rank: Rank) -> bool {
         rank.level == Level::Token
             || rank.get_fraction() <= HINT_FACTOR * self.get_served_fraction()
+    }
+
+    /// Returns whether a new job of the calling worker may have to wait for a later pass.
+    pub(crate) fn has_backlog(&self) -> bool {
+        let job_count = WORKER.with(|worker| worker.lock().queue.count_jobs());
+        self.is_shedding() || job_count >= (PASS_BUDGET / 2) as usize
     }
 
     pub(crate) fn is_shedding(&self) -> bool {
@@ -259,7 +265,7 @@ impl OverloadControl {
         while cost < PASS_BUDGET
             && let Some((arrival_time, job)) = queue.pop()
         {
-            if job.is_single_use && !self.record_first_use(job.rank.hash) {
+            if job.is_single_use && !self.used_hashes.insert(job.rank.hash) {
                 let job = Job { rank: Rank::draw(job.rank.level), is_single_use: false, ..job };
                 queue.push(job.rank, job, now);
                 continue;
@@ -281,12 +287,6 @@ impl OverloadControl {
         if shed_count > 0 {
             self.shed_count.fetch_add(shed_count as u64, Relaxed);
         }
-    }
-
-    /// Returns `false` if `hash` was used recently. A collision forgets the earlier use.
-    fn record_first_use(&self, hash: u64) -> bool {
-        let fingerprint = (hash / USED_HASH_COUNT as u64) as u32;
-        self.used_hashes[hash as usize % USED_HASH_COUNT].swap(fingerprint, Relaxed) != fingerprint
     }
 }
 

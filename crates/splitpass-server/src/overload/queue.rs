@@ -42,6 +42,10 @@ impl<T> Queue<T> {
         self.jobs.is_empty()
     }
 
+    pub(super) fn count_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
     /// Adds `job`. Returns the last job if the queue is full.
     pub(super) fn push(&mut self, rank: Rank, job: T, now: Instant) -> Option<T> {
         self.arrival_count += 1;

@@ -235,8 +235,11 @@ impl RateLimiter {
 
     /// Returns whether another operator may be refusing the starts or connections of `source`.
     fn is_near_limit(&self, budgets: &Budgets, source: Source, now: Duration) -> bool {
-        let tables = [&budgets.starts.table, &budgets.key_exchanges, &budgets.refusals];
-        tables.iter().any(|table| table.is_half_used(source, now))
+        // A cookie gives a source a fresh budget here, which it may have used up at other operators.
+        let unvalidated_budgets = &self.budgets[SourceClass::Unvalidated as usize];
+        ([budgets, unvalidated_budgets].iter())
+            .flat_map(|it| [&it.starts.table, &it.key_exchanges, &it.refusals])
+            .any(|table| table.is_half_used(source, now))
             || self.connections.is_half_used(source, now)
             || source.list_prefixes().any(|(slots, multiplier)| {
                 let threshold = self.max_open_connections.saturating_mul(multiplier) / 2;

@@ -36,18 +36,18 @@ pub struct RateTable {
 impl Source {
     /// Hashes `address`.
     pub fn new(address: IpAddr) -> Self {
-        let hash_prefix = |prefix: &[u8]| {
-            let hash = HASHER.hash_one(prefix);
-            let row_length = SLOT_COUNT / 2;
-            [hash as usize % row_length, row_length + (hash >> 32) as usize % row_length]
-        };
         match address.to_canonical() {
-            IpAddr::V4(address) => Self { host: hash_prefix(&address.octets()), site: None },
+            IpAddr::V4(address) => Self { host: compute_slots(&address.octets()), site: None },
             IpAddr::V6(address) => Self {
-                host: hash_prefix(&address.octets()[..8]),
-                site: Some(hash_prefix(&address.octets()[..6])),
+                host: compute_slots(&address.octets()[..8]),
+                site: Some(compute_slots(&address.octets()[..6])),
             },
         }
+    }
+
+    /// Returns a source that is not an address.
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self { host: compute_slots(bytes), site: None }
     }
 
     /// Returns each prefix's slots, with the multiplier of its limits.
@@ -56,13 +56,24 @@ impl Source {
     }
 }
 
+fn compute_slots(bytes: &[u8]) -> Slots {
+    let (hash, row_length) = (HASHER.hash_one(bytes), SLOT_COUNT / 2);
+    [hash as usize % row_length, row_length + (hash >> 32) as usize % row_length]
+}
+
 impl RateTable {
     /// Creates a table of 2 MiB in which every bucket is full.
     pub fn new(rate_per_second: NonZeroU32, burst_seconds: NonZeroU32) -> Self {
+        let second = Duration::from_secs(1);
+        Self::with_interval(second / rate_per_second.get(), second * burst_seconds.get())
+    }
+
+    /// Admits one request per `interval`, and those of `burst_duration` at once.
+    pub(crate) fn with_interval(interval: Duration, burst_duration: Duration) -> Self {
         Self {
             full_times_ns: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
-            interval_ns: 1_000_000_000 / u64::from(rate_per_second.get()),
-            burst_ns: 1_000_000_000 * u64::from(burst_seconds.get()),
+            interval_ns: interval.as_nanos() as u64,
+            burst_ns: burst_duration.as_nanos() as u64,
         }
     }
 

@@ -30,7 +30,7 @@ pub(super) struct DeviceFile {
     pub state: DeviceState,
     files: FileStorage,
     key: String,
-    initial_bytes: Zeroizing<Vec<u8>>,
+    initial_state: DeviceState,
 }
 
 struct CodeStorage {
@@ -70,9 +70,8 @@ impl StateDirectory {
         let (files, cluster_id) = (self.files.clone(), self.cluster.get_id());
         let account = Username::parse(username)?.derive_account(cluster_id);
         let key = format!("{cluster_id}/{account}.device");
-        let state =
-            load_file(&files, &key, |bytes| Ok(DeviceState::decode(bytes)?)).unwrap_or_default();
-        Ok(DeviceFile { initial_bytes: state.encode(), state, files, key })
+        let state = load_device(&files, &key);
+        Ok(DeviceFile { initial_state: state.clone(), state, files, key })
     }
 
     /// Returns the client's storage, which prints to `output` a recovery code that it cannot save.
@@ -81,10 +80,16 @@ impl StateDirectory {
     }
 }
 
+fn load_device(files: &FileStorage, key: &str) -> DeviceState {
+    load_file(files, key, |bytes| Ok(DeviceState::decode(bytes)?)).unwrap_or_default()
+}
+
 impl Drop for DeviceFile {
     fn drop(&mut self) {
         let bytes = self.state.encode();
-        if bytes != self.initial_bytes {
+        let is_superseded = self.state.has_same_keys(&self.initial_state)
+            && !load_device(&self.files, &self.key).has_same_keys(&self.initial_state);
+        if bytes != self.initial_state.encode() && !is_superseded {
             save_file(&self.files, &self.key, &bytes);
         }
     }

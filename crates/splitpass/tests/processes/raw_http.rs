@@ -15,7 +15,7 @@ use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Purpose, Request, Response, StartRequest};
 use splitpass_protocol::transport::Hint;
-use splitpass_protocol::{AccountId, Nonce};
+use splitpass_protocol::{AccountId, NodeId, Nonce, OperatorIndex};
 use splitpass_testkit::{TIMEOUT, TestCluster};
 
 use crate::raw_packets::{Failure, RawChannel};
@@ -44,7 +44,10 @@ impl RawConnection {
 
     /// Connects from the loopback address `source` to `operator`.
     pub fn open_from(cluster: &TestCluster, source: Ipv4Addr, operator: u8) -> io::Result<Self> {
-        let socket = connect_from(source, cluster.read_config(operator, 1).listen.client)?;
+        let document = cluster.read_cluster();
+        let entry = document.get_operator(OperatorIndex::ALL[usize::from(operator) - 1]);
+        let address = entry.get_node(NodeId(1)).unwrap().client_address.parse().unwrap();
+        let socket = connect_from(source, address)?;
         Self::start_tls(cluster, operator, socket, &["http/1.1"])
     }
 
@@ -57,7 +60,7 @@ impl RawConnection {
     ) -> io::Result<Self> {
         let provider = aws_lc_rs::default_provider();
         let (mut roots, document) = (RootCertStore::empty(), cluster.read_cluster());
-        for operator in splitpass_protocol::OperatorIndex::ALL {
+        for operator in OperatorIndex::ALL {
             let certificates = document.get_operator(operator).iter_tls_roots();
             roots.add_parsable_certificates(certificates.map(CertificateDer::from));
         }
@@ -133,7 +136,7 @@ impl RawConnection {
         let status = lines.next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
         let headers: BTreeMap<_, _> = lines
             .map_while(|line| {
-                line.split_once(": ").map(|(name, value)| (name.into(), value.into()))
+                line.split_once(": ").map(|(name, value)| (name.to_ascii_lowercase(), value.into()))
             })
             .collect();
         let length = headers.get("content-length").map_or(0, |text: &String| text.parse().unwrap());

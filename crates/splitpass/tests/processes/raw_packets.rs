@@ -45,7 +45,13 @@ impl RawChannel {
     pub fn seal_bytes(&mut self, plaintext: &[u8]) -> RequestPacket {
         let body =
             RequestBody::Sealed(self.channel.seal_request(NodeId(1), self.shedding_tag, plaintext));
-        RequestPacket { operator: self.operator, node: NodeId(1), cookie: None, body }
+        RequestPacket {
+            operator: self.operator,
+            node: NodeId(1),
+            cookie: None,
+            priority: None,
+            body,
+        }
     }
 
     pub fn open_reply(&self, bytes: &[u8]) -> Result<Response, Failure> {

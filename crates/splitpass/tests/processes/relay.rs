@@ -25,7 +25,13 @@ pub fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> Re
     let channels = ClientChannel::open_all(cluster.get_id(), &[recipient], &mut rand::rng());
     let sealed =
         channels.into_iter().flatten().next().unwrap().seal_request(NodeId(1), 0, &encode(request));
-    RequestPacket { operator, node: NodeId(1), cookie: None, body: RequestBody::Sealed(sealed) }
+    RequestPacket {
+        operator,
+        node: NodeId(1),
+        cookie: None,
+        priority: None,
+        body: RequestBody::Sealed(sealed),
+    }
 }
 
 /// Returns the value of the sample that starts with `name`, or 0.

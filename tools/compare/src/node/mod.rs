@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 pub use self::peer_server::{PeerServerArguments, run_peer_server};
-use self::subjects::{Connections, NodeCluster, PeerProcess, Sample};
+use self::subjects::{NodeCluster, PeerProcess, Sample};
 
 const CALIBRATION_RUN_COUNT: usize = 4;
 const CALIBRATION_DURATION_S: u32 = 2;
@@ -51,8 +51,8 @@ struct Row {
     samples_us: Vec<f64>,
     /// Logins that were scheduled and did not succeed, over all runs.
     failed_count: u64,
-    /// The median of the preceding case divided by this median.
-    speedup: Option<f64>,
+    /// This case's median divided by the node's.
+    node_speedup: Option<f64>,
 }
 
 /// Runs the comparison and prints it to standard output.
@@ -65,48 +65,46 @@ pub fn run(arguments: &NodeArguments, is_json: bool) -> Result<()> {
         return Ok(());
     }
     println!(
-        "{:<38}{:>9}{:>8}{:>11}{:>9}  runs",
-        "case", "logins/s", "failed", "median us", "speedup"
+        "{:<38}{:>9}{:>8}{:>11}{:>10}  runs",
+        "case", "logins/s", "failed", "median us", "vs. node"
     );
     for row @ Row { case, failed_count, samples_us, .. } in &rows {
         let rate = row.logins_per_s.map_or(String::new(), |rate| format!("{rate:.0}"));
-        let speedup = row.speedup.map_or(String::new(), |speedup| format!("{speedup:.2}x"));
+        let speedup = row.node_speedup.map_or(String::new(), |speedup| format!("{speedup:.2}x"));
         let median_us = row.get_median_us();
         println!(
-            "{case:<38}{rate:>9}{failed_count:>8}{median_us:>11.1}{speedup:>9}  {samples_us:.1?}"
+            "{case:<38}{rate:>9}{failed_count:>8}{median_us:>11.1}{speedup:>10}  {samples_us:.1?}"
         );
     }
     Ok(())
 }
 
-fn measure_rows(arguments: &NodeArguments) -> Result<[Row; 4]> {
+fn measure_rows(arguments: &NodeArguments) -> Result<[Row; 3]> {
     splitpass_server::reserve_descriptors(PEER_DESCRIPTOR_COUNT)?;
     eprintln!("registering {} accounts in each server", arguments.accounts);
     let (cluster, peer) = (NodeCluster::start(arguments)?, PeerProcess::start(arguments)?);
-    let subjects: [&dyn Fn(f64, u32) -> Result<Sample>; 3] = [
-        &|rate, duration_s| cluster.measure_load(Connections::Reused, rate, duration_s),
-        &|rate, duration_s| peer.measure_load(rate, duration_s),
-        &|rate, duration_s| cluster.measure_load(Connections::Fresh, rate, duration_s),
-    ];
+    let subjects: [&dyn Fn(f64, u32) -> Result<Sample>; 2] =
+        [&|rate, duration_s| peer.measure_load(rate, duration_s), &|rate, duration_s| {
+            cluster.measure_load(rate, duration_s)
+        }];
     let mut rows = [
         "opaque-ke cryptography alone",
-        "Splitpass node, reused connections",
         "opaque-ke server, new connections",
-        "Splitpass node, new connections",
+        "Splitpass node, no client state",
     ]
     .map(|case| Row {
         case,
         logins_per_s: None,
         samples_us: vec![],
         failed_count: 0,
-        speedup: None,
+        node_speedup: None,
     });
     let [cryptography_row, server_rows @ ..] = &mut rows;
 
     eprintln!("finding the rates for {}% utilization", arguments.utilization);
     let thread_count = f64::from(arguments.worker_threads);
     let budget_us = 1e4 * f64::from(arguments.utilization) * thread_count;
-    let mut rates = [INITIAL_RATE_PER_THREAD * thread_count; 3];
+    let mut rates = [INITIAL_RATE_PER_THREAD * thread_count; 2];
     for (measure_load, rate) in subjects.iter().zip(&mut rates) {
         for _ in 0..CALIBRATION_RUN_COUNT {
             *rate = (budget_us / measure_load(*rate, CALIBRATION_DURATION_S)?.cpu_us).round();
@@ -123,8 +121,9 @@ fn measure_rows(arguments: &NodeArguments) -> Result<[Row; 4]> {
         }
     }
     rows.iter_mut().for_each(|row| row.samples_us.sort_by(f64::total_cmp));
-    for [peer_row, node_row] in rows.as_chunks_mut().0 {
-        node_row.speedup = Some(peer_row.get_median_us() / node_row.get_median_us());
+    let [peer_rows @ .., node_row] = &mut rows;
+    for row in peer_rows {
+        row.node_speedup = Some(row.get_median_us() / node_row.get_median_us());
     }
     Ok(rows)
 }

@@ -1,4 +1,4 @@
-//! Open-loop load on the peer server, with the socket and TLS options of Splitpass's native client.
+//! Open-loop load on the peer server, with the socket and TLS options that cost it least.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

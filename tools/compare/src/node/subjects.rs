@@ -29,12 +29,6 @@ pub(super) struct Sample {
     pub(super) failed_count: u64,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Connections {
-    Fresh,
-    Reused,
-}
-
 /// Five nodes with preloaded accounts.
 pub(super) struct NodeCluster {
     cluster: TestCluster,
@@ -76,16 +70,8 @@ impl NodeCluster {
         Ok(this)
     }
 
-    pub(super) fn measure_load(
-        &self,
-        connections: Connections,
-        rate: f64,
-        duration_s: u32,
-    ) -> Result<Sample> {
-        let connections = match connections {
-            Connections::Fresh => "--connections=fresh",
-            Connections::Reused => "--connections=reused",
-        };
+    /// Each login is a new client's, which has no connection, cookie or round-trip estimate.
+    pub(super) fn measure_load(&self, rate: f64, duration_s: u32) -> Result<Sample> {
         let get_id = |operator| self.cluster.with_node(operator, 1, |node| Ok(node.get_id()));
         measure_processes(&[1, 2, 3, 4, 5].map(get_id), rate, duration_s, |start_time, steps| {
             let start_s = start_time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
@@ -95,7 +81,7 @@ impl NodeCluster {
             }
             let arguments = arguments.iter().map(String::as_str);
             let arguments: Vec<_> =
-                ["load", "--json", connections].into_iter().chain(arguments).collect();
+                ["load", "--json", "--connections=fresh"].into_iter().chain(arguments).collect();
             Ok(serde_json::from_slice(&self.run_bench(&arguments)?)?)
         })
     }
@@ -135,7 +121,7 @@ impl PeerProcess {
     }
 }
 
-/// Ramps the load up, so that connection pools fill gradually, and measures only the last step.
+/// Ramps the load up, so that caches and allocators are warm, and measures only the last step.
 fn measure_processes(
     process_ids: &[u32],
     rate: f64,

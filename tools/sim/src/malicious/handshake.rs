@@ -16,6 +16,7 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::statement::{SessionClaims, Statement};
 use splitpass_protocol::store::Table;
+use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AttemptId, Epochs, HandshakeId, OperatorIndex, Subject};
 
 use super::{Behavior, Coalition, convert_error};
@@ -104,6 +105,11 @@ impl Coalition {
             wrapped_device_key: credential.header.wrapped_device_key,
             key_epochs: credential.header.key_epochs,
             refresh_interval: u32::MAX,
+            priority_token: PriorityKey::new(&session_key).issue(
+                &request.account,
+                &AttemptId([0; 32]),
+                request.timestamp,
+            ),
         };
         Some(Ok(Response::Finish(payload.encrypt(&session_key))))
     }

@@ -10,12 +10,15 @@ use std::time::Duration;
 use splitpass_client_core::{
     ClientError, DeviceState, LoginOptions, RecoveryCode, SessionRequest, WriteOptions,
 };
+use splitpass_crypto::{SigningKey, SymmetricKey};
 use splitpass_fixtures::{check_encoding, get_path, is_updating};
 use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, takeover};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange, OperatorKeys};
 use splitpass_protocol::message::{FinishPayload, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Mutation, Store, Table, WriteBatch};
+use splitpass_protocol::transport::PriorityKey;
+use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 use splitpass_sim::guesser::SUBSETS;
 use splitpass_sim::{Disk, DiskImage, Simulation};
 use splitpass_store::{DiskStore, StoreOptions};
@@ -35,6 +38,26 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<takeover::PeerResponse>("version-2/peer-response-takeover");
     check_encoding::<ownership::PeerResponse>("version-2/peer-response-ownership");
     check_encoding::<WriteBatch>("version-1/log-batch");
+}
+
+#[test]
+fn device_state_fixture_is_unchanged() {
+    let (name, key) = ("version-2/device", SymmetricKey::from_bytes(&[1; 32]));
+    let token =
+        PriorityKey::new(&key).issue(&AccountId([2; 32]), &AttemptId([3; 32]), Timestamp(4000));
+    let device = DeviceState {
+        device_key: Some(SigningKey::from_seed(&[5; 32])),
+        failed_on_partial_answers: true,
+        priority_token: Some(token),
+        ..DeviceState::default()
+    };
+    if is_updating(name) {
+        fs::write(get_path(name), device.encode()).unwrap();
+    }
+    let bytes = fs::read(get_path(name)).unwrap();
+    assert_eq!(*device.encode(), bytes);
+    let decoded = DeviceState::decode(&bytes).unwrap();
+    assert!(decoded.has_same_keys(&device) && decoded.priority_token == device.priority_token);
 }
 
 /// Covers what samples cannot: the store's files, row keys, hashes, signatures and key derivations.
@@ -80,6 +103,7 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
     simulation.get_cluster().verify_quorum(&token.decode().unwrap(), KeyPolicy::Active).unwrap();
     let device_bytes = fs::read(directory.path().join("device")).unwrap();
     let mut device = DeviceState::decode(&device_bytes).unwrap();
+    assert_eq!((device_bytes[0], &device.priority_token), (1, &None));
     let request = SessionRequest::default();
     simulation.block_on(async {
         simulation.wait_until_ready().await;
@@ -97,6 +121,7 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
                 .await
                 .unwrap();
         }
+        assert!(DeviceState::decode(&device.encode()).unwrap().priority_token.is_some());
         simulation.network.heal();
         let client = simulation.create_client();
         let recovery_code = RecoveryCode::parse(&read_text("recovery-code")).unwrap();

@@ -1,6 +1,5 @@
 //! What an operator checks and signs in the two rounds.
 
-use futures::future::join_all;
 use splitpass_crypto::{Digest, Ke3};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::message::{
@@ -10,7 +9,7 @@ use splitpass_protocol::message::{
 use splitpass_protocol::statement::Statement;
 use splitpass_sim::guesser::Verdict;
 
-use super::{ALL, CONTEXT_LIFETIME, Fixture, PASSWORD, SECOND, USERNAME, WINDOW};
+use super::{ALL, CONTEXT_LIFETIME, Fixture, PASSWORD, SECOND, WINDOW};
 
 const CHANGE: WriteIntent = WriteIntent { kind: WriteKind::Change, value_digest: Digest([1; 32]) };
 
@@ -155,23 +154,6 @@ fn failing_disk_gives_no_answer() {
     fixture.simulation.get_disk(ALL[0].into()).set_failing(true);
     let results = fixture.block_on(fixture.prepare_guess(PASSWORD).request_evaluations(&ALL[..1]));
     assert!(matches!(results[..], [Err(Refusal::NotReady(_))]), "{results:?}");
-}
-
-#[test]
-fn operators_shed_the_same_starts() {
-    let fixture = Fixture::new(9);
-    for (operator, fraction) in ALL.into_iter().zip([0.0, 0.3, 0.3, 0.6, 1.0]) {
-        fixture.simulation.get_node(operator.into()).set_shed_fraction(fraction);
-    }
-    let list_shed_flags = async |index| {
-        let username = format!("{USERNAME}{index}");
-        let mut guess = fixture.guesser.prepare_guess(&username, "wrong").expect("valid");
-        let results = guess.request_evaluations(&ALL).await;
-        results.iter().map(|result| *result == Err(Refusal::Overloaded)).collect::<Vec<_>>()
-    };
-    let rows = fixture.block_on(join_all((0..200).map(list_shed_flags)));
-    assert!(rows.iter().all(|row| row.is_sorted() && !row[0] && row[1] == row[2] && row[4]));
-    assert!((40..80).contains(&rows.iter().filter(|row| row[1]).count()));
 }
 
 #[test]
