@@ -3,6 +3,8 @@
 //! Channels are a cache. A node that has forgotten one repeats the key exchange, and treats the
 //! request as a client's retry: it makes a new handshake for a start, and refuses a finish.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use parking_lot::Mutex;
 use splitpass_crypto::{DecapsulationJob, Element, EncapsulatedKey};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
-use splitpass_protocol::message::{Reply, Request, StartRequest};
+use splitpass_protocol::message::{Refusal, Reply, Request, StartRequest};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, NodeChannel, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
     SealedRequest, build_channel_info,
@@ -29,6 +31,8 @@ const CHANNEL_LIFETIME: Duration = Duration::from_secs(60);
 const REPLY_WINDOW: usize = 4;
 /// The most duplicates that wait for one reply. The oldest gets none.
 const MAX_WAITER_COUNT: usize = 4;
+/// Exceeds the packets of a login or a write, with retransmissions on all carriers.
+const MAX_PREFERRED_PACKET_COUNT: u32 = 32;
 /// A channel's later requests that cost cryptography no longer precede new operations.
 const MAX_CONTINUATION_COUNT: u32 = 16;
 /// The same for a start that is repeated without a reservation.
@@ -41,6 +45,7 @@ pub(crate) struct State {
 struct Channel {
     key_epoch: u32,
     keys: NodeChannel,
+    packet_count: AtomicU32,
     /// The account and the blinded element.
     first_start: OnceLock<(AccountId, Element)>,
     /// In ascending order of counter.
@@ -92,6 +97,15 @@ impl Node {
         self.endpoint.find_channel(request).is_some()
     }
 
+    /// Counts a packet, and returns whether it is among the first that name a channel in memory.
+    ///
+    /// Anyone can name a channel, so only these may precede new operations under overload.
+    pub fn count_channel_packet(&self, request: &SealedRequest) -> bool {
+        let increment = |count| (count < MAX_PREFERRED_PACKET_COUNT).then_some(count + 1);
+        (self.endpoint.find_channel(request))
+            .is_some_and(|it| it.packet_count.try_update(Relaxed, Relaxed, increment).is_ok())
+    }
+
     /// Returns whether `request`, which `sealed` holds, continues the operation for which its channel
     /// was admitted. Under overload it is then served before new operations.
     pub fn is_continuation(&self, sealed: &SealedRequest, request: &Request) -> bool {
@@ -140,9 +154,13 @@ impl Node {
             }
             Err(error) => self.build_reply(Err(error.into())),
         };
+        // It depends on the source, so a copy from another address must not decide it for the client.
+        let is_rate_limited = matches!(reply.result, Err(Refusal::RateLimited(_)));
         let nonce = self.environment.generate_bytes();
         let reply = channel.keys.seal_reply(sealed.counter, &encode(&reply), &nonce);
-        guard.store_reply(&reply);
+        if !is_rate_limited {
+            guard.store_reply(&reply);
+        }
         Some(ReplyBody::Sealed(reply))
     }
 
@@ -173,6 +191,7 @@ impl Node {
         let channel = Arc::new(Channel {
             key_epoch,
             keys,
+            packet_count: AtomicU32::new(0),
             first_start: OnceLock::new(),
             slots: Mutex::default(),
         });

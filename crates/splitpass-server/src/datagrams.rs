@@ -105,10 +105,13 @@ fn handle_datagram(server: &Arc<Server>, bytes: &[u8], path: ReturnPath, is_stal
         }
         _ => (SourceClass::Unvalidated, bytes.len()),
     };
+    let RequestBody::Sealed(sealed) = &packet.body else {
+        // `cluster.json` never fits, and this hint is shorter than any request.
+        let reply = ReplyPacket { id: packet.get_id(), body: ReplyBody::Hint(Hint::TooLarge) };
+        return path.send(&reply.encode());
+    };
     // A late finish still frees guess budget. A late start would only spend it.
-    if is_stale
-        && !matches!(&packet.body, RequestBody::Sealed(sealed) if server.node.has_channel(sealed))
-    {
+    if is_stale && !server.node.has_channel(sealed) {
         return server.metrics.record_packet(class, PacketResult::Stale);
     }
     let cookies = Arc::clone(&server.cookies);

@@ -73,8 +73,7 @@ impl Server {
         admission: Option<Admission>,
         respond: impl Responder,
     ) {
-        let has_channel =
-            matches!(&packet.body, RequestBody::Sealed(sealed) if self.node.has_channel(sealed));
+        let has_channel = matches!(&packet.body, RequestBody::Sealed(sealed) if self.node.count_channel_packet(sealed));
         if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {
             return respond(self.refuse_excess(packet.get_id(), origin, excess));
         }

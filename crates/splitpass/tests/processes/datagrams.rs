@@ -99,6 +99,23 @@ fn unvalidated_datagrams_cannot_use_up_the_limit_of_their_address() {
 }
 
 #[test]
+fn a_copy_from_a_limited_address_does_not_decide_the_reply() {
+    let cluster = start_single_node(|config| {
+        config.rate_limit.enabled = true;
+        config.rate_limit.requests_per_second = NonZeroU32::MIN;
+    });
+    let mut connection = RawConnection::open_from(&cluster, OTHER_SOURCE, 1).unwrap();
+    let mut refused_packets = (0..1000).filter_map(|_| {
+        let mut channel = connection.open_channel();
+        let bytes = channel.seal(&Request::GetStatus).encode(MAX_DATAGRAM_BYTES);
+        let response = connection.send_bytes(&build_post("", &bytes)).read_response();
+        channel.open_reply(&response.body).is_err().then_some((channel, bytes))
+    });
+    let (channel, bytes) = refused_packets.next().unwrap();
+    channel.open_reply(&RawSocket::connect(&cluster, SOURCE).send(&bytes).receive()).unwrap();
+}
+
+#[test]
 fn a_request_outlives_its_connection_and_another_carrier_gets_its_reply() {
     let cluster = start_single_node(|_| {});
     let (mut connection, mut channel) =

@@ -92,6 +92,26 @@ fn a_backlog_waits_for_logins_in_progress_and_then_for_valid_tokens() {
 }
 
 #[test]
+fn only_the_first_packets_of_a_channel_precede_a_token() {
+    let cluster = start_operators(&[1]);
+    let mut channel = RawChannel::open(&cluster.read_cluster(), 1);
+    let release = Request::Release { account: AccountId([1; 32]), attempt: AttemptId([0; 32]) };
+    let socket = RawSocket::connect(&cluster, Ipv4Addr::LOCALHOST);
+    let bytes = channel.seal(&release).encode(DATAGRAM_BYTES);
+    (0..40).for_each(|_| _ = socket.send(&bytes).receive());
+
+    let (mut packets, now) = (build_backlog(&cluster, 1, 0), SystemTime::now().into());
+    let key = load_priority_key(&cluster, 1);
+    for (index, packet) in (0..).zip(&mut packets).skip(16) {
+        let token = key.issue(&AccountId([index; 32]), &AttemptId([0; 32]), now);
+        packet.priority = token.prove(packet, now);
+    }
+    packets.push(channel.seal(&release));
+    let order = list_service_order(&cluster, 1, &packets);
+    assert!(!order[..16].contains(&64), "{order:?}");
+}
+
+#[test]
 fn operators_serve_a_backlog_in_the_same_order() {
     let cluster = start_operators(&[1, 2]);
     let get_time_bucket = || Timestamp::from(SystemTime::now()).0 / 2000;

@@ -201,7 +201,8 @@ pub fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStre
 /// Each of `header_lines` must end with CRLF.
 pub fn build_post(header_lines: &str, body: &[u8]) -> Vec<u8> {
     let head = format!(
-        "POST /v2/packet HTTP/1.1\r\nOrigin: {ORIGIN}\r\n{header_lines}Content-Length: {}\r\n\r\n",
+        "POST /v2/packet HTTP/1.1\r\nHost: node\r\nOrigin: {ORIGIN}\r\n\
+         {header_lines}Content-Length: {}\r\n\r\n",
         body.len()
     );
     [head.as_bytes(), body].concat()
