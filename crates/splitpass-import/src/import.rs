@@ -28,7 +28,8 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(300);
 /// The options of [`LegacyAccounts::import_rows`].
 #[derive(Clone, Copy, Debug)]
 pub struct ImportOptions {
-    /// The most registrations in progress. The client must allow as many requests. Default: 128.
+    /// The most registrations in progress. The client must allow as many requests, and the process
+    /// five times as many sockets. Default: 128.
     pub concurrency: NonZeroUsize,
     /// How long a row is retried while the cluster is unavailable. Default: 60 s.
     pub retry_timeout: Duration,

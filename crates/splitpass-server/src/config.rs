@@ -132,6 +132,8 @@ pub struct RateLimitConfig {
     pub proxy_protocol_sources: Vec<IpNet>,
     /// Networks of the applications' back ends, whose session checks are not limited.
     pub back_ends: Vec<IpNet>,
+    /// Networks of the provider's servers, which import and check legacy accounts without a limit.
+    pub providers: Vec<IpNet>,
 }
 
 /// A relay whose clients are limited one by one. Any other relay is one source.
@@ -335,6 +337,7 @@ impl Default for RateLimitConfig {
             trusted_proxies: Vec::new(),
             proxy_protocol_sources: Vec::new(),
             back_ends: Vec::new(),
+            providers: Vec::new(),
         }
     }
 }

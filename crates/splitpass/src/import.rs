@@ -15,6 +15,8 @@ use splitpass_crypto::compute_digest;
 use splitpass_import::{
     Error, ImportEvent, ImportOptions, ImportSummary, LegacyAccounts, MigrationKey,
 };
+use splitpass_protocol::OPERATOR_COUNT;
+use splitpass_server::reserve_descriptors;
 use splitpass_setup::files::{Access, create_file, parse_file};
 
 use crate::arguments::ClusterFile;
@@ -22,6 +24,11 @@ use crate::enrollment::load_registrar_key;
 
 /// How often progress is printed if standard error is not a terminal.
 const LOG_PERIOD: Duration = Duration::from_secs(5);
+/// A request to a slower operator outlasts its registration.
+const REQUESTS_PER_ROW: usize = 2;
+const SOCKETS_PER_ROW: u64 = (REQUESTS_PER_ROW * OPERATOR_COUNT) as u64;
+/// The descriptors that are not sockets of requests.
+const FILE_COUNT: u64 = 64;
 
 /// The options of `splitpass import`.
 #[derive(clap::Args)]
@@ -36,7 +43,7 @@ pub struct ImportArguments {
     #[command(flatten)]
     cluster: ClusterFile,
     /// The most registrations in progress
-    #[arg(long, value_name = "COUNT", default_value_t = ImportOptions::default().concurrency)]
+    #[arg(long, value_name = "COUNT", default_value = "512")]
     concurrency: NonZeroUsize,
     /// Print the counts as one JSON object
     #[arg(long)]
@@ -59,7 +66,14 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     let input_name = arguments.file.display();
     let input = File::open(&arguments.file).with_context(|| format!("cannot open {input_name}"))?;
     let registrar_key = load_registrar_key(&arguments.registrar_key, &arguments.cluster)?;
-    let mut options = ImportOptions { concurrency: arguments.concurrency, ..Default::default() };
+    let descriptor_count = reserve_descriptors(
+        (arguments.concurrency.get() as u64)
+            .saturating_mul(SOCKETS_PER_ROW)
+            .saturating_add(FILE_COUNT),
+    )?;
+    let concurrency = (descriptor_count.saturating_sub(FILE_COUNT) / SOCKETS_PER_ROW) as usize;
+    let concurrency = NonZeroUsize::new(concurrency).unwrap_or(NonZeroUsize::MIN);
+    let mut options = ImportOptions { concurrency, ..Default::default() };
     let (metadata, bar) = (input.metadata()?, ProgressBar::no_length());
     if metadata.is_file() {
         let identity = [metadata.ino(), metadata.size()].map(u64::to_le_bytes);
@@ -72,8 +86,7 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     bar.set_style(ProgressStyle::with_template("{wide_bar} {msg}")?);
 
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-    // A request to a slower operator outlasts its registration.
-    let max_connections_per_operator = 2 * options.concurrency.get();
+    let max_connections_per_operator = REQUESTS_PER_ROW * concurrency.get();
     let platform =
         NativePlatform::new(NativeOptions { max_connections_per_operator, ..Default::default() });
     let cluster = Arc::new(arguments.cluster.load()?);

@@ -44,6 +44,7 @@ const SHORT_BURST_SECONDS: NonZeroU32 = NonZeroU32::MIN;
 pub struct RateLimiter {
     start_time: Instant,
     back_ends: Vec<IpNet>,
+    providers: Vec<IpNet>,
     /// By [`SourceClass`].
     budgets: [Budgets; 3],
     credits: Credits,
@@ -140,7 +141,8 @@ impl RateLimiter {
         config.enabled.then(|| {
             Arc::new(Self {
                 start_time: Instant::now(),
-                back_ends: config.back_ends.clone(),
+                back_ends: [&config.back_ends[..], &config.providers].concat(),
+                providers: config.providers.clone(),
                 budgets: std::array::from_fn(|_| Budgets::new(config)),
                 credits: Credits::new(),
                 connections: RateTable::new(config.connections_per_second, config.burst_seconds),
@@ -160,7 +162,7 @@ impl RateLimiter {
             is_admitted &= first.min(second) < self.max_open_connections.saturating_mul(multiplier);
         }
         let permit = SourcePermit { limiter: Arc::clone(self), source };
-        is_admitted.then_some(permit)
+        (is_admitted || contains_address(&self.providers, address)).then_some(permit)
     }
 
     /// Counts a packet that needs a key exchange.
@@ -198,6 +200,9 @@ impl RateLimiter {
         channel: &EncapsulatedKey,
         request: &mut Request,
     ) -> Result<(), Refusal> {
+        if self.is_back_end(origin) && contains_address(&self.providers, origin.address) {
+            return Ok(());
+        }
         let (budgets, source, now) = self.locate_budgets(origin);
         if let Some((follow_up, account)) = FollowUp::classify(request).zip(request.get_account())
             && self.credits.spend(channel, &account, follow_up, now)

@@ -28,6 +28,15 @@ struct Provider {
 impl Provider {
     fn start() -> Self {
         let mut options = ClusterOptions::default();
+        // Without the exemption, these limits would admit one row a second.
+        options.node_template.extend(toml::toml! {
+            [rate_limit]
+            enabled = true
+            starts_per_second = 1
+            connections_per_second = 1
+            burst_seconds = 1
+            providers = ["127.0.0.0/8"]
+        });
         options.settings.sign_up = SignUp::Grant;
         options.settings.argon2_profiles = vec![Argon2Profile::DEFAULT];
         options.settings.min_password_length = 100;
