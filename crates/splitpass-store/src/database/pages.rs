@@ -185,17 +185,15 @@ impl<'a> PageFile<'a> {
             .collect::<Result<_>>()?;
         let page_flags = get_u16(&page, 10)?;
         let is_valid = match page_flags {
-            BRANCH_PAGE_FLAG => nodes.iter().map(|node| node.offset).min() == Some(upper),
-            LEAF_PAGE_FLAG => {
-                let mut extents: Vec<_> = nodes.iter().map(Node::get_leaf_extent).collect();
-                extents.sort_unstable_by_key(|extent| extent.start);
-                let end =
-                    extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
-                end == Some(self.page_bytes) && nodes.iter().all(|it| it.flags <= TABLE_NODE_FLAG)
-            }
+            BRANCH_PAGE_FLAG => !nodes.is_empty(),
+            LEAF_PAGE_FLAG => nodes.iter().all(|node| node.flags <= TABLE_NODE_FLAG),
             _ => false,
         };
-        require(is_valid, number)?;
+        // Nodes fill the page from `upper` on, so a gap is a node whose pointer is lost.
+        let mut extents: Vec<_> = nodes.iter().map(|node| node.get_extent(page_flags)).collect();
+        extents.sort_unstable_by_key(|extent| extent.start);
+        let end = extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
+        require(is_valid && end == Some(self.page_bytes), number)?;
         self.zero_unused_bytes(number, &page, lower..upper)?;
         if page_flags == LEAF_PAGE_FLAG {
             return visit(&nodes);
@@ -225,8 +223,12 @@ impl<'a> Node<'a> {
         })
     }
 
-    fn get_leaf_extent(&self) -> Range<usize> {
-        let data_bytes = if self.flags == OVERFLOW_NODE_FLAG { 8 } else { self.size as usize };
+    fn get_extent(&self, page_flags: u16) -> Range<usize> {
+        let data_bytes = match (page_flags, self.flags) {
+            (BRANCH_PAGE_FLAG, _) => 0,
+            (_, OVERFLOW_NODE_FLAG) => 8,
+            _ => self.size as usize,
+        };
         let length = NODE_HEADER_BYTES + self.key.len() + data_bytes;
         self.offset..self.offset + length.next_multiple_of(2)
     }

@@ -106,6 +106,52 @@ fn scrub_finds_a_corrupt_row_that_nobody_reads() {
 }
 
 #[test]
+fn scrub_accepts_branch_pages_after_splits_and_merges() {
+    let fixture = Fixture::new();
+    let store = fixture.open_expecting(Intact);
+    let build_key = |index: usize| format!("{:05}{:1$}", index * 7919 % 10_007, index % 200);
+    // Each round writes a share of the keys and deletes the others.
+    for divisor in [1, 2, 7, 1, 50, 3] {
+        let mut batch = WriteBatch::default();
+        for index in 0..5000 {
+            match index % divisor {
+                0 => batch.put(Table::Records, build_key(index).as_bytes(), &index),
+                _ => batch.delete(Table::Records, build_key(index).as_bytes()),
+            };
+        }
+        store.write(batch).unwrap();
+        run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+        let mut next_key = Some(Vec::new());
+        while let Some(key) = next_key {
+            next_key = store.engine.database.scrub_leaves(Table::Records, &key).unwrap();
+        }
+    }
+}
+
+/// LMDB itself would report the rows of that child as absent.
+#[test]
+fn scrub_finds_a_branch_page_that_has_lost_its_last_child() {
+    let mut fixture = build_checkpointed_fixture();
+    let bytes = fs::read(fixture.options.directory.join("database/data.mdb")).unwrap();
+    let read_u16 = |offset| u16::from_ne_bytes([bytes[offset], bytes[offset + 1]]);
+    let page_bytes = u32::from_ne_bytes(*bytes[40..].first_chunk().unwrap()) as usize;
+    for page in (2 * page_bytes..bytes.len()).step_by(page_bytes) {
+        let (is_branch, pointers_end) = (read_u16(page + 10) == 1, read_u16(page + 12));
+        if is_branch {
+            let field = (pointers_end - 2).to_ne_bytes();
+            open_database_file(&fixture).write_all_at(&field, page as u64 + 12).unwrap();
+        }
+    }
+    fixture.options.checkpoint_interval = Duration::ZERO;
+    let store = fixture.open_expecting(Intact);
+    wait_until(|| {
+        let statistics = store.get_statistics();
+        statistics.scrub_count > 0 || statistics.has_corrupt_page
+    });
+    assert!(store.get_statistics().has_corrupt_page);
+}
+
+#[test]
 fn lost_metadata_row_makes_the_store_suspect_and_keeps_the_records() {
     let fixture = build_checkpointed_fixture();
     let store = fixture.open_expecting(Intact);
