@@ -101,6 +101,8 @@ impl<'a> Obligations<'a> {
             && self.operations.iter().any(|reset| {
                 let precedence_us = match (reset.action, reset.outcome) {
                     (_, Outcome::Ok { .. }) => return false,
+                    // A wrong code takes no precedence, and a replaced one has lost it.
+                    (Action::Reset { .. }, Outcome::Rejected) => return false,
                     (Action::Reset { .. }, _) if is_by_password => RESET_PRECEDENCE_US,
                     (action, _) if action.is_by_provider() => TICKET_PRECEDENCE_US,
                     _ => return false,

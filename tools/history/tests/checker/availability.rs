@@ -78,6 +78,8 @@ fn only_a_recent_reset_permits_a_refused_change() {
     let reset = Reset { recovery_code: 0, new_password: 3 };
     assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 27, 28)], &[]);
     assert_broken(&[(CHANGE, Unavailable, 30, 31), (reset, Abandoned, 20, 21)], &[Availability]);
+    let wrong_reset = (Reset { recovery_code: 9, new_password: 3 }, Rejected, 27, 28);
+    assert_broken(&[(CHANGE, Unavailable, 30, 31), wrong_reset], &[Availability]);
 }
 
 #[test]
