@@ -20,6 +20,7 @@ use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Purpose;
+use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::Statement;
 use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{AccountId, Nonce, Timestamp};
@@ -127,7 +128,15 @@ impl Client {
                 | ClientError::InvalidCredentials
                 | ClientError::InvalidGrant
                 | ClientError::InvalidTicket(TicketError::Superseded)),
-            ) => backup.find_earlier_write(username, password, device).await?.ok_or(error),
+            ) => {
+                let receipt = backup.find_earlier_write(username, password, device).await?;
+                let receipt = receipt.ok_or(error)?;
+                // A login shows the commit at once, but leases on the old password may remain.
+                if receipt.version > 1 && !kind.keeps_password() {
+                    self.shared.platform.sleep(LEASE_DURATION).await;
+                }
+                Ok(receipt)
+            }
             Err(error) => Err(error),
         }
     }

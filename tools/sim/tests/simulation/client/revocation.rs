@@ -9,7 +9,7 @@ use splitpass_verifier::{
 
 use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
 use super::*;
-use crate::support::get_operator;
+use crate::support::{MemoryStorage, get_operator};
 
 /// Returns how long the change took.
 fn change_password(fixture: &Fixture, client: &Client) -> Duration {
@@ -57,6 +57,24 @@ fn login_that_is_held_open_across_a_change_is_refused() {
         let (_, request) = login.build_request().unwrap();
         assert_eq!(verify_request(&fixture, &verifier, &request), Err(VerifyError::Revoked));
     }
+}
+
+/// The repetition learns of the commit by a login, which no operator delays.
+#[test]
+fn held_token_is_refused_after_the_repetition_of_an_interrupted_reset() {
+    let fixture = Fixture::new(12);
+    let client = fixture.client.with_storage(Some(Arc::new(MemoryStorage::default())));
+    let verifier = create_verifier(&fixture);
+    fixture.block_on(client.delete(USERNAME, PASSWORD, Default::default())).unwrap();
+    let receipt = fixture.block_on(client.register(USERNAME, PASSWORD, Default::default()));
+    let code = receipt.unwrap().recovery_code.unwrap();
+    let request = log_in_for(&fixture, &verifier);
+
+    let reset = || client.reset(USERNAME, &code, NEW_PASSWORD, Default::default()).boxed();
+    let interruption = fixture.scheduler.sleep(SECOND / 2);
+    drop(fixture.block_on(futures::future::select(reset(), interruption)));
+    fixture.block_on(reset()).unwrap();
+    assert_eq!(verify_request(&fixture, &verifier, &request), Err(VerifyError::Revoked));
 }
 
 #[test]
