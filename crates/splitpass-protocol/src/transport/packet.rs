@@ -1,5 +1,7 @@
 //! The cleartext framing of requests and replies, which is the same on every carrier.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{EncapsulatedKey, define_byte_array};
 
@@ -62,6 +64,7 @@ pub struct SealedRequest {
     /// The number of earlier requests on the channel.
     pub counter: u32,
     /// The encoded request and its tag.
+    #[borsh(deserialize_with = "read_ciphertext")]
     pub ciphertext: Vec<u8>,
 }
 
@@ -187,6 +190,17 @@ pub(super) fn decode_packet<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Deco
     }
 }
 
+/// Checks the length first. Borsh would zero up to 1 MiB for it, which costs more than a key exchange.
+fn read_ciphertext(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_REQUEST_PACKET_BYTES {
+        return Err(io::Error::other("the ciphertext's length exceeds that of a packet"));
+    }
+    let mut ciphertext = vec![0; length];
+    reader.read_exact(&mut ciphertext)?;
+    Ok(ciphertext)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -212,6 +226,12 @@ mod tests {
     fn padding_does_not_change_the_packet() {
         let bytes = build_packet().encode(600);
         assert_eq!((bytes.len(), RequestPacket::decode(&bytes)), (600, Ok(build_packet())));
+    }
+
+    #[test]
+    fn ciphertext_length_is_refused_before_its_buffer_is_allocated() {
+        let error = borsh::from_slice::<SealedRequest>(&[0xff; 60]).unwrap_err();
+        assert!(error.to_string().contains("exceeds that of a packet"), "{error}");
     }
 
     #[test]
