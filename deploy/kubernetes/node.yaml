@@ -1,0 +1,83 @@
+# Node 1 of one operator. For another node, replace every "node-1". docs/guide/kubernetes.md has the steps.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: splitpass-node-1
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources:
+    requests: { storage: 100Gi }
+---
+# It starts with no replica, so that a new cluster's node-init.yaml can run first.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: splitpass-node-1
+spec:
+  replicas: 0
+  serviceName: splitpass-node-1
+  selector:
+    matchLabels: { app.kubernetes.io/instance: splitpass-node-1 }
+  template:
+    metadata:
+      labels: { app.kubernetes.io/name: splitpass-node, app.kubernetes.io/instance: splitpass-node-1 }
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: node
+          image: registry.example/splitpass
+          args: [serve]
+          ports:
+            - { name: https, containerPort: 7400 }
+            - { name: datagrams, containerPort: 7400, protocol: UDP }
+            - { name: peer, containerPort: 7401 }
+            - { name: metrics, containerPort: 7402 }
+          # The ports open after the log has been replayed.
+          startupProbe:
+            httpGet: { path: /livez, port: metrics }
+            periodSeconds: 2
+            failureThreshold: 900
+          livenessProbe:
+            httpGet: { path: /livez, port: metrics }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { path: /readyz, port: metrics }
+          resources:
+            requests: { cpu: 4, memory: 8Gi }
+            limits: { memory: 8Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: config, mountPath: /etc/splitpass, readOnly: true }
+            - { name: data, mountPath: /var/lib/splitpass }
+      volumes:
+        - name: config
+          secret: { secretName: splitpass-node-1, defaultMode: 0440 }
+        - name: data
+          persistentVolumeClaim: { claimName: splitpass-node-1 }
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: splitpass-node-1
+spec:
+  type: LoadBalancer
+  # Keeps the clients' addresses, on which the rate limits depend.
+  externalTrafficPolicy: Local
+  # A node becomes ready only after its peers have reached it.
+  publishNotReadyAddresses: true
+  selector: { app.kubernetes.io/instance: splitpass-node-1 }
+  ports:
+    - { name: https, port: 443, targetPort: https }
+    - { name: datagrams, port: 443, targetPort: datagrams, protocol: UDP }
+    - { name: peer, port: 7401, targetPort: peer }
