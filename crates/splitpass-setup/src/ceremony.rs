@@ -102,7 +102,7 @@ pub fn contribute_key(directory: &Path, cluster: &Cluster) -> Result<PathBuf> {
     let operator = pending.keys.get_operator();
     ensure!(cluster.get_revision() == 0, "cluster.json has updates, so its setup is complete");
     pending.validate_entry(cluster)?;
-    let path = directory.join(format!("contribution-{operator}.json"));
+    let path = get_contribution_path(directory, operator);
     if path.exists() {
         let pinned_id = *read_cluster(&directory.join(CLUSTER_FILE))?.get_id();
         ensure!(
@@ -129,10 +129,15 @@ pub fn finish_setup(
 ) -> Result<OperatorDirectory> {
     let pending = PendingDirectory::open(directory)?;
     let cluster = read_cluster(&directory.join(CLUSTER_FILE))?;
-    let contributions = (contribution_paths.iter())
-        .map(|path| Ok(read_json::<ContributionFile>(path)?.contribution))
-        .collect::<Result<Vec<_>>>()?;
     let (operator, epoch_keys) = (pending.keys.get_operator(), pending.get_epoch_keys()?);
+    let own_path = get_contribution_path(directory, operator);
+    let mut contributions = Vec::new();
+    for path in contribution_paths.iter().chain([&own_path]) {
+        let contribution = read_json::<ContributionFile>(path)?.contribution;
+        if !contributions.contains(&contribution) {
+            contributions.push(contribution);
+        }
+    }
     let enumeration_key = combine_contributions(&cluster, operator, epoch_keys, &contributions)?;
     pending.complete(&pending.build_keys(&cluster, enumeration_key)?, passphrase)
 }
@@ -159,9 +164,19 @@ pub fn rejoin_cluster(
             path.display(),
             keys.get_operator()
         );
+        inherit_template(&path.with_file_name(TEMPLATE_FILE), &directory.join(TEMPLATE_FILE))?;
     }
     write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
     pending.complete(&keys, passphrase)
+}
+
+/// Keeps the nodes' paths and limits, unless step 1 had a template of its own.
+fn inherit_template(old_path: &Path, path: &Path) -> Result<()> {
+    let read_template = |path| parse_file(path, Access::Public, crate::parse_node_template);
+    if old_path.exists() && read_template(path)?.is_empty() {
+        write_file(path, Access::Public, &read_template(old_path)?.to_string())?;
+    }
+    Ok(())
 }
 
 /// Returns the fingerprint of the entry file `path`, which its owner confirms to the others.
@@ -236,6 +251,10 @@ impl<'a> PendingDirectory<'a> {
         std::fs::remove_file(self.path.join(PENDING_KEY_FILE))?;
         Ok(directory)
     }
+}
+
+fn get_contribution_path(directory: &Path, operator: OperatorIndex) -> PathBuf {
+    directory.join(format!("contribution-{operator}.json"))
 }
 
 fn get_entry_path(directory: &Path, operator: OperatorIndex) -> PathBuf {

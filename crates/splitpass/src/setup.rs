@@ -60,7 +60,7 @@ pub enum SetupCommand {
     Finish {
         #[command(flatten)]
         directory: OperatorPath,
-        /// The five contribution files
+        /// The other four operators' contribution files
         #[arg(required = true)]
         contributions: Vec<PathBuf>,
         #[command(flatten)]

@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use splitpass_testkit::{
-    CommandOutput, NodeProcess, PortRange, TIMEOUT, build_command, run_command,
+    CommandOutput, NodeProcess, PortRange, TIMEOUT, build_command, get_binary_path, run_command,
 };
 use tempfile::TempDir;
 
@@ -42,6 +43,19 @@ impl Machine {
             let destination = receiver.get_path(name.rsplit('/').next().unwrap());
             fs::copy(self.get_path(name), destination).unwrap();
         }
+    }
+
+    /// Runs the line of the runbook that starts with `prefix`, as a shell does, with `options`.
+    fn run_documented_line(&self, prefix: &str, options: &str, input: &str) -> CommandOutput {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/guide/runbook.md");
+        let text = fs::read_to_string(path).unwrap();
+        let line = text.lines().map(str::trim).find(|line| line.starts_with(prefix)).unwrap();
+        let script = format!("{} {options}", line.replacen("splitpass", r#""$0""#, 1));
+        let mut command = Command::new("sh");
+        run_command(
+            command.args(["-c", &script]).arg(get_binary_path()).current_dir(&self.0),
+            input,
+        )
     }
 
     fn contribute(&self) -> CommandOutput {
@@ -85,13 +99,18 @@ fn five_operators_set_up_a_cluster_from_public_files() {
     provider.send_file("cluster.json", operators.iter().chain([&user]));
     for (index, operator) in (1..).zip(&operators) {
         assert!(operator.contribute().assert_success().stdout.contains(identifier));
-        operator.send_file(&format!("operator/contribution-{index}.json"), &operators);
+        let others = operators.iter().filter(|other| !std::ptr::eq(*other, operator));
+        operator
+            .send_file(&format!("operator/contribution-{index}.json"), others.chain([&provider]));
     }
 
     let hosts = [(); 5].map(|()| Machine::new());
     let (mut nodes, mut first_fingerprint) = (Vec::new(), None);
     for (operator, host) in operators.iter().zip(&hosts) {
-        let output = operator.finish(CONTRIBUTIONS, PASSPHRASE).assert_success().stdout;
+        let output = operator
+            .run_documented_line("splitpass setup finish", "--password-stdin", PASSPHRASE)
+            .assert_success()
+            .stdout;
         let fingerprint = output.lines().find(|line| line.contains("fingerprint")).unwrap();
         assert_eq!(first_fingerprint.get_or_insert(fingerprint.to_owned()), fingerprint);
         for name in ["node.toml", "cluster.json", "operator.key", "node.pem"] {
@@ -119,7 +138,7 @@ fn five_operators_set_up_a_cluster_from_public_files() {
     }
 
     let exchanged_text: String = (ENTRIES.split(' ').map(|name| provider.read_file(name)))
-        .chain(CONTRIBUTIONS.split(' ').map(|name| operators[0].read_file(name)))
+        .chain(CONTRIBUTIONS.split(' ').map(|name| provider.read_file(name)))
         .chain([provider.read_file("cluster.json")])
         .collect();
     assert!(!exchanged_text.contains("PRIVATE KEY"));
