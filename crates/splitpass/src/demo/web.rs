@@ -21,13 +21,15 @@ use tokio::net::TcpListener;
 
 use super::{DemoCluster, start_cluster};
 
+const INSTALLED_PACKAGE: &str = "node_modules/splitpass";
+
 /// The options of `splitpass demo --web`.
 #[derive(clap::Args)]
 pub struct WebArguments {
     /// The page's port on localhost; 0 selects a free one
     #[arg(long, default_value_t = 8400, requires = "web")]
     port: u16,
-    /// The npm package's directory [default: sdk/ in the source that this program was built from]
+    /// The npm package's directory [default: node_modules/splitpass, or sdk/ in this program's source]
     #[arg(long, value_name = "DIR", requires = "web")]
     sdk: Option<PathBuf>,
 }
@@ -88,19 +90,24 @@ pub async fn serve(arguments: &WebArguments, directory: &DevelopmentDirectory) -
 
 /// The package is read at run time, so that building this program needs only Rust.
 fn locate_sdk(package: Option<&Path>) -> Result<PathBuf> {
-    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2);
-    let source = repository.context("the crate has no repository")?.join("sdk");
-    let directory = package.unwrap_or(&source).join("dist");
-    let script = package.unwrap_or(&source).join("scripts/build");
-    if directory.join("browser/index.js").exists() {
-        Ok(directory)
-    } else if script.exists() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).map(|it| it.join("sdk"));
+    let packages = match package {
+        Some(package) => vec![package.to_owned()],
+        None => [PathBuf::from(INSTALLED_PACKAGE)].into_iter().chain(source).collect(),
+    };
+    let find_file = |name| packages.iter().find(|package| package.join(name).exists());
+    if let Some(package) = find_file("dist/browser/index.js") {
+        Ok(package.join("dist"))
+    } else if let Some(package) = find_file("scripts/build") {
+        let script = package.join("scripts/build");
         bail!("the browser SDK is not built. Build it with:\n    {}", script.display())
     } else {
         bail!(
-            "{} has no browser SDK. Run `sdk/scripts/build` in Splitpass's source, and pass its \
-             `sdk` directory as --sdk",
-            directory.display()
+            "{} does not hold the npm package `splitpass`, which the page needs. With Node.js and \
+             Splitpass's source in SOURCE, run this here, and then `splitpass demo --web`:\n    \
+             npm pack SOURCE/sdk && npm install --prefix . ./splitpass-{}.tgz",
+            packages[0].display(),
+            env!("CARGO_PKG_VERSION")
         )
     }
 }
