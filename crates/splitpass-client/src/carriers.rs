@@ -11,6 +11,7 @@ pub(crate) struct NativeCarriers {
     pub datagrams: Arc<Datagrams>,
     pub pool: Arc<Pool>,
     pub limits: Arc<RequestLimits>,
+    pub max_response_bytes: usize,
 }
 
 impl Carriers for NativeCarriers {
@@ -29,9 +30,10 @@ impl Carriers for NativeCarriers {
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         let (permit, pool, url) =
             (self.limits.acquire_permit(url), Arc::clone(&self.pool), url.to_owned());
+        let max_bytes = self.max_response_bytes;
         Box::pin(async move {
             let _permit = permit?;
-            pool.post(&url, body).await
+            pool.post(&url, body, max_bytes).await
         })
     }
 

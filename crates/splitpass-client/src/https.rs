@@ -12,7 +12,6 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, SignatureScheme};
 use splitpass_client_core::CarrierError;
-use splitpass_protocol::message::MAX_REPLY_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The time after which a silent HTTP/2 connection is probed, and then the time until it is closed.
@@ -41,13 +40,18 @@ impl Pool {
         Self { source_address, client: OnceLock::new() }
     }
 
-    pub async fn post(&self, url: &str, body: Vec<u8>) -> Result<Vec<u8>, CarrierError> {
+    pub async fn post(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, CarrierError> {
         let request = self.get_client()?.post(url).body(body);
         let mut response = request.send().await.map_err(describe_error)?;
         let mut bytes = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
-            if bytes.len() + chunk.len() > MAX_REPLY_BYTES {
-                return Err(CarrierError(format!("the response exceeds {MAX_REPLY_BYTES} bytes")));
+            if bytes.len() + chunk.len() > max_bytes {
+                return Err(CarrierError(format!("the response exceeds {max_bytes} bytes")));
             }
             bytes.extend_from_slice(&chunk);
         }

@@ -8,6 +8,7 @@ use rand::Rng;
 use splitpass_client_core::{Carriers, Platform, PlatformFuture, Storage};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_protocol::Timestamp;
+use splitpass_protocol::message::MAX_REPLY_BYTES;
 use tokio::time::Instant;
 
 use crate::FileStorage;
@@ -23,6 +24,7 @@ pub struct NativePlatform {
     options: NativeOptions,
     start_time: Instant,
     source_address: Option<IpAddr>,
+    max_response_bytes: usize,
     names: Arc<NameCache>,
     pool: Arc<Pool>,
     limits: Arc<RequestLimits>,
@@ -59,6 +61,7 @@ impl NativePlatform {
         Self {
             options,
             start_time: Instant::now(),
+            max_response_bytes: MAX_REPLY_BYTES,
             names: Arc::default(),
             pool: Arc::new(Pool::new(None)),
             source_address: None,
@@ -70,6 +73,11 @@ impl NativePlatform {
     #[must_use]
     pub fn with_source_address(self, address: IpAddr) -> Self {
         Self { source_address: Some(address), pool: Arc::new(Pool::new(Some(address))), ..self }
+    }
+
+    /// Fails HTTP requests whose responses are longer. A client needs the default, 7 MiB.
+    pub fn with_max_response_bytes(self, max_response_bytes: usize) -> Self {
+        Self { max_response_bytes, ..self }
     }
 }
 
@@ -126,6 +134,7 @@ impl Platform for NativePlatform {
             datagrams: Arc::new(datagrams),
             pool,
             limits: Arc::clone(&self.limits),
+            max_response_bytes: self.max_response_bytes,
         })
     }
 

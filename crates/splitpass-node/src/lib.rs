@@ -207,7 +207,10 @@ impl Node {
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }
-            Request::GetStatus => Ok(Response::Status { is_ready: self.is_ready() }),
+            Request::GetStatus => Ok(Response::Status {
+                is_ready: self.is_ready(),
+                version: env!("CARGO_PKG_VERSION").to_owned(),
+            }),
         }
     }
 }

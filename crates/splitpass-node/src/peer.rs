@@ -56,7 +56,9 @@ impl PeerRequest {
             Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
             Self::Repair(_) => Bulk,
             Self::Takeover(Takeover::ExportInstances(_) | Takeover::ExportAttempts(_)) => Bulk,
-            Self::Ownership(ownership::PeerRequest::ExchangeCluster(_)) => Bulk,
+            Self::Ownership(
+                ownership::PeerRequest::ExchangeCluster(_) | ownership::PeerRequest::GetCluster,
+            ) => Bulk,
             Self::Takeover(_) | Self::Ownership(_) => Interactive,
         }
     }

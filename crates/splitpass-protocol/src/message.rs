@@ -236,10 +236,12 @@ pub enum Response {
     },
     /// The operator's `cluster.json`.
     Cluster(Box<ClusterDocument>),
-    /// The node's readiness.
+    /// The node's readiness and version.
     Status {
         /// Whether the node answers for all partitions that its shard map assigns to it.
         is_ready: bool,
+        /// The version of the node's program.
+        version: String,
     },
 }
 

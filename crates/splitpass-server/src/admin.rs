@@ -10,12 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
-use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::ClusterDocument;
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
 use crate::server::Server;
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An administrator's request to one node.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,6 +49,9 @@ pub enum AdminRequest {
     },
     /// Consents to a takeover that may lose writes. Answered by [`AdminResponse::Done`].
     AcceptDataLoss,
+    /// Asks any node for its `cluster.json` through this one, because other operators' peer ports
+    /// are closed to an administrator. Answered by [`AdminResponse::Cluster`].
+    GetPeerCluster(OperatorIndex, NodeId),
 }
 
 /// The response to an [`AdminRequest`].
@@ -130,6 +135,16 @@ async fn serve_request(
     match request {
         AdminRequest::GetStatus => return Ok(AdminResponse::Status(get_status(server))),
         AdminRequest::GetCluster => return Ok(get_cluster()),
+        AdminRequest::GetPeerCluster(operator, node) => {
+            if (operator, node) == (server.config.operator, server.config.node) {
+                return Ok(get_cluster());
+            }
+            let cluster = server.node.get_cluster();
+            let address = (cluster.get_operator(operator).get_node(node))
+                .ok_or_else(|| format!("operator {operator} has no node {}", node.0))?;
+            let document = server.node.fetch_peer_document(operator, address, PEER_TIMEOUT).await?;
+            return Ok(AdminResponse::Cluster(document));
+        }
         AdminRequest::UpdateCluster(document) => {
             server.node.update_cluster(&document)?;
             server.refresh_tls_roots();
@@ -177,7 +192,7 @@ impl AdminRequest {
     /// Returns the request's name in the audit log, or `None` if it changes and reveals nothing.
     fn get_audited_action(&self) -> Option<&'static str> {
         match self {
-            Self::GetStatus | Self::GetCluster => None,
+            Self::GetStatus | Self::GetCluster | Self::GetPeerCluster(..) => None,
             Self::UpdateCluster(_) => Some("update_cluster"),
             Self::Reload => Some("reload"),
             Self::ApproveReset { .. } => Some("approve_reset"),

@@ -207,6 +207,9 @@ impl NodeConfig {
         let mut config: Self = toml::from_str(&text).map_err(ServerError::for_file(path))?;
         let absolute_path = std::path::absolute(path).map_err(ServerError::for_file(path))?;
         config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        for address in [&mut config.listen.client, &mut config.listen.peer] {
+            *address = crate::sockets::adapt_wildcard(*address);
+        }
         config.validate().map_err(ServerError::for_file(path))?;
         Ok(config)
     }

@@ -223,3 +223,80 @@ async fn send_replies(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use splitpass_crypto::SealingKey;
+    use splitpass_protocol::transport::link::Probe;
+
+    use super::*;
+
+    const ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+    const DATAGRAM: LinkCarrier = LinkCarrier::Datagram { is_stale: false };
+
+    fn create_links() -> (RelayLinks, PublicSealingKey) {
+        let public_key = SealingKey::from_seed(&[1; 32]).get_public_key();
+        let relay = format!("[[relays]]\npublic_key = \"{public_key}\"\noperations_per_second = 2");
+        let config =
+            toml::from_str(&[crate::config::tests::MINIMAL_TEXT, &relay].concat()).unwrap();
+        (RelayLinks::new(&config, &ClusterId([2; 32])).unwrap(), public_key)
+    }
+
+    fn build_batch(links: &RelayLinks, relay_key: Option<PublicSealingKey>) -> LinkRequest {
+        let (cookie, packets) = (links.compute_cookie(ADDRESS, 5), Vec::new());
+        let body = LinkRequestBody::Batch { cookie, accepts_large_replies: true, packets };
+        LinkRequest { link_id: 3, relay_key, body }
+    }
+
+    #[test]
+    fn batch_needs_a_recent_cookie_for_its_address_and_gets_no_large_datagram() {
+        let (links, _) = create_links();
+        let message = build_batch(&links, None).encode(None);
+        let accept = |address, now_s| {
+            links.accept_message(&message, address, DATAGRAM, Duration::from_secs(now_s))
+        };
+        assert!(matches!(
+            accept(ADDRESS, 15),
+            Some((3, Accepted::Batch { relay: None, max_reply_bytes: REPLY_CAPACITY_BYTES, .. }))
+        ));
+        assert!(accept(ADDRESS, 16).is_none());
+        assert!(accept([192, 0, 2, 2].into(), 15).is_none());
+    }
+
+    #[test]
+    fn only_the_holder_of_the_link_key_is_the_listed_relay() {
+        let (links, public_key) = create_links();
+        let accept = |relay_key, link_key| {
+            let message = build_batch(&links, Some(relay_key)).encode(link_key);
+            links.accept_message(&message, ADDRESS, DATAGRAM, Duration::from_secs(5))
+        };
+        let link_key = &links.listed_relays[&public_key].link_key;
+        let accepted = accept(public_key, Some(link_key));
+        assert!(matches!(accepted, Some((_, Accepted::Batch { relay: Some(_), .. }))));
+        let other_key = SymmetricKey::from_bytes(&[4; 32]);
+        assert!(accept(public_key, None).is_none());
+        assert!(accept(public_key, Some(&other_key)).is_none());
+        assert!(accept(PublicSealingKey([5; 32]), Some(link_key)).is_none());
+    }
+
+    #[test]
+    fn probe_without_padding_gets_no_reply() {
+        let (links, public_key) = create_links();
+        let body = LinkRequestBody::Probe(Probe { send_time_us: 0, address_index: 0 });
+        let message = LinkRequest { link_id: 3, relay_key: Some(public_key), body }.encode(None);
+        let accept =
+            |length| links.accept_message(&message[..length], ADDRESS, DATAGRAM, Duration::ZERO);
+        assert!(accept(PROBE_BYTES).is_some());
+        assert!(accept(PROBE_BYTES - 1).is_none());
+    }
+
+    #[test]
+    fn cap_refuses_new_operations_before_those_in_progress() {
+        let (links, public_key) = create_links();
+        let count_admitted = |has_channel| {
+            let relay = &links.listed_relays[&public_key];
+            (0..100).filter(|_| relay.admit_packet(has_channel, Duration::ZERO)).count()
+        };
+        assert_eq!([count_admitted(false), count_admitted(true)], [2, 14]);
+    }
+}

@@ -1,7 +1,7 @@
 //! Listening sockets and the descriptor limit.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -93,7 +93,7 @@ pub(crate) fn bind_datagram_sockets(
     count: usize,
 ) -> Result<Vec<std::net::UdpSocket>, ServerError> {
     let bind_one = |_| {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        let socket = open_socket(address, Type::DGRAM)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(DATAGRAM_BUFFER_BYTES)?;
         socket.set_send_buffer_size(DATAGRAM_BUFFER_BYTES)?;
@@ -192,8 +192,24 @@ where
     }
 }
 
+/// Returns `0.0.0.0` in place of `[::]`, which stands for both families, on a kernel without IPv6.
+pub(crate) fn adapt_wildcard(address: SocketAddr) -> SocketAddr {
+    match address.ip() == Ipv6Addr::UNSPECIFIED && open_socket(address, Type::STREAM).is_err() {
+        true => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
+        false => address,
+    }
+}
+
+fn open_socket(address: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), kind, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    let socket = open_socket(address, Type::STREAM)?;
     socket.set_reuse_address(true)?;
     Ok(socket)
 }

@@ -1,6 +1,7 @@
 //! A cluster whose five operators' files are all in one directory, for development and load tests.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,7 +17,8 @@ use splitpass_server::{NodeConfig, initialize_data_directory};
 use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
 use crate::directory::CLUSTER_FILE;
 use crate::files::{
-    Access, create_empty_directory, create_file, read_cluster, write_cluster, write_file,
+    Access, create_empty_directory, create_file, parse_file, read_cluster, write_cluster,
+    write_file,
 };
 use crate::node_directory::{CONFIG_FILE, get_node_path, merge_tables};
 use crate::{BackupPassphrase, OperatorDirectory, parse_node_address};
@@ -177,6 +179,22 @@ impl DevelopmentDirectory {
         write_roots(&self.0.join("ca.pem"), &cluster)?;
         write_cluster(&self.get_cluster_path(), &cluster)?;
         Ok(cluster)
+    }
+
+    /// Makes every node accept clients on `ip`.
+    pub fn set_client_ip(&self, ip: IpAddr) -> Result<()> {
+        let cluster = read_cluster(&self.get_cluster_path())?;
+        for operator in OperatorIndex::ALL {
+            for node in cluster.get_operator(operator).iter_nodes() {
+                let path = self.get_config_path(operator, node.id);
+                let port = NodeConfig::load(&path)?.listen.client.port();
+                let address = SocketAddr::new(ip, port).to_string();
+                let mut table = parse_file(&path, Access::Public, str::parse)?;
+                merge_tables(&mut table, toml::toml! { listen.client = address });
+                write_file(&path, Access::Public, &table.to_string())?;
+            }
+        }
+        Ok(())
     }
 
     /// Runs `operator upgrade` for all five operators without their nodes, unless the public

@@ -92,9 +92,10 @@ fn choose_listen_address(address: &str) -> Result<SocketAddr> {
     let (host, port) = NodeAddress::split_host_and_port(address)?;
     let ip = match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // A host name may have addresses of both families, and this listens on both.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port))
 }

@@ -32,16 +32,15 @@ impl RelayProcess {
     /// Runs `command`, which is `splitpass relay` without its addresses.
     pub fn start(
         mut command: Command,
-        port: u16,
+        address: SocketAddr,
         metrics_port: u16,
         log_path: PathBuf,
     ) -> Result<Self> {
-        let [address, metrics_address] =
-            [port, metrics_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let metrics_address = SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port));
         command
             .args([format!("--listen={address}"), format!("--metrics-listen={metrics_address}")]);
         let process = NodeProcess::spawn(command, address, Some(metrics_address), log_path)?;
-        Ok(Self { url: format!("http://{address}"), process })
+        Ok(Self { url: format!("http://127.0.0.1:{}", address.port()), process })
     }
 }
 

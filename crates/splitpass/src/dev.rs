@@ -1,5 +1,6 @@
 //! `splitpass dev`: a cluster whose nodes and relay are child processes.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -36,6 +37,9 @@ pub struct DevArguments {
     /// The relay's plain HTTP port [default: the first after the nodes' ports]
     #[arg(long, value_name = "PORT", alias = "browser-relay", conflicts_with = "init_only")]
     relay_port: Option<u16>,
+    /// The address on which the nodes and the relay accept clients, for a container
+    #[arg(long, value_name = "IP", conflicts_with = "hosts")]
+    listen_ip: Option<IpAddr>,
     /// Place the nodes on other machines: one line `OPERATOR HOST` per node
     #[arg(
         long,
@@ -61,6 +65,7 @@ pub fn run(arguments: DevArguments) -> Result<()> {
         }
     } else {
         directory.create_cluster(&build_options(&arguments)?)?;
+        arguments.listen_ip.map(|ip| directory.set_client_ip(ip)).transpose()?;
         println!("Created a cluster in {}.", arguments.dir.display());
     }
     if arguments.init_only {
@@ -70,7 +75,8 @@ pub fn run(arguments: DevArguments) -> Result<()> {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let mut nodes = start_nodes(&directory)?;
-        let RelayProcess { url, process } = start_relay(&directory, arguments.relay_port)?;
+        let RelayProcess { url, process } =
+            start_relay(&directory, arguments.listen_ip, arguments.relay_port)?;
         let mut relay = Some(process);
         println!("Browsers need the option relay: \"{url}\"");
         println!("{} nodes are ready. Press Ctrl-C to stop them.", nodes.len());
@@ -115,7 +121,11 @@ pub fn start_nodes(directory: &DevelopmentDirectory) -> Result<Vec<NodeProcess>>
 }
 
 /// Starts the relay of `directory`, waits until it is ready, and writes its URL to `relay.url`.
-pub fn start_relay(directory: &DevelopmentDirectory, port: Option<u16>) -> Result<RelayProcess> {
+pub fn start_relay(
+    directory: &DevelopmentDirectory,
+    ip: Option<IpAddr>,
+    port: Option<u16>,
+) -> Result<RelayProcess> {
     let cluster = read_cluster(&directory.get_cluster_path())?;
     let mut last_node_port = 0;
     for (_, node) in crate::probe::list_targets(&cluster, usize::MAX) {
@@ -126,8 +136,9 @@ pub fn start_relay(directory: &DevelopmentDirectory, port: Option<u16>) -> Resul
         .context("no port is left for the relay; lower --base-port")?;
     let mut command = directory.build_relay_command(&std::env::current_exe()?);
     command.args(["--no-rate-limit", "--trusted-proxy", "127.0.0.1", "--worker-threads", "2"]);
-    let (port, log_path) = (port.unwrap_or(metrics_port - 1), directory.0.join("relay.log"));
-    let mut relay = RelayProcess::start(command, port, metrics_port, log_path)?;
+    let address = (ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), port.unwrap_or(metrics_port - 1));
+    let log_path = directory.0.join("relay.log");
+    let mut relay = RelayProcess::start(command, address.into(), metrics_port, log_path)?;
     relay.process.wait_until_ready(Duration::from_secs(120))?;
     write_file(&directory.0.join("relay.url"), Access::Public, &relay.url)?;
     Ok(relay)

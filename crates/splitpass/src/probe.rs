@@ -1,4 +1,4 @@
-//! Queries to the nodes' client ports.
+//! Queries to the nodes of all operators.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use splitpass_client::{ClientConfig, create_client};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress, Reports};
 use splitpass_protocol::message::{Reply, Request, Response};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+use splitpass_server::{AdminRequest, AdminResponse, PeerClient};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_QUERIES: usize = 128;
@@ -17,6 +18,14 @@ const SAMPLED_NODE_COUNT: usize = 3;
 
 /// A node of any operator.
 pub type Target<'a> = (OperatorIndex, &'a NodeAddress);
+
+/// How the nodes' copies of `cluster.json` are fetched.
+pub enum DocumentSource {
+    /// By sealed requests.
+    ClientPorts,
+    /// By an administrator, through one of its own nodes.
+    OwnNode(PeerClient, NodeAddress),
+}
 
 /// Lists the first `limit` nodes of each operator.
 pub fn list_targets(cluster: &Cluster, limit: usize) -> Vec<Target<'_>> {
@@ -34,75 +43,99 @@ pub async fn query_nodes(
 ) -> Vec<Result<Reply>> {
     let config = ClientConfig { timeout: TIMEOUT, ..ClientConfig::default() };
     let client = create_client(Arc::new(cluster.clone()), config);
-    let query_node = async |&(operator, node): &Target<'_>| {
+    query_targets(targets, async |&(operator, node)| {
         Ok(client.send_request(operator, Some(node.id), request).await?)
-    };
-    let mut replies: Vec<_> = futures::stream::iter(targets.iter().enumerate())
-        .map(async |(index, target)| (index, query_node(target).await))
+    })
+    .await
+}
+
+async fn query_targets<T>(targets: &[Target<'_>], query: impl AsyncFn(&Target<'_>) -> T) -> Vec<T> {
+    let mut results: Vec<_> = futures::stream::iter(targets.iter().enumerate())
+        .map(async |(index, target)| (index, query(target).await))
         .buffer_unordered(MAX_CONCURRENT_QUERIES)
         .collect()
         .await;
-    replies.sort_by_key(|(index, _)| *index);
-    replies.into_iter().map(|(_, reply)| reply).collect()
+    results.sort_by_key(|(index, _)| *index);
+    results.into_iter().map(|(_, result)| result).collect()
 }
 
-/// Returns the unverified `cluster.json` of each of `targets`.
-pub async fn fetch_documents(
-    cluster: &Cluster,
-    targets: &[Target<'_>],
-) -> Vec<Result<Box<ClusterDocument>>> {
-    let get_document = |reply: Result<Reply>| match reply?.result? {
-        Response::Cluster(document) => Ok(document),
-        _ => bail!("the reply is not a cluster.json"),
-    };
-    query_nodes(cluster, targets, &Request::GetCluster)
+impl DocumentSource {
+    /// Returns the unverified `cluster.json` of each of `targets`.
+    pub async fn fetch_documents(
+        &self,
+        cluster: &Cluster,
+        targets: &[Target<'_>],
+    ) -> Vec<Result<Box<ClusterDocument>>> {
+        let Self::OwnNode(client, own_node) = self else {
+            let get_document = |reply: Result<Reply>| match reply?.result? {
+                Response::Cluster(document) => Ok(document),
+                _ => bail!("the reply is not a cluster.json"),
+            };
+            let replies = query_nodes(cluster, targets, &Request::GetCluster).await;
+            return replies.into_iter().map(get_document).collect();
+        };
+        query_targets(targets, async |&(operator, node)| {
+            match client
+                .administer(own_node, &AdminRequest::GetPeerCluster(operator, node.id))
+                .await?
+            {
+                AdminResponse::Cluster(document) => Ok(document),
+                _ => bail!("the response is not a cluster.json"),
+            }
+        })
         .await
-        .into_iter()
-        .map(get_document)
-        .collect()
-}
+    }
 
-/// Returns the valid `cluster.json` of each of the first `limit` nodes of each operator that replies.
-pub async fn fetch_views(cluster: &Cluster, limit: usize) -> Vec<(OperatorIndex, Cluster)> {
-    let targets = list_targets(cluster, limit);
-    let mut documents: Vec<_> = std::iter::zip(&targets, fetch_documents(cluster, &targets).await)
-        .filter_map(|((operator, _), document)| Some((*operator, document.ok()?)))
-        .collect();
-    documents.dedup();
-    let verify = |(operator, document): (_, Box<_>)| {
-        let result = cluster.verify_report(*document);
-        let warn = |error: &_| eprintln!("warning: operator {operator}: {error}");
-        Some((operator, result.inspect_err(warn).ok()?))
-    };
-    documents.into_iter().filter_map(verify).collect()
-}
+    /// Returns the valid `cluster.json` of each of the first `limit` nodes of each operator that replies.
+    pub async fn fetch_views(
+        &self,
+        cluster: &Cluster,
+        limit: usize,
+    ) -> Vec<(OperatorIndex, Cluster)> {
+        let targets = list_targets(cluster, limit);
+        let mut documents: Vec<_> =
+            std::iter::zip(&targets, self.fetch_documents(cluster, &targets).await)
+                .filter_map(|((operator, _), document)| Some((*operator, document.ok()?)))
+                .collect();
+        documents.dedup();
+        let verify = |(operator, document): (_, Box<_>)| {
+            let result = cluster.verify_report(*document);
+            let warn = |error: &_| eprintln!("warning: operator {operator}: {error}");
+            Some((operator, result.inspect_err(warn).ok()?))
+        };
+        documents.into_iter().filter_map(verify).collect()
+    }
 
-/// Returns `cluster` with every update that chains from it, even if only one node holds it.
-///
-/// Also returns the nodes' documents. Fails if no node replies.
-pub async fn fetch_updates(cluster: &Cluster) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
-    let views = fetch_views(cluster, SAMPLED_NODE_COUNT).await;
-    ensure!(!views.is_empty(), "no node of any operator is reachable");
-    let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
-    for (operator, view) in &views {
-        match merged.merge(view.get_document()) {
-            Ok(update) => merged = update.unwrap_or(merged),
-            Err(error) => eprintln!("warning: operator {operator}: {error}"),
+    /// Returns `cluster` with every update that chains from it, even if only one node holds it.
+    ///
+    /// Also returns the nodes' documents. Fails if no node replies.
+    pub async fn fetch_updates(
+        &self,
+        cluster: &Cluster,
+    ) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
+        let views = self.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
+        ensure!(!views.is_empty(), "no node of any operator is reachable");
+        let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
+        for (operator, view) in &views {
+            match merged.merge(view.get_document()) {
+                Ok(update) => merged = update.unwrap_or(merged),
+                Err(error) => eprintln!("warning: operator {operator}: {error}"),
+            }
         }
+        Ok((merged, views))
     }
-    Ok((merged, views))
-}
 
-/// Returns `cluster` as three operators hold it. Fails if fewer reply.
-pub async fn fetch_confirmed_updates(cluster: &Cluster) -> Result<Cluster> {
-    let (merged, mut views) = fetch_updates(cluster).await?;
-    if merged.get_digest() != cluster.get_digest() {
-        views.extend(fetch_views(&merged, SAMPLED_NODE_COUNT).await);
+    /// Returns `cluster` as three operators hold it. Fails if fewer reply.
+    pub async fn fetch_confirmed_updates(&self, cluster: &Cluster) -> Result<Cluster> {
+        let (merged, mut views) = self.fetch_updates(cluster).await?;
+        if merged.get_digest() != cluster.get_digest() {
+            views.extend(self.fetch_views(&merged, SAMPLED_NODE_COUNT).await);
+        }
+        let reports = select_reports(&views);
+        let count = reports.0.iter().flatten().count();
+        ensure!(count >= THRESHOLD, "only {count} operators replied; an update needs {THRESHOLD}");
+        Ok(cluster.follow_reports(&reports, &[0; OPERATOR_COUNT]).unwrap_or(cluster.clone()))
     }
-    let reports = select_reports(&views);
-    let count = reports.0.iter().flatten().count();
-    ensure!(count >= THRESHOLD, "only {count} operators replied; an update needs {THRESHOLD}");
-    Ok(cluster.follow_reports(&reports, &[0; OPERATOR_COUNT]).unwrap_or(cluster.clone()))
 }
 
 /// Returns the newest of each operator's `views`.

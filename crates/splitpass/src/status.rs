@@ -1,14 +1,14 @@
 //! `splitpass status` and `splitpass update-cluster`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::message::{Reply, Request, Response};
 use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
 use splitpass_setup::files::write_cluster;
 
 use crate::arguments::ClusterFile;
-use crate::probe::{fetch_confirmed_updates, fetch_updates, list_targets, query_nodes};
+use crate::probe::{DocumentSource, list_targets, query_nodes};
 
 /// The options of `splitpass status`.
 #[derive(clap::Args)]
@@ -18,6 +18,9 @@ pub struct StatusArguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Fail unless three operators are ready
+    #[arg(long)]
+    check: bool,
 }
 
 #[derive(Serialize)]
@@ -43,6 +46,9 @@ struct NodeStatus {
     id: NodeId,
     address: String,
     ready: bool,
+    /// Absent if the node did not reply.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -52,33 +58,39 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     let cluster = arguments.cluster.load()?;
     let (mut status, newest_revision) = query_status(&cluster).await;
     if newest_revision > cluster.get_revision()
-        && let Ok((updated, _)) = fetch_updates(&cluster).await
+        && let Ok((updated, _)) = DocumentSource::ClientPorts.fetch_updates(&cluster).await
     {
         status = query_status(&updated).await.0;
     }
     if arguments.json {
         println!("{}", serde_json::to_string(&status)?);
-        return Ok(());
+    } else {
+        print_table(&status);
     }
+    ensure!(status.ready || !arguments.check, "fewer than {THRESHOLD} operators are ready");
+    Ok(())
+}
+
+fn print_table(status: &ClusterStatus) {
     println!("Cluster {}, revision {}", status.cluster_id, status.revision);
     for operator in &status.operators {
         for node in &operator.nodes {
             let state = node.error.as_deref().unwrap_or("ready").escape_debug();
+            let version = node.version.as_deref().unwrap_or("-").escape_debug().to_string();
             println!(
-                "  operator {}  node {:<3} {:<24} {state}",
+                "  operator {}  node {:<3} {:<24} {version:<8} {state}",
                 operator.index, node.id.0, node.address
             );
         }
     }
     let ready_count = status.operators.iter().filter(|operator| operator.ready).count();
     println!("{ready_count} of 5 operators are ready; a login needs {THRESHOLD}.");
-    Ok(())
 }
 
 /// Rewrites `cluster.json` with the updates that three operators hold.
 pub async fn update_cluster(file: ClusterFile) -> Result<()> {
     let pinned = file.load()?;
-    let cluster = fetch_confirmed_updates(&pinned).await?;
+    let cluster = DocumentSource::ClientPorts.fetch_confirmed_updates(&pinned).await?;
     if cluster.get_digest() != pinned.get_digest() {
         write_cluster(&file.get_path(), &cluster)?;
     }
@@ -91,17 +103,11 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
     let replies =
         query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::GetStatus).await;
     let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
-    let mut errors = replies.into_iter().map(|reply| check_readiness(reply).err());
+    let mut replies = replies.into_iter();
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {
         let entry = cluster.get_operator(index);
-        let nodes: Vec<_> = std::iter::zip(entry.iter_nodes(), &mut errors)
-            .map(|(node, error)| NodeStatus {
-                id: node.id,
-                address: node.client_address.clone(),
-                ready: error.is_none(),
-                error: error.map(|error| format!("{error:#}")),
-            })
-            .collect();
+        let nodes: Vec<_> =
+            std::iter::zip(entry.iter_nodes(), &mut replies).map(describe_node).collect();
         let is_spare = |id| entry.get_shard_map().get_ranges().iter().all(|range| range.node != id);
         let ready = nodes.iter().all(|node| node.ready || is_spare(node.id));
         OperatorStatus { index, ready, key_epoch: entry.get_key_epoch(), nodes }
@@ -111,7 +117,16 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
     (ClusterStatus { cluster_id, revision, ready, operators }, newest_revision.unwrap_or(0))
 }
 
-fn check_readiness(reply: Result<Reply>) -> Result<()> {
-    ensure!(reply?.result? == Response::Status { is_ready: true }, "running, but not ready");
-    Ok(())
+fn describe_node((node, reply): (&NodeAddress, Result<Reply>)) -> NodeStatus {
+    let read_status = || match reply?.result? {
+        Response::Status { is_ready, version } => Ok((is_ready, version)),
+        _ => bail!("the reply is not a status"),
+    };
+    let (version, error) = match read_status() {
+        Ok((true, version)) => (Some(version), None),
+        Ok((false, version)) => (Some(version), Some("running, but not ready".to_owned())),
+        Err(error) => (None, Some(format!("{error:#}"))),
+    };
+    let (id, address) = (node.id, node.client_address.clone());
+    NodeStatus { id, address, ready: error.is_none(), version, error }
 }

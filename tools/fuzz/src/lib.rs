@@ -15,11 +15,13 @@ use splitpass_fixtures::generate_value;
 use splitpass_node::{PeerRequest, login, ownership, paxos, repair, takeover};
 use splitpass_protocol::cluster::{
     Cluster, OperatorKeys, encode_application_key, parse_application_key, parse_registrar_key,
+    parse_relay_key,
 };
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{FinishPayload, Refusal, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Table, WriteBatch};
+use splitpass_protocol::transport::link::{LinkReply, LinkRequest};
 use splitpass_protocol::transport::{RelayRequest, RelayResponse, ReplyPacket, RequestPacket};
 use splitpass_protocol::{ClusterId, OperatorIndex, Timestamp};
 use splitpass_server::{AdminRequest, AdminResponse, fuzzing};
@@ -130,13 +132,21 @@ fn decode_packets(bytes: &[u8]) {
     if let Ok(response) = RelayResponse::decode(bytes) {
         assert_eq!(RelayResponse::decode(&response.encode()), Ok(response));
     }
+    if let Ok(request) = LinkRequest::decode(bytes) {
+        assert_eq!(LinkRequest::decode(&request.encode(None)), Ok(request));
+    }
+    if let Ok(reply) = LinkReply::decode(bytes) {
+        assert_eq!(LinkReply::decode(&reply.encode()), Ok(reply));
+    }
 }
 
 fn generate_packet(rng: &mut ChaCha8Rng) -> Vec<u8> {
-    match rng.random_range(0..4) {
+    match rng.random_range(0..6) {
         0 => generate_value::<RequestPacket>(rng).encode(0),
         1 => generate_value::<ReplyPacket>(rng).encode(),
         2 => generate_value::<RelayRequest>(rng).encode(),
+        3 => generate_value::<LinkRequest>(rng).encode(None),
+        4 => generate_value::<LinkReply>(rng).encode(),
         _ => generate_value::<RelayResponse>(rng).encode(),
     }
 }
@@ -181,6 +191,7 @@ fn parse_secrets(bytes: &[u8]) {
     }
     parse_application_key(text).ok();
     parse_registrar_key(text).ok();
+    parse_relay_key(text).ok();
     Grant::parse(text).ok();
     Ticket::parse(text).ok();
     RecoveryCode::parse(text).ok();

@@ -80,13 +80,19 @@ impl TestCluster {
 
     /// Writes a cluster's files, and starts nothing.
     pub fn create(options: ClusterOptions) -> Self {
+        let placement = Placement::Loopback(options.node_counts);
+        Self::create_with_placement(options, placement)
+    }
+
+    /// As [`Self::create`]. `placement` must match `options.node_counts`.
+    pub fn create_with_placement(options: ClusterOptions, placement: Placement) -> Self {
         let port_count = options.node_counts.iter().sum::<u16>() * PORTS_PER_NODE;
         assert!(port_count <= PortRange::LENGTH, "node_counts needs too many ports: {port_count}");
         let ports = require(PortRange::reserve());
         let temporary_directory = require(TempDir::with_prefix("splitpass-test-"));
         let directory = DevelopmentDirectory(temporary_directory.path().join("cluster"));
         require(directory.create_cluster(&DevelopmentOptions {
-            placement: Placement::Loopback(options.node_counts),
+            placement,
             base_port: ports.get_first_port(),
             settings: options.settings,
             node_template: options.node_template,
@@ -193,7 +199,7 @@ impl TestCluster {
         let address: SocketAddr = require(self.reserve_address().parse());
         let (port, log_name) = (address.port(), format!("relay-{}.log", address.port()));
         let log_path = self.build_path(&log_name).into();
-        let mut relay = require(RelayProcess::start(command, port, port + 1, log_path));
+        let mut relay = require(RelayProcess::start(command, address, port + 1, log_path));
         wait_until("the relay is ready", || {
             require(relay.process.ensure_running());
             relay.process.is_ready()

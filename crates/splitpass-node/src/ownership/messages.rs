@@ -17,12 +17,14 @@ pub enum PeerRequest {
     ExchangeCluster(Box<ClusterDocument>),
     /// Answered by [`PeerResponse::Heartbeat`].
     Heartbeat(Box<HeartbeatRequest>),
+    /// Answered by [`PeerResponse::Cluster`], even if the sender's document is on another branch.
+    GetCluster,
 }
 
 /// The response to a [`PeerRequest`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
-    /// The receiver's `cluster.json`, with the sender's merged in.
+    /// The receiver's `cluster.json`, with any offered one merged in.
     Cluster(Box<ClusterDocument>),
     /// See [`PeerRequest::Heartbeat`].
     Heartbeat(Box<HeartbeatResponse>),

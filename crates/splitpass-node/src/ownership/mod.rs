@@ -12,7 +12,7 @@ pub(crate) mod position;
 use std::time::Duration;
 
 use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
@@ -24,6 +24,7 @@ pub use self::messages::{
 };
 pub use self::partitions::{LOSS_CONSENT_LIFETIME, initialize_store};
 pub use self::position::{Position, RunId, SignedPosition};
+use crate::peer::build_variant_error;
 use crate::{Node, NodeParameters, PeerError};
 
 pub(crate) struct State {
@@ -54,7 +55,25 @@ pub(crate) fn handle_peer_request(
 ) -> Result<PeerResponse, Refusal> {
     match request {
         PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, *document),
+        PeerRequest::GetCluster => {
+            Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
+        }
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
+    }
+}
+
+impl Node {
+    /// Returns the unverified `cluster.json` of the node at `address`, and changes nothing.
+    pub async fn fetch_peer_document(
+        &self,
+        operator: OperatorIndex,
+        address: &NodeAddress,
+        timeout: Duration,
+    ) -> Result<Box<ClusterDocument>, PeerError> {
+        match call(self, operator, address, PeerRequest::GetCluster, timeout).await? {
+            PeerResponse::Cluster(document) => Ok(document),
+            PeerResponse::Heartbeat(_) => Err(build_variant_error()),
+        }
     }
 }
 

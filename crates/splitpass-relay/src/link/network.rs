@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use splitpass_client::{NativeOptions, NativePlatform, Platform};
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
+use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -49,7 +50,9 @@ impl Network {
             start_time: Instant::now(),
             ipv4_sockets,
             ipv6_sockets,
-            small_reply_carriers: NativePlatform::new(options).open_carriers(),
+            small_reply_carriers: NativePlatform::new(options)
+                .with_max_response_bytes(MAX_DATAGRAM_BYTES)
+                .open_carriers(),
             large_reply_carriers: NativePlatform::new(options).open_carriers(),
             large_reply_permits: std::array::from_fn(|_| {
                 Arc::new(Semaphore::new(MAX_LARGE_REPLY_COUNT))

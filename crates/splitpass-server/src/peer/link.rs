@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use splitpass_node::NetworkError;
 use splitpass_protocol::OperatorIndex;
@@ -18,6 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::client::Links;
+use super::dial::connect_tcp;
 use super::frame::{Frame, FrameKind, FrameReader, write_frames};
 use super::{Lane, Preamble, wait_for_revocation};
 use crate::tls::TlsContext;
@@ -110,14 +112,22 @@ async fn connect(tls: &TlsContext, destination: &Destination) -> io::Result<TlsS
         ServerName::try_from(build_operator_tls_name(*operator)).map_err(io::Error::other)?;
     let preamble = Preamble { lane: *lane, operator: tls.identity.operator };
     let handshake = async {
-        let mut stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+        let mut stream = connect_tcp(address).await?;
         stream.write_all(&preamble.to_bytes()).await?;
-        TlsConnector::from(Arc::clone(config)).connect(name, stream).await
+        TlsConnector::from(Arc::clone(config)).connect(name, stream).await.map_err(explain_refusal)
     };
     timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
         Err(io::Error::other(format!("no TLS connection within {CONNECT_TIMEOUT:?}")))
     })
+}
+
+fn explain_refusal(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|error| error.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+            io::Error::other("the node runs a Splitpass release with other peer messages")
+        }
+        _ => error,
+    }
 }
 
 async fn exchange_frames(

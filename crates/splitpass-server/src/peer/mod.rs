@@ -4,6 +4,7 @@
 //! caller and the threads that serve it. After the handshake, both sides exchange [`frame::Frame`]s.
 
 mod client;
+mod dial;
 pub(crate) mod frame;
 mod link;
 mod server;

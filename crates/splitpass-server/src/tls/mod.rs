@@ -157,8 +157,11 @@ impl OperatorTls {
 
 /// Binds both operators into the handshake. One operator can list another's root as its own, so a
 /// certificate alone does not say on whose behalf a node speaks.
+///
+/// The number is the version of the peers' messages, so that nodes which would misread each other
+/// fail the handshake.
 fn build_peer_protocol(caller: OperatorIndex, callee: OperatorIndex) -> Vec<u8> {
-    format!("splitpass-peer/1/{caller}/{callee}").into_bytes()
+    format!("splitpass-peer/2/{caller}/{callee}").into_bytes()
 }
 
 fn build_server_config(

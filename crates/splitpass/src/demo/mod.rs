@@ -65,7 +65,12 @@ fn start_cluster(directory: &DevelopmentDirectory) -> Result<DemoCluster> {
         node_template: toml::Table::new(),
     })?);
     let nodes = crate::dev::start_nodes(directory)?;
-    Ok(DemoCluster { cluster, nodes, relay: crate::dev::start_relay(directory, None)?, ports })
+    Ok(DemoCluster {
+        cluster,
+        nodes,
+        relay: crate::dev::start_relay(directory, None, None)?,
+        ports,
+    })
 }
 
 async fn run_steps(directory: &DevelopmentDirectory) -> Result<()> {

@@ -164,7 +164,8 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         }
         OperatorCommand::ProposeReplacement { proposal: path, entry } => {
             let directory = open_directory(&arguments.dir).await?;
-            let views = crate::probe::fetch_views(directory.get_cluster(), usize::MAX).await;
+            let source = session::select_source(&directory).await;
+            let views = source.fetch_views(directory.get_cluster(), usize::MAX).await;
             let proposal = Proposal::for_replacement(directory.get_cluster(), &views, &entry)?;
             sign_proposal(&directory, proposal, &path, true)
         }

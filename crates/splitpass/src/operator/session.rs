@@ -4,13 +4,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use futures::TryFutureExt;
+use futures::future::{join_all, select_ok};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
-use crate::probe::{fetch_documents, fetch_updates, list_targets, select_reports};
+use crate::probe::{DocumentSource, list_targets, select_reports};
 
 /// How long a command waits for all reachable nodes to learn of an update.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -93,9 +94,11 @@ impl AdminSession {
         let (cluster, start) = (self.directory.get_cluster(), Instant::now());
         let mut targets = list_targets(cluster, usize::MAX);
         let mut updated_operators = Vec::new();
+        let source = select_source(&self.directory).await;
         loop {
             let mut lagging_targets = Vec::new();
-            for (&target, document) in targets.iter().zip(fetch_documents(cluster, &targets).await)
+            for (&target, document) in
+                targets.iter().zip(source.fetch_documents(cluster, &targets).await)
             {
                 match document {
                     Ok(document) if self.has_own_updates(&document) => {
@@ -145,10 +148,24 @@ impl AdminSession {
 /// A directory from an old backup would otherwise sign a fork of the operator's chain.
 pub(super) async fn open_directory(path: &Path) -> Result<OperatorDirectory> {
     let mut directory = OperatorDirectory::open(path)?;
-    let (cluster, views) = fetch_updates(directory.get_cluster()).await?;
+    let (cluster, views) =
+        select_source(&directory).await.fetch_updates(directory.get_cluster()).await?;
     directory.merge_reports(&select_reports(&views))?;
     directory.merge_document(cluster.get_document())?;
     Ok(directory)
+}
+
+/// Returns the first of the operator's nodes to answer. Without one, as after its certificates have
+/// expired, only the client ports remain.
+pub(super) async fn select_source(directory: &OperatorDirectory) -> DocumentSource {
+    let Ok(client) = create_client(directory, directory.get_cluster()) else {
+        return DocumentSource::ClientPorts;
+    };
+    let probes = directory.get_entry().iter_nodes().map(|node| {
+        Box::pin(client.administer(node, &AdminRequest::GetStatus).map_ok(move |_| node))
+    });
+    let node = select_ok(probes).await.map(|(node, _)| node.clone());
+    node.map_or(DocumentSource::ClientPorts, |node| DocumentSource::OwnNode(client, node))
 }
 
 /// Prints a warning for each error, and returns the number of successes.

@@ -14,6 +14,24 @@ fn run_program(cluster: &TestCluster, arguments: &[&str]) -> CommandOutput {
 }
 
 #[test]
+fn an_administrator_needs_no_client_port() {
+    let cluster = TestCluster::create(Default::default());
+    for operator in 1..=5 {
+        let unlisted_address = cluster.reserve_address().parse().unwrap();
+        cluster.edit_config(operator, 1, |config| config.listen.client = unlisted_address);
+    }
+    cluster.start_operators(&[1, 2, 3, 4, 5]);
+    for step in ["prepare", "activate"] {
+        administer(&cluster, 2, &["rotate", step]);
+    }
+    let path = cluster.build_path("proposal.json");
+    administer(&cluster, 1, &["propose-settings", &path, "--min-password-length", "18"]);
+    sign_and_apply(&cluster, &path, [2, 3]);
+    administer(&cluster, 5, &["status"]);
+    assert_eq!(cluster.open_operator(5).get_cluster().get_settings().min_password_length, 18);
+}
+
+#[test]
 fn three_operators_change_the_settings_and_two_cannot() {
     let cluster = TestCluster::start();
     cluster.register("alice", PASSWORD).assert_result("ok");
@@ -200,6 +218,8 @@ fn replace_fifth_operator(has_old_keys: bool, prepare: impl FnOnce(&TestCluster)
     administer(&cluster, 3, &["sign", &path, "--yes"]);
     assert!(run_with_crashes(&cluster, 3, &["apply", &path]) > 0);
     rejoin().assert_success();
+    let has_old_template = cluster.read_config(5, 1).worker_threads.is_some();
+    assert_eq!(has_old_template, has_old_keys);
     cluster.run_node_command(5, 1, &["init"]).assert_error("has run before");
     cluster.start_operators(&[4, 5]);
 

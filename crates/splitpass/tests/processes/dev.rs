@@ -1,23 +1,26 @@
 //! `splitpass dev`, `demo` and `status`.
 
 use std::io::{BufRead, BufReader};
-use std::net::TcpStream;
+use std::net::{Ipv6Addr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
 use splitpass_server::NodeConfig;
+use splitpass_setup::development::Placement;
 use splitpass_setup::files::read_cluster;
 use splitpass_testkit::{PortRange, TestCluster, build_command, run_command, wait_until};
 use tempfile::TempDir;
 
 use crate::operations::PASSWORD;
+use crate::raw_http::read_metric;
 
 /// Kills `splitpass dev` when it is dropped.
 struct DevProcess(Child);
 
 impl DevProcess {
     fn start(directory: &Path, ports: &PortRange) -> Self {
-        let mut command = build_command(&["dev", "--argon2", "minimal", "--dir"]);
+        let mut command =
+            build_command(&["dev", "--argon2", "minimal", "--listen-ip=0.0.0.0", "--dir"]);
         command.arg(directory).args(["--base-port", &ports.get_first_port().to_string()]);
         let mut process = Self(command.stdout(Stdio::piped()).spawn().unwrap());
         let mut lines = BufReader::new(process.0.stdout.as_mut().unwrap()).lines();
@@ -66,6 +69,12 @@ fn dev_reuses_its_directory_and_its_nodes_never_outlive_it() {
 
     let mut process = DevProcess::start(directory.path(), &ports);
     run_client("login").assert_result("ok");
+    let relay_url = std::fs::read_to_string(directory.path().join("relay.url")).unwrap();
+    assert_eq!(relay_url, format!("http://127.0.0.1:{}", ports.get_first_port() + 15));
+    // `--listen-ip` opens the five client ports and the relay, and no other port.
+    let is_open =
+        |port: &u16| TcpStream::connect(("127.0.0.2", ports.get_first_port() + port)).is_ok();
+    assert_eq!((0..20).filter(is_open).collect::<Vec<_>>(), [0, 3, 6, 9, 12, 15]);
     let process_id = rustix::process::Pid::from_child(&process.0);
     rustix::process::kill_process(process_id, rustix::process::Signal::TERM).unwrap();
     assert!(process.0.wait().unwrap().success());
@@ -96,10 +105,28 @@ fn dev_lays_out_a_cluster_for_other_hosts() {
     assert_eq!(operators[1].nodes[0].peer_address, "b.invalid:7404");
     let config_path = root.join("operator-1/node-2/node.toml");
     assert_eq!(NodeConfig::load(&config_path).unwrap().worker_threads.unwrap().get(), 3);
+    assert!(std::fs::read_to_string(&config_path).unwrap().contains(r#"peer = "[::]:7401""#));
     assert!(!root.join("state").exists());
     run_command(build_command(&["node", "init", "--config"]).arg(&config_path), "")
         .assert_success();
     assert!(root.join("state/1-2").is_dir());
+}
+
+#[test]
+fn a_cluster_on_ipv6_addresses_serves_peers_clients_and_a_relay() {
+    let placement = Placement::Hosts([(); 5].map(|()| vec!["[::1]".to_owned()]));
+    let cluster = TestCluster::create_with_placement(Default::default(), placement);
+    for operator in 1..=5 {
+        cluster.edit_config(operator, 1, |config| {
+            config.listen.peer.set_ip(Ipv6Addr::UNSPECIFIED.into())
+        });
+        cluster.run_node_command(operator, 1, &["init"]).assert_success();
+    }
+    cluster.start_operators(&[1, 2, 3, 4, 5]);
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let relay = cluster.start_relay(&[]);
+    let arguments = ["login", "alice", "--relay", &relay.url, "--transport", "relay"];
+    cluster.run_client(&arguments, &[PASSWORD]).assert_result("ok");
 }
 
 #[test]
@@ -115,9 +142,17 @@ fn status_reports_stopped_and_paused_operators() {
         (output["ready"] == true, operators)
     };
     assert_eq!(get_readiness(), (true, [true; 5]));
+    let run_check = || run_command(&mut cluster.build_command(&["status", "--check"]), "");
+    let version = env!("CARGO_PKG_VERSION");
+    assert_eq!(run_check().assert_success().stdout.matches(&format!(" {version} ")).count(), 5);
+    assert_eq!(
+        read_metric(&cluster, &format!("splitpass_build_info{{version=\"{version}\"}}")),
+        1.0
+    );
     cluster.kill_operator(2);
     cluster.pause_operator(4);
     assert_eq!(get_readiness(), (true, [true, false, true, false, true]));
     assert!(cluster.stop_node(5, 1).success());
     assert_eq!(get_readiness(), (false, [true, false, true, false, false]));
+    run_check().assert_error("fewer than 3 operators are ready");
 }

@@ -25,6 +25,7 @@ mod raw_packets;
 mod recovery;
 mod recovery_codes;
 mod relay;
+mod relay_link;
 mod resharding;
 mod rotation;
 mod runbook;

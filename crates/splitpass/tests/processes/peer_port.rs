@@ -32,17 +32,27 @@ type Stream = StreamOwned<ClientConnection, TcpStream>;
 /// Connects to operator 1 with the certificate of node 1 of `operator`. The preamble names
 /// `claimed_operator`.
 fn connect_as(cluster: &TestCluster, operator: u8, claimed_operator: u8, lane: u8) -> Stream {
+    connect_with_version(cluster, [operator, claimed_operator], lane, 2)
+}
+
+fn connect_with_version(
+    cluster: &TestCluster,
+    [operator, claimed_operator]: [u8; 2],
+    lane: u8,
+    version: u8,
+) -> Stream {
     let (mut roots, document) = (RootCertStore::empty(), cluster.read_cluster());
     let callee = OperatorIndex::ALL[0];
     roots.add_parsable_certificates(document.get_operator(callee).iter_tls_roots().map(Into::into));
     let path = cluster.read_config(operator, 1).files.certificate;
     let chain = CertificateDer::pem_file_iter(&path).unwrap().map(Result::unwrap).collect();
-    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+    let mut config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .unwrap()
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&path).unwrap())
         .unwrap();
+    config.alpn_protocols = vec![format!("splitpass-peer/{version}/{claimed_operator}/1").into()];
     let mut socket = TcpStream::connect(cluster.read_config(1, 1).listen.peer).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket.write_all(&[1, lane, claimed_operator]).unwrap();
@@ -81,6 +91,14 @@ fn read_peak_memory_bytes(cluster: &TestCluster) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     value.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+#[test]
+fn a_node_of_release_0_1_0_is_refused_in_the_handshake() {
+    let cluster = start_single_node(|_| {});
+    let mut stream = connect_with_version(&cluster, [2, 2], BULK_LANE, 1);
+    let error = stream.conn.complete_io(&mut stream.sock).unwrap_err();
+    assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
 }
 
 /// The interactive lane admits 8,192 requests at once, on the threads that serve logins.

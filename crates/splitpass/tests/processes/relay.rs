@@ -1,47 +1,31 @@
 //! `splitpass relay` in front of real nodes. `relay_link` tests the nodes' end of its links.
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
+use splitpass_protocol::NodeId;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::Request;
 use splitpass_protocol::transport::{
-    ClientChannel, Hint, MAX_RELAY_REQUEST_BYTES, RelayRequest, RelayResponse, ReplyBody,
-    RequestBody, RequestId, RequestPacket,
+    Hint, MAX_RELAY_REQUEST_BYTES, RelayRequest, RelayResponse, ReplyBody, RequestBody, RequestId,
+    RequestPacket,
 };
-use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_testkit::{
-    ClusterOptions, CommandOutput, RelayProcess, Signal, TestCluster, run_command, wait_until,
+    CommandOutput, RelayProcess, Signal, TestCluster, run_command, wait_until,
 };
 
-use crate::operations::{NEW_PASSWORD, PASSWORD, administer};
-use crate::raw_http::connect_from;
+use crate::operations::{NEW_PASSWORD, PASSWORD};
+use crate::raw_http::{connect_from, parse_metric, read_metric};
+use crate::raw_packets::RawChannel;
 
-/// Seals `request` on a new channel to node 1 of `operator`.
-pub fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> RequestPacket {
-    let (cluster, operator) = (cluster.read_cluster(), OperatorIndex::try_from(operator).unwrap());
-    let recipient = (operator, 0, *cluster.get_operator(operator).get_transport_key(0).unwrap());
-    let channels = ClientChannel::open_all(cluster.get_id(), &[recipient], &mut rand::rng());
-    let sealed =
-        channels.into_iter().flatten().next().unwrap().seal_request(NodeId(1), 0, &encode(request));
-    RequestPacket {
-        operator,
-        node: NodeId(1),
-        cookie: None,
-        priority: None,
-        body: RequestBody::Sealed(sealed),
-    }
+fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> RequestPacket {
+    RawChannel::open(&cluster.read_cluster(), operator).seal(request)
 }
 
-/// Returns the value of the sample that starts with `name`, or 0.
-pub fn read_sample(page: &str, name: &str) -> u64 {
-    let line = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-    line.map_or(0, |value| value.parse().unwrap())
-}
-
-fn read_metric(relay: &RelayProcess, name: &str) -> u64 {
-    read_sample(&relay.process.fetch_page("/metrics").unwrap(), &format!("splitpass_relay_{name}"))
+fn read_relay_metric(relay: &RelayProcess, name: &str) -> f64 {
+    let page = relay.process.fetch_page("/metrics").unwrap();
+    parse_metric(&page, &format!("splitpass_relay_{name}")).unwrap()
 }
 
 /// Returns the head and the body of the response to `request_line` from `source`.
@@ -61,7 +45,6 @@ pub fn send_request(
     stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
     let mut response = Vec::new();
     stream.read_to_end(&mut response).unwrap();
-    let _ = stream.shutdown(Shutdown::Both);
     let head_length = response.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
     let body = response.split_off(head_length);
     (String::from_utf8(response).unwrap().to_lowercase(), body)
@@ -90,7 +73,7 @@ fn every_operation_works_through_a_relay_with_two_operators_paused() {
     let cluster = TestCluster::start();
     let relay = cluster.start_relay(&[]);
     run_relayed(&cluster, &relay.url, "register", &[PASSWORD]).assert_result("ok");
-    assert!(read_metric(&relay, r#"requests_total{result="ok"}"#) > 0);
+    assert!(read_relay_metric(&relay, r#"requests_total{result="ok"}"#) > 0.0);
     cluster.pause_operator(1);
     cluster.pause_operator(4);
     run_relayed(&cluster, &relay.url, "login", &[PASSWORD]).assert_result("ok");
@@ -103,7 +86,34 @@ fn every_operation_works_through_a_relay_with_two_operators_paused() {
     cluster.start_node(2, 1);
     cluster.pause_operator(3);
     run_relayed(&cluster, &relay.url, "login", &[NEW_PASSWORD]).assert_result("ok");
-    assert_eq!(read_metric(&relay, r#"listed_links{operator="2"}"#), 1);
+    assert_eq!(read_relay_metric(&relay, r#"listed_links{operator="2"}"#), 1.0);
+}
+
+#[test]
+fn a_relay_reaches_nodes_that_get_no_datagrams() {
+    let cluster = TestCluster::create(Default::default());
+    for operator in 1..=5 {
+        let listener = TcpListener::bind(cluster.read_config(operator, 1).listen.client).unwrap();
+        let address = cluster.reserve_address().parse().unwrap();
+        cluster.edit_config(operator, 1, |config| config.listen.client = address);
+        std::thread::spawn(move || forward_connections(&listener, address));
+    }
+    cluster.start_operators(&[1, 2, 3, 4, 5]);
+    let relay = cluster.start_relay(&[]);
+    run_relayed(&cluster, &relay.url, "register", &[PASSWORD]).assert_result("ok");
+    run_relayed(&cluster, &relay.url, "login", &[PASSWORD]).assert_result("ok");
+    assert_eq!(read_relay_metric(&relay, r#"links{operator="1",route="https"}"#), 1.0);
+    assert_eq!(read_relay_metric(&relay, r#"listed_links{operator="1"}"#), 1.0);
+}
+
+/// Passes TCP, as a load balancer without UDP does. Returns when `address` refuses a connection.
+fn forward_connections(listener: &TcpListener, address: SocketAddr) -> std::io::Result<()> {
+    loop {
+        let (client, server) = (listener.accept()?.0, TcpStream::connect(address)?);
+        for (mut from, mut to) in [(client.try_clone()?, server.try_clone()?), (server, client)] {
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        }
+    }
 }
 
 #[test]
@@ -133,7 +143,7 @@ fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
         post_packets(&relay, DIRECT, 1, &packets[4..]),
         [ReplyBody::Hint(Hint::Unreachable)]
     );
-    assert_eq!(read_metric(&relay, r#"pending_packets{operator="5"}"#), 0);
+    assert_eq!(read_relay_metric(&relay, r#"pending_packets{operator="5"}"#), 0.0);
     cluster.resume_operator(4);
     wait_until("the late reply arrives", || {
         matches!(post_packets(&relay, DIRECT, 1, &packets[3..4])[..], [ReplyBody::Sealed(_)])
@@ -152,30 +162,25 @@ fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
     let packets =
         [RequestPacket { node: NodeId(2), ..seal_packet(&cluster, 1, &Request::GetStatus) }];
     let address = cluster.reserve_address();
-    let sockets = (UdpSocket::bind(&address).unwrap(), TcpListener::bind(&address).unwrap());
-    sockets.1.set_nonblocking(true).unwrap();
+    let socket = UdpSocket::bind(&address).unwrap();
 
     // Only operators 1 and 2 learn of the new node.
     (3..=5).for_each(|operator| cluster.kill_operator(operator));
-    let mut command = cluster.build_operator_command(1, &["add-node", &address]).spawn().unwrap();
+    cluster.run_operator(1, &["add-node", &address]).assert_success();
     wait_until("the node has the update", || {
-        let page = cluster.with_node(1, 1, |node| node.fetch_page("/metrics"));
-        read_sample(&page, "splitpass_cluster_revision") > 0
+        read_metric(&cluster, "splitpass_cluster_revision") > 0.0
     });
-    sockets.0.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
     for _ in 0..6 {
         assert_eq!(post_packets(&relay, DIRECT, 1, &packets), [ReplyBody::Hint(Hint::Unreachable)]);
         let mut first_byte = [0];
-        let _ = sockets.0.recv(&mut first_byte);
+        let _ = socket.recv(&mut first_byte);
         assert_ne!(first_byte, [splitpass_protocol::transport::link::LINK_VERSION]);
     }
-    let _ = command.kill();
-    command.wait().unwrap();
-    assert_eq!(read_metric(&relay, "cluster_revision"), 0);
+    assert_eq!(read_relay_metric(&relay, "cluster_revision"), 0.0);
 
-    drop(sockets);
+    drop(socket);
     cluster.start_operators(&[3, 4, 5]);
-    administer(&cluster, 1, &["status"]);
     cluster.start_node(1, 2);
     wait_until("the relay reaches the new node", || {
         matches!(post_packets(&relay, DIRECT, 1, &packets)[..], [ReplyBody::Sealed(_)])
@@ -199,7 +204,7 @@ fn a_relay_believes_forwarded_addresses_only_from_listed_proxies() {
 
 #[test]
 fn bad_requests_are_refused_with_the_reason() {
-    let cluster = TestCluster::start_with(ClusterOptions::default());
+    let cluster = TestCluster::start();
     let relay = cluster.start_relay(&[]);
     let packets = vec![seal_packet(&cluster, 1, &Request::GetStatus); 11];
     let too_many = RelayRequest { reply_count: 1, awaited_count: 1, packets }.encode();

@@ -36,16 +36,45 @@ fn a_development_cluster_of_version_1_opens_whole() {
     check_data_backup(&cluster);
 }
 
+/// Follows "Upgrading a running cluster" in `CHANGELOG.md`. Nodes of 0.1.0 and of this release refuse
+/// each other, so a stopped node stands for one that is not yet upgraded.
 #[test]
-fn each_operator_of_a_running_cluster_of_version_1_publishes_its_transport_key() {
+fn a_running_cluster_of_version_1_follows_the_upgrade_steps() {
     let (_lock, cluster) = extract_cluster();
     renew_certificates(&cluster);
-    cluster.start_operators(&OPERATORS);
-    for operator in OPERATORS {
+    let upgrade_node = |operator| {
+        cluster.run_node_command(operator, 1, &["check"]).assert_success();
+        cluster.spawn_node(operator, 1);
+    };
+    let run_program = |arguments| run_command(&mut cluster.build_command(arguments), "");
+    let old_document = fs::read(cluster.get_directory().get_cluster_path()).unwrap();
+
+    // Steps 2 and 3.
+    [4, 5, 3].into_iter().for_each(upgrade_node);
+    cluster.start_operators(&[3, 4, 5]);
+    for operator in [3, 4, 5] {
         cluster.run_operator(operator, &["upgrade"]).assert_success();
     }
-    check_transport_keys(&cluster, cluster.open_operator(5).get_cluster());
-    cluster.login("changed", CHANGED_PASSWORD).assert_result("ok");
+    // Step 4.
+    run_program(&["update-cluster"]).assert_success();
+    run_program(&["status", "--check"]).assert_success();
+    let relay = cluster.start_relay(&[]);
+    let arguments = ["passwd", "changed", "--relay", &relay.url, "--transport", "relay"];
+    cluster.run_client(&arguments, &[CHANGED_PASSWORD, NEW_PASSWORD]).assert_result("ok");
+
+    // Step 5.
+    for operator in [1, 2] {
+        upgrade_node(operator);
+        cluster.wait_until_ready(operator, 1);
+        cluster.run_operator(operator, &["upgrade"]).assert_success();
+    }
+    run_program(&["update-cluster"]).assert_success();
+    check_transport_keys(&cluster, &cluster.read_cluster());
+    cluster.login_through("1,2,3", "changed", NEW_PASSWORD).assert_result("ok");
+
+    // An upgraded client also works with the old cluster.json.
+    fs::write(cluster.get_directory().get_cluster_path(), old_document).unwrap();
+    cluster.login("dormant", &build_first_password("dormant")).assert_result("ok");
 }
 
 /// Also returns the lock on the fixture's ports.
@@ -85,7 +114,7 @@ fn renew_certificates(cluster: &TestCluster) {
     }
 }
 
-/// Follows the upgrade steps of `CHANGELOG.md`.
+/// The one upgrade step of a development cluster.
 fn upgrade_cluster(cluster: &TestCluster) {
     renew_certificates(cluster);
     let mut command = build_command(&["dev", "--init-only", "--dir"]);
