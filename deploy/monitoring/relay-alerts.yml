@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "A node of operator {{ $labels.operator }} answers too slowly, and the relay refuses packets for it."
+          summary: "A node of operator {{ $labels.operator }} answers too slowly, and the relay evicts its oldest packets."
       - alert: SplitpassRelayConnectionsHigh
         expr: splitpass_relay_open_connections / splitpass_relay_max_connections > 0.8
         for: 5m

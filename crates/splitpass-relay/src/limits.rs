@@ -16,7 +16,13 @@ const PACKETS_PER_OPERATION: u32 = 8;
 pub(crate) struct SourceLimits {
     start_time: Instant,
     connections: Arc<RateLimiter>,
-    /// The first packet of each channel. Its limit is reached first, so that logins can finish.
+    operators: [PacketLimits; OPERATOR_COUNT],
+}
+
+/// What a source may send to one operator.
+struct PacketLimits {
+    /// The packets of an operation's first round. Their limit is reached first, so that logins can
+    /// finish. A source can evade it, because the counter is its own claim.
     first_packets: RateTable,
     all_packets: RateTable,
 }
@@ -27,17 +33,18 @@ impl SourceLimits {
             operations_per_second.saturating_mul(NonZeroU32::new(factor).expect("factor is not 0"))
         };
         let defaults = RateLimitConfig::default();
-        let build_table = |factor| {
-            RateTable::new(scale_rate(factor * OPERATOR_COUNT as u32), defaults.burst_seconds)
-        };
-        let (first_packets, all_packets) = (build_table(1), build_table(PACKETS_PER_OPERATION));
+        let build_table = |factor| RateTable::new(scale_rate(factor), defaults.burst_seconds);
+        let operators = std::array::from_fn(|_| PacketLimits {
+            first_packets: build_table(1),
+            all_packets: build_table(PACKETS_PER_OPERATION),
+        });
         let config = RateLimitConfig {
             connections_per_second: defaults.connections_per_second.max(scale_rate(2)),
             max_open_connections: defaults.max_open_connections.max(scale_rate(10)),
             ..defaults
         };
         let connections = RateLimiter::new(&config).expect("the default limits are enabled");
-        Self { start_time: Instant::now(), connections, first_packets, all_packets }
+        Self { start_time: Instant::now(), connections, operators }
     }
 
     pub(crate) fn admit_connection(&self, address: IpAddr) -> Option<SourcePermit> {
@@ -49,9 +56,24 @@ impl SourceLimits {
         let (source, now) = (Source::new(address), self.start_time.elapsed());
         // Later rounds repeat the starts whose replies were late.
         let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
-        packets.iter().all(|_| {
-            (!is_first_round || self.first_packets.admit(source, now))
-                && self.all_packets.admit(source, now)
+        packets.iter().all(|packet| {
+            let limits = &self.operators[packet.operator.to_offset()];
+            (!is_first_round || limits.first_packets.admit(source, now))
+                && limits.all_packets.admit(source, now)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::tests::build_packet;
+
+    #[test]
+    fn a_source_cannot_spend_all_operators_limits_on_one() {
+        let limits = SourceLimits::new(NonZeroU32::MIN);
+        let is_admitted = |_: &u32| limits.admit_packets([192, 0, 2, 1].into(), &[build_packet(1)]);
+        // The burst is 80, and the loop may take a moment.
+        assert!((80..160).contains(&(0..1000).filter(is_admitted).count()));
     }
 }

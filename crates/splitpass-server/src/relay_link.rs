@@ -110,8 +110,11 @@ impl Server {
                 matches!(&packet.body, RequestBody::Sealed(it) if self.node.has_channel(it));
             if carrier == (LinkCarrier::Datagram { is_stale: true }) && !has_channel {
                 self.metrics.record_packet(origin.class, PacketResult::Stale);
+            } else if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {
+                // Before the relay's cap, of which a source's refused packets must take nothing.
+                respond(self.refuse_excess(packet.get_id(), origin, excess));
             } else if relay.is_none_or(|relay| relay.admit_packet(has_channel, now)) {
-                self.submit_packet(packet, origin, respond);
+                self.schedule_packet(packet, origin, has_channel, None, respond);
             } else {
                 self.metrics.capped_relay_packets.inc();
                 let body = ReplyBody::Hint(Hint::RateLimited);

@@ -13,8 +13,6 @@ use crate::{ClusterId, NodeId, OperatorIndex};
 
 /// The first byte of a link's messages, which share the port and the path of clients' packets.
 pub const LINK_VERSION: u8 = 0x82;
-/// The largest encoded [`LinkRequest`].
-pub const MAX_LINK_REQUEST_BYTES: usize = MAX_REQUEST_PACKET_BYTES + 128;
 /// The bytes of [`ForwardedPacket`]s that fit one datagram.
 pub const BATCH_CAPACITY_BYTES: usize = MAX_DATAGRAM_BYTES - 100;
 /// The bytes of [`ReplyPacket`]s that fit one datagram.
@@ -158,9 +156,9 @@ impl LinkRequest {
 
     /// Reverses [`Self::encode`], without [`Self::verify_mac`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.len() > MAX_LINK_REQUEST_BYTES {
+        if bytes.len() > MAX_REQUEST_PACKET_BYTES {
             return Err(DecodeError::Malformed(format!(
-                "the link request has {} bytes; the maximum is {MAX_LINK_REQUEST_BYTES}",
+                "the link request has {} bytes; the maximum is {MAX_REQUEST_PACKET_BYTES}",
                 bytes.len()
             )));
         }

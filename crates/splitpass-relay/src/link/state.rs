@@ -13,7 +13,8 @@ use super::path::{Path, Route, Transmission};
 use crate::metrics::LinkCounters;
 use crate::round::{Reply, Waiter};
 
-/// The most unanswered packets of one node.
+/// The most unanswered packets of one node. The oldest are evicted, so that packets which never get a
+/// reply keep no others out.
 pub(super) const MAX_PENDING_COUNT: usize = 8192;
 /// The most replies of one node that wait to be fetched. The oldest is evicted.
 const MAX_LATE_REPLY_COUNT: usize = 8192;
@@ -42,6 +43,7 @@ pub(crate) struct LinkState {
 struct Pending {
     packet: ForwardedPacket,
     waiters: Vec<Waiter>,
+    first_submit_time: Duration,
     submit_time: Duration,
     progress: Progress,
     datagram_count: u32,
@@ -88,7 +90,9 @@ impl LinkState {
             waiter.add_reply(reply);
             return;
         }
-        let is_full = self.pending.len() >= MAX_PENDING_COUNT;
+        if self.pending.len() >= MAX_PENDING_COUNT {
+            self.evict_oldest_packets();
+        }
         match self.pending.entry(id) {
             Entry::Occupied(mut entry) if entry.get().packet.packet.body == packet.packet.body => {
                 let pending = entry.get_mut();
@@ -99,10 +103,11 @@ impl LinkState {
                 pending.waiters.push(waiter);
                 pending.submit_time = now;
             }
-            Entry::Vacant(entry) if !is_full => {
+            Entry::Vacant(entry) => {
                 entry.insert(Pending {
                     packet,
                     waiters: vec![waiter],
+                    first_submit_time: now,
                     submit_time: now,
                     progress: Progress::Queued,
                     datagram_count: 0,
@@ -111,10 +116,7 @@ impl LinkState {
                 self.send_queue.push(id);
                 self.counters.forwarded.inc();
             }
-            _ => {
-                self.counters.queue_full.inc();
-                waiter.add_reply(Reply::from_hint(id, Hint::Overloaded));
-            }
+            Entry::Occupied(_) => _ = waiter.add_reply(Reply::from_hint(id, Hint::Unreachable)),
         }
     }
 
@@ -235,6 +237,19 @@ impl LinkState {
                 self.counters.datagram.inc();
             }
         }
+    }
+
+    /// Evicts a quarter at once, so that the search for the oldest is rare.
+    fn evict_oldest_packets(&mut self) {
+        let entries = self.pending.iter().map(|(id, pending)| (pending.first_submit_time, *id));
+        let mut entries: Vec<_> = entries.collect();
+        for (_, id) in entries.select_nth_unstable(MAX_PENDING_COUNT / 4).0 {
+            if let Some(pending) = self.pending.remove(id) {
+                self.counters.queue_full.inc();
+                pending.deliver_reply(&Reply::from_hint(*id, Hint::Overloaded));
+            }
+        }
+        self.send_queue.retain(|id| self.pending.contains_key(id));
     }
 
     fn remove_oldest_late_reply(&mut self) {

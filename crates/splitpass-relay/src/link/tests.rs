@@ -36,6 +36,11 @@ fn build_id(counter: u32) -> RequestId {
     RequestId { channel: [1; 8], counter }
 }
 
+pub(crate) fn build_packet(counter: u32) -> RequestPacket {
+    let (body, operator) = (RequestBody::GetCluster(build_id(counter)), OperatorIndex::ALL[0]);
+    RequestPacket { operator, node: NodeId(1), cookie: None, priority: None, body }
+}
+
 fn get_relay_key() -> SealingKey {
     SealingKey::from_seed(&[2; 32])
 }
@@ -51,9 +56,7 @@ impl Fixture {
     }
 
     fn submit_packet(&mut self, counter: u32) -> Arc<Round> {
-        let (body, operator) = (RequestBody::GetCluster(build_id(counter)), OperatorIndex::ALL[0]);
-        let packet =
-            RequestPacket { operator, node: NodeId(1), cookie: None, priority: None, body };
+        let packet = build_packet(counter);
         let packet = ForwardedPacket { source: Some([198, 51, 100, 1].into()), packet };
         let round = Round::new(1, 1);
         self.state.submit_packet(packet, round.create_waiter(true), self.now);
@@ -149,11 +152,16 @@ fn packet_is_retransmitted_with_backoff_and_only_while_a_client_waits() {
 }
 
 #[test]
-fn slow_node_holds_a_bounded_number_of_packets() {
+fn unanswered_packets_are_bounded_and_keep_no_new_packet_out() {
     let mut link = Fixture::new(Some(build_address(1)));
-    let rounds: Vec<_> = (0..=MAX_PENDING_COUNT as u32).map(|it| link.submit_packet(it)).collect();
-    assert_eq!(link.state.get_pending_count(), MAX_PENDING_COUNT);
-    assert_eq!(take_bodies(&rounds[MAX_PENDING_COUNT]), [ReplyBody::Hint(Hint::Overloaded)]);
+    let rounds: Vec<_> = (1..=MAX_PENDING_COUNT as u32).map(|it| link.submit_packet(it)).collect();
+    link.advance_time(10);
+    let round = link.submit_packet(0);
+    assert!(link.state.get_pending_count() <= MAX_PENDING_COUNT);
+    assert_eq!(take_bodies(&rounds[0]), [ReplyBody::Hint(Hint::Overloaded)]);
+    assert_eq!(list_packets(&link.advance_time(10)).len(), 1);
+    link.receive_reply(0, ReplyBody::Sealed(vec![5]));
+    assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
 }
 
 #[test]

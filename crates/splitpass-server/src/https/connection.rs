@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use splitpass_protocol::transport::link::{LINK_VERSION, MAX_LINK_REQUEST_BYTES};
+use splitpass_protocol::transport::link::LINK_VERSION;
 use splitpass_protocol::transport::{
     Hint, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION, ReplyBody, ReplyPacket,
     RequestPacket,
@@ -153,7 +153,7 @@ impl Connection<'_> {
         let origin = Origin { address, class: SourceClass::Validated };
         match (head.method, head.uri.path()) {
             (Method::POST, PACKET_PATH) => {
-                let body = self.read_body(body, MAX_LINK_REQUEST_BYTES).await?;
+                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
                 match body.first() {
                     Some(&LINK_VERSION) => self.serve_link_message(&body, origin).await,
                     _ => Ok(self.serve_packet(&body, origin).await),

@@ -77,6 +77,18 @@ impl Server {
         if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {
             return respond(self.refuse_excess(packet.get_id(), origin, excess));
         }
+        self.schedule_packet(packet, origin, has_channel, admission, respond);
+    }
+
+    /// Serves or sheds a packet that has passed [`Self::check_packet_limits`].
+    pub(crate) fn schedule_packet(
+        self: &Arc<Self>,
+        packet: RequestPacket,
+        origin: Origin,
+        has_channel: bool,
+        admission: Option<Admission>,
+        respond: impl Responder,
+    ) {
         if has_channel || admission.is_some() {
             return self.spawn_request(packet, origin, admission, respond);
         }
@@ -92,7 +104,7 @@ impl Server {
         }));
     }
 
-    fn check_packet_limits(
+    pub(crate) fn check_packet_limits(
         &self,
         packet: &RequestPacket,
         origin: Origin,
@@ -139,7 +151,12 @@ impl Server {
     }
 
     /// An unvalidated source gets a cookie, because someone else may have used its budget.
-    fn refuse_excess(&self, id: RequestId, origin: Origin, excess: Excess) -> Option<ReplyPacket> {
+    pub(crate) fn refuse_excess(
+        &self,
+        id: RequestId,
+        origin: Origin,
+        excess: Excess,
+    ) -> Option<ReplyPacket> {
         let hint = match origin.class {
             SourceClass::Unvalidated => (excess == Excess::Limited || !self.overload.is_shedding())
                 .then(|| Hint::Cookie(self.cookies.issue(origin.address))),

@@ -11,7 +11,7 @@ use splitpass_protocol::transport::link::{
     ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest, LinkRequestBody, Probe,
     build_link_key_context,
 };
-use splitpass_protocol::transport::{Hint, ReplyBody, RequestPacket};
+use splitpass_protocol::transport::{Hint, ReplyBody, RequestBody, RequestPacket, SealedRequest};
 use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_testkit::TestCluster;
 
@@ -83,6 +83,8 @@ fn start_limited_node(relay_cap: u32) -> TestCluster {
     start_single_node(|config| {
         config.rate_limit.enabled = true;
         config.rate_limit.starts_per_second = NonZeroU32::MIN;
+        config.rate_limit.session_checks_per_second = NonZeroU32::MIN;
+        config.rate_limit.requests_per_second = NonZeroU32::MIN;
         config.relays[0].operations_per_second = relay_cap.try_into().unwrap();
     })
 }
@@ -102,6 +104,21 @@ fn a_listed_relay_has_a_total_cap() {
     let link = RawLink::open(&cluster, true);
     assert!((1..30).contains(&link.count_admitted(0..60)));
     assert!(read_metric(&cluster, "splitpass_capped_relay_packets_total") > 30.0);
+}
+
+#[test]
+fn a_client_over_its_own_limit_takes_nothing_of_the_cap() {
+    let cluster = start_limited_node(100);
+    let (link, document) = (RawLink::open(&cluster, true), cluster.read_cluster());
+    let packet = RawChannel::open(&document, 1).seal(&Request::GetStatus);
+    let RequestBody::Sealed(sealed) = &packet.body else { unreachable!() };
+    // It does not open, so each copy needs a key exchange.
+    let body = RequestBody::Sealed(SealedRequest { counter: 1, ..sealed.clone() });
+    for _ in 0..500 {
+        link.send_packet(0, RequestPacket { body: body.clone(), ..packet.clone() });
+        link.receive_packet();
+    }
+    assert_eq!(read_metric(&cluster, "splitpass_capped_relay_packets_total"), 0.0);
 }
 
 #[cfg(target_os = "linux")]
