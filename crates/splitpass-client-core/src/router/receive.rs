@@ -214,6 +214,9 @@ impl Router {
 
 /// Quotes the start of a response that is not a packet, such as a proxy's error page.
 fn build_response_error(body: &[u8]) -> CarrierError {
+    if body.first() == Some(&1) {
+        return CarrierError("the node runs release 0.1.0, which needs an upgrade".to_owned());
+    }
     let text = String::from_utf8_lossy(&body[..body.len().min(120)]);
     CarrierError(
         ["the response is not a packet of version 2: ", &sanitize_text(text.trim())].concat(),

@@ -159,8 +159,9 @@ fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
 fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
     let cluster = TestCluster::start();
     let relay = cluster.start_relay(&[]);
+    let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
     let packets =
-        [RequestPacket { node: NodeId(2), ..seal_packet(&cluster, 1, &Request::GetStatus) }];
+        [RequestPacket { node: NodeId(2), body, ..seal_packet(&cluster, 1, &Request::GetStatus) }];
     let address = cluster.reserve_address();
     let socket = UdpSocket::bind(&address).unwrap();
 
@@ -183,7 +184,7 @@ fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
     cluster.start_operators(&[3, 4, 5]);
     cluster.start_node(1, 2);
     wait_until("the relay reaches the new node", || {
-        matches!(post_packets(&relay, DIRECT, 1, &packets)[..], [ReplyBody::Sealed(_)])
+        matches!(post_packets(&relay, DIRECT, 1, &packets)[..], [ReplyBody::Cluster(_)])
     });
 }
 
