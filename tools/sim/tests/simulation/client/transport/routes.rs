@@ -179,6 +179,6 @@ fn raw_request_reaches_a_chosen_node_even_after_its_keys_were_retired() {
     let (name, request) = (NodeName::new(3, 2), Request::GetStatus);
     let reply =
         fixture.block_on(fixture.client.send_request(name.operator, Some(name.id), &request));
-    assert_eq!(reply.unwrap().result, Ok(Response::Status { is_ready: true }));
+    assert!(matches!(reply.unwrap().result, Ok(Response::Status { is_ready: true, .. })));
     assert_eq!(*fixture.requests.lock(), [(name, request)]);
 }
