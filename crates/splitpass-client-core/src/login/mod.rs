@@ -22,7 +22,7 @@ use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
-use self::decision::{Action, KeyChange, Retry, Verdict, select_action};
+use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_action};
 pub(super) use self::handshake::Handshake;
 use self::handshake::{Candidate, SearchResult};
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
@@ -332,9 +332,13 @@ impl Login {
                 self.exchange.reject_reply(operator, reason);
                 Reply::Unusable
             });
+            let was_full = is_limit_full(&self.state);
             // A reply under an earlier context replaces none, but shows that the operator is there.
             let latest = &mut self.state.get_operator_mut(operator).reply;
             *latest = latest.filter(|_| is_outdated).or(Some(reply));
+            if was_full || is_limit_full(&self.state) {
+                self.state.full_limit_time = Some(self.exchange.get_time());
+            }
             next = self.exchange.pop_reply();
         }
     }

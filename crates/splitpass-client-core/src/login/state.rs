@@ -31,6 +31,8 @@ pub(super) struct State {
     pub has_new_evaluation: bool,
     /// Whether operators have reported different version tags under one context.
     pub has_disagreement: bool,
+    /// When three operators had last replied and fewer had capacity.
+    pub full_limit_time: Option<Duration>,
     pub rejection: Option<Rejection>,
     /// Whether three operators have proved to hold an envelope that the password opens.
     pub is_opened: bool,
@@ -130,6 +132,7 @@ impl State {
             requires_all_answers: false,
             has_new_evaluation: false,
             has_disagreement: false,
+            full_limit_time: None,
             rejection: None,
             is_opened: false,
         }

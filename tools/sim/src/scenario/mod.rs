@@ -88,7 +88,9 @@ pub fn run_scenario(seed: u64) -> ScenarioResult {
         history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
         history.operations = scenario.workload.take_operations();
         history.outages = scenario.outages.take();
-        ScenarioResult { report: check(&mut history), history, events: scenario.events.take() }
+        let mut report = check(&mut history);
+        scenario.workload.explain_violations(&mut report);
+        ScenarioResult { report, history, events: scenario.events.take() }
     })
 }
 

@@ -20,6 +20,9 @@ use crate::exchange::RequestStatus;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
 /// How long it waits after a slow search. Only then do the silent operators get a connection.
 const REROUTING_DELAY: Duration = Duration::from_millis(500);
+/// A timeout this soon after the guess limit was full is due to the limit. It covers a backoff, a
+/// wait for capacity, and the rounds and the search that follow.
+const FULL_LIMIT_DELAY: Duration = Duration::from_secs(3);
 /// It also stands for [`Reply::Busy`], which names no delay.
 const MIN_RETRY_AFTER_S: u32 = 1;
 
@@ -70,7 +73,7 @@ pub(super) enum Verdict {
 /// Returns the next action of a login that has no quorum of signatures.
 pub(super) fn select_action(state: &State, now: Duration) -> Action {
     if state.phase == Phase::Expired {
-        return Action::Fail(select_timeout_verdict(state));
+        return Action::Fail(select_timeout_verdict(state, now));
     }
     // An evaluation cannot be taken back, so it is claimed only if three answers will combine.
     let claimable = state.list_offers(|offer| {
@@ -94,6 +97,14 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
         (_, Phase::RetryDue) => Action::Retry(select_retry(state, now)),
         _ => Action::Wait(Duration::MAX),
     }
+}
+
+/// Returns whether three operators have replied, and their latest replies give fewer capacity.
+pub(super) fn is_limit_full(state: &State) -> bool {
+    let is_refusing =
+        |it: &OperatorState| matches!(it.reply, Some(Reply::Busy | Reply::Throttled { .. }));
+    state.operators.iter().any(is_refusing)
+        && compute_retry_delay(state, |it| it.reply, MIN_RETRY_AFTER_S).is_some()
 }
 
 /// Ends the login once no absent operator is expected to answer. Returns `None` while one is.
@@ -175,7 +186,7 @@ fn select_rejection_verdict(state: &State, rejection: Rejection) -> Verdict {
     }
 }
 
-fn select_timeout_verdict(state: &State) -> Verdict {
+fn select_timeout_verdict(state: &State, now: Duration) -> Verdict {
     if let Some(rejection) = state.rejection {
         return select_rejection_verdict(state, rejection);
     }
@@ -183,7 +194,9 @@ fn select_timeout_verdict(state: &State) -> Verdict {
     let get_reply = |it: &OperatorState| {
         it.reply.filter(|reply| *reply != Reply::Accepted).or(it.get_current_reply())
     };
+    let was_full = state.full_limit_time.is_some_and(|time| now < time + FULL_LIMIT_DELAY);
     compute_retry_delay(state, get_reply, MIN_RETRY_AFTER_S)
+        .or(was_full.then_some(MIN_RETRY_AFTER_S))
         .map_or(Verdict::Unavailable, |retry_after_s| Verdict::Throttled { retry_after_s })
 }
 

@@ -333,6 +333,18 @@ fn timeout_is_throttled_if_three_operators_have_replied_and_fewer_have_capacity(
 }
 
 #[test]
+fn timeout_soon_after_a_full_limit_is_throttled() {
+    let scripts = [IsAskedAgain(Reply::Accepted), BUSY, BUSY, Silent, Silent];
+    assert!(is_limit_full(&build_state(scripts, 0)));
+    assert!(!is_limit_full(&build_state([EVALUATES, EVALUATES, EVALUATES, BUSY, BUSY], 0)));
+    for (time_ms, expected) in [(2999, fail_as_throttled(1)), (3000, UNAVAILABLE)] {
+        let (phase, full_limit_time) = (Phase::Expired, Some(Duration::ZERO));
+        let state = State { phase, full_limit_time, ..build_state(scripts, 0) };
+        assert_eq!(select_at(&state, time_ms), expected);
+    }
+}
+
+#[test]
 fn shed_timestamp_is_replaced_unless_the_others_may_still_make_three() {
     let slow_third = [SHEDS, EVALUATES, EVALUATES, Silent, Unreachable];
     for (scripts, time_ms, expected) in [
