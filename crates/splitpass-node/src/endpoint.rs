@@ -23,8 +23,6 @@ use crate::Node;
 use crate::expiring_map::{ExpiringMap, ShardKey};
 use crate::pacer::Pacer;
 
-/// The most channels in memory, at about 1.5 KB for a login. The oldest is evicted.
-const MAX_CHANNEL_COUNT: usize = 1 << 17;
 /// How long a channel stays in memory: two context lifetimes, after which a replayed start is stale.
 const CHANNEL_LIFETIME: Duration = Duration::from_secs(60);
 /// A channel keeps the replies to this many of its latest requests, and ignores older requests.
@@ -202,8 +200,8 @@ impl Node {
 }
 
 impl State {
-    pub(crate) fn new() -> Self {
-        Self { channels: ExpiringMap::new(MAX_CHANNEL_COUNT) }
+    pub(crate) fn new(max_channel_count: usize) -> Self {
+        Self { channels: ExpiringMap::new(max_channel_count) }
     }
 
     fn find_channel(&self, request: &SealedRequest) -> Option<Arc<Channel>> {

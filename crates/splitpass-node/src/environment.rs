@@ -36,6 +36,11 @@ pub trait Environment: Send + Sync + 'static {
         Box::pin(ready(()))
     }
 
+    /// Returns how many threads serve clients, which bounds the rate of new logins.
+    fn get_worker_count(&self) -> usize {
+        1
+    }
+
     /// Runs `task` in the background until it completes or the node stops.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
@@ -94,6 +99,12 @@ impl From<AuditError> for Refusal {
 }
 
 impl dyn Environment {
+    /// Returns the most channels, and the most handshakes, in memory. The oldest is evicted, so this
+    /// holds about 3 s of the starts that a flooded node serves: a client's time for Argon2id.
+    pub(crate) fn get_max_login_count(&self) -> usize {
+        self.get_worker_count().max(2) << 16
+    }
+
     /// Returns `N` random bytes.
     pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];

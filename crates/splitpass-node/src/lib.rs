@@ -101,7 +101,7 @@ impl Node {
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
             takeover: takeover::State::load(&parameters)?,
-            endpoint: endpoint::State::new(),
+            endpoint: endpoint::State::new(parameters.environment.get_max_login_count()),
             leases: lease::Leases::new(),
             login: login::State::load(&parameters)?,
             paxos: paxos::State::load(&parameters)?,

@@ -33,14 +33,25 @@ thread_local! {
 pub(crate) struct SystemEnvironment {
     start_time: Instant,
     padding_timer: PaddingTimer,
+    worker_count: usize,
     peers: PeerClient,
     audit_log: Arc<AuditLog>,
 }
 
 impl SystemEnvironment {
-    pub(crate) fn new(peers: PeerClient, audit_log: Arc<AuditLog>) -> std::io::Result<Self> {
+    pub(crate) fn new(
+        worker_count: usize,
+        peers: PeerClient,
+        audit_log: Arc<AuditLog>,
+    ) -> std::io::Result<Self> {
         let start_time = Instant::now();
-        Ok(Self { start_time, padding_timer: PaddingTimer::start(start_time)?, peers, audit_log })
+        Ok(Self {
+            start_time,
+            padding_timer: PaddingTimer::start(start_time)?,
+            worker_count,
+            peers,
+            audit_log,
+        })
     }
 }
 
@@ -63,6 +74,10 @@ impl Environment for SystemEnvironment {
 
     fn pad_duration(&self, start_time: Duration) -> BoxFuture<'static, ()> {
         self.padding_timer.sleep_until(start_time + PADDED_DURATION).boxed()
+    }
+
+    fn get_worker_count(&self) -> usize {
+        self.worker_count
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

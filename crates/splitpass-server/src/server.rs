@@ -131,7 +131,7 @@ impl Server {
         let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
         let tls = watch::Sender::new(Arc::new(tls));
         let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
-        let environment = SystemEnvironment::new(peers, Arc::clone(&audit_log));
+        let environment = SystemEnvironment::new(worker_count, peers, Arc::clone(&audit_log));
         let node = Node::start(NodeParameters {
             operator: config.operator,
             id: config.node,

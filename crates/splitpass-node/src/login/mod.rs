@@ -42,8 +42,6 @@ use super::{Node, NodeParameters};
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::Pacer;
 
-/// The most handshakes that await their `KE3`, at about 500 bytes each. The oldest is evicted.
-const MAX_HANDSHAKE_COUNT: usize = 1 << 17;
 /// The most confirmed attempts in memory, at about 130 bytes each. The oldest is evicted.
 const MAX_CONFIRMED_COUNT: usize = 1 << 20;
 /// How long a confirmed attempt stays in memory: at least two context lifetimes.
@@ -82,7 +80,7 @@ impl State {
         Ok(Self {
             priority_key: PriorityKey::new(parameters.keys.get_enumeration_key()),
             admission: admission::Queues::new(),
-            handshakes: ExpiringMap::new(MAX_HANDSHAKE_COUNT),
+            handshakes: ExpiringMap::new(parameters.environment.get_max_login_count()),
             confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
             retention: retention::Retention::new(),
             checks: peer_check::Schedule::default(),

@@ -4,13 +4,12 @@
 //! progress always comes before new work. A login needs three operators, so a rank is a keyed hash
 //! that is equal at all of them, and they serve the same logins. See `journal/overload-control.md`.
 
+mod meter;
 mod queue;
 mod recent;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -20,13 +19,14 @@ use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::Timestamp;
 use tokio::sync::oneshot;
 
+use self::meter::Meter;
 use self::queue::Queue;
 pub(crate) use self::recent::RecentHashes;
 
 /// The cost of the jobs that begin in one pass. Sixteen packets fill eight SIMD lanes twice.
 const PASS_BUDGET: u32 = 16;
 /// A TLS handshake's cost, where a packet's is 1.
-const HANDSHAKE_COST: u32 = 4;
+const HANDSHAKE_COST: u32 = 8;
 /// How long the rank of a tag or an address holds.
 const TIME_BUCKET_MS: u64 = 2000;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,13 +48,10 @@ pub(crate) struct OverloadControl {
     timeout: Duration,
     hasher: SipHasher24,
     used_hashes: RecentHashes,
-    /// Of the current interval. Jobs with a token do not count.
-    served_count: AtomicU64,
-    shed_count: AtomicU64,
-    total_delay_us: AtomicU64,
-    /// Of the last interval: the bits of an `f32`, and the mean.
-    served_fraction: AtomicU32,
-    delay_us: AtomicU64,
+    /// Packets without a token, whose served fraction is the rank at which shedding begins.
+    packets: Meter,
+    /// Those, and TLS handshakes.
+    jobs: Meter,
 }
 
 /// A position in the order of service. The lowest is served first.
@@ -69,6 +66,9 @@ pub(crate) enum Level {
     /// The request has a valid priority token.
     Token,
     Ordinary,
+    /// Most TLS handshakes. Clients turn to HTTPS when a node is slow, and serving them like packets
+    /// would keep it slow.
+    Handshake,
     /// The source address may be forged, and the node is flooded.
     Unvalidated,
 }
@@ -135,11 +135,8 @@ impl OverloadControl {
             timeout,
             hasher: SipHasher24::new_with_key(key),
             used_hashes: RecentHashes::new(),
-            served_count: AtomicU64::new(0),
-            shed_count: AtomicU64::new(0),
-            total_delay_us: AtomicU64::new(0),
-            served_fraction: AtomicU32::new(1.0_f32.to_bits()),
-            delay_us: AtomicU64::new(0),
+            packets: Meter::default(),
+            jobs: Meter::default(),
         })
     }
 
@@ -148,12 +145,16 @@ impl OverloadControl {
     }
 
     /// Ranks a connection, whose shedding tag is known only after the TLS handshake.
+    ///
+    /// Its chance to rank among the packets is in inverse proportion to its cost.
     pub(crate) fn rank_address(&self, address: IpAddr, time: Timestamp) -> Rank {
         let group = match address {
             IpAddr::V4(address) => [4, address.to_bits().into()],
             IpAddr::V6(address) => [6, (address.to_bits() >> 64) as u64],
         };
-        self.compute_rank(Level::Ordinary, group, time)
+        let rank = self.compute_rank(Level::Handshake, group, time);
+        let scaled_hash = rank.hash.checked_mul(HANDSHAKE_COST.into());
+        scaled_hash.map_or(rank, |hash| Rank::from_hash(Level::Ordinary, hash))
     }
 
     /// Adds `job` to the calling worker's queue.
@@ -201,28 +202,24 @@ impl OverloadControl {
     }
 
     pub(crate) fn get_shed_fraction(&self) -> f64 {
-        1.0 - f64::from(self.get_served_fraction())
+        1.0 - f64::from(self.jobs.get_served_fraction())
     }
 
     /// Returns the mean time for which the served jobs waited.
     pub(crate) fn get_queueing_delay(&self) -> Duration {
-        Duration::from_micros(self.delay_us.load(Relaxed))
+        self.jobs.get_delay()
     }
 
     pub(crate) async fn run_measurements(self: Arc<Self>) {
         loop {
             tokio::time::sleep(MEASUREMENT_INTERVAL).await;
-            let [served_count, shed_count, total_delay_us] =
-                [&self.served_count, &self.shed_count, &self.total_delay_us]
-                    .map(|counter| counter.swap(0, Relaxed));
-            let fraction = (served_count + 1) as f32 / (served_count + 1 + shed_count) as f32;
-            self.served_fraction.store(fraction.to_bits(), Relaxed);
-            self.delay_us.store(total_delay_us / served_count.max(1), Relaxed);
+            self.packets.end_interval();
+            self.jobs.end_interval();
         }
     }
 
     fn get_served_fraction(&self) -> f32 {
-        f32::from_bits(self.served_fraction.load(Relaxed))
+        self.packets.get_served_fraction()
     }
 
     fn compute_rank(&self, level: Level, [kind, value]: [u64; 2], time: Timestamp) -> Rank {
@@ -252,7 +249,9 @@ impl OverloadControl {
                     Admission::Clear
                 }));
             }
-            self.shed_jobs(expired_jobs);
+            if !expired_jobs.is_empty() {
+                self.shed_jobs(expired_jobs);
+            }
             if is_done {
                 return;
             }
@@ -261,7 +260,7 @@ impl OverloadControl {
     }
 
     fn select_jobs(&self, queue: &mut Queue<Job>, now: Instant) -> Vec<Job> {
-        let (mut jobs, mut cost, mut served_count, mut delay) = (Vec::new(), 0, 0, Duration::ZERO);
+        let (mut jobs, mut cost, mut total_delay) = (Vec::new(), 0, Duration::ZERO);
         while cost < PASS_BUDGET
             && let Some((arrival_time, job)) = queue.pop()
         {
@@ -271,23 +270,29 @@ impl OverloadControl {
                 continue;
             }
             if job.rank.level != Level::Token {
-                served_count += 1;
-                delay += now - arrival_time;
+                total_delay += now - arrival_time;
             }
             cost += job.cost;
             jobs.push(job);
         }
-        self.served_count.fetch_add(served_count, Relaxed);
-        self.total_delay_us.fetch_add(delay.as_micros() as u64, Relaxed);
+        let (packet_count, job_count) = count_metered_jobs(&jobs);
+        self.packets.record_served(packet_count, Duration::ZERO);
+        self.jobs.record_served(job_count, total_delay);
         jobs
     }
 
-    fn shed_jobs(&self, jobs: impl IntoIterator<Item = Job>) {
-        let shed_count = jobs.into_iter().map(|job| (job.run)(Verdict::Shed)).count();
-        if shed_count > 0 {
-            self.shed_count.fetch_add(shed_count as u64, Relaxed);
-        }
+    fn shed_jobs(&self, jobs: impl AsRef<[Job]> + IntoIterator<Item = Job>) {
+        let (packet_count, job_count) = count_metered_jobs(jobs.as_ref());
+        self.packets.record_shed(packet_count);
+        self.jobs.record_shed(job_count);
+        jobs.into_iter().for_each(|job| (job.run)(Verdict::Shed));
     }
+}
+
+/// Counts the packets and all jobs, except those with a token.
+fn count_metered_jobs(jobs: &[Job]) -> (usize, usize) {
+    let jobs = jobs.iter().filter(|job| job.rank.level != Level::Token);
+    (jobs.clone().filter(|job| job.cost != HANDSHAKE_COST).count(), jobs.count())
 }
 
 /// Moves the calling task to the back of the run queue.
@@ -325,6 +330,25 @@ mod tests {
             let common_count = other_tags.iter().filter(|tag| tags.contains(tag)).count();
             assert!((850..1150).contains(&common_count), "{common_count}");
         }
+    }
+
+    #[tokio::test]
+    async fn handshakes_take_no_more_of_an_overloaded_worker_than_as_many_packets() {
+        let (control, order) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
+        for index in 0..2000 {
+            let record = |cost: u32| {
+                let order = Arc::clone(&order);
+                move |_| order.lock().push(cost)
+            };
+            let rank = control.rank_address(IpAddr::V4(index.into()), Timestamp(0));
+            control.enqueue(Job::for_handshake(rank, record(HANDSHAKE_COST)));
+            control.enqueue(Job::for_packet(Rank::draw(Level::Ordinary), record(1)));
+        }
+        while order.lock().len() < 1000 {
+            requeue_task().await;
+        }
+        let handshake_count = order.lock()[..1000].iter().filter(|cost| **cost > 1).count();
+        assert!((70..160).contains(&handshake_count), "{handshake_count}");
     }
 
     #[tokio::test]
