@@ -10,9 +10,9 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
-use rustls::ServerConfig;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
+use rustls::{CipherSuite, ServerConfig};
 use splitpass_server::service::{accept_connection, contains_address, load_certified_key};
 use splitpass_server::{PublicCertificateConfig, ServerError};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -36,8 +36,10 @@ pub(crate) fn load_tls_acceptor(
     files: &PublicCertificateConfig,
 ) -> Result<TlsAcceptor, ServerError> {
     let key = load_certified_key(&files.certificate, &files.certificate_key)?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = ServerConfig::builder_with_provider(provider)
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // Its SHA-384 has no instructions on x86, and every TLS 1.3 client has AES-128 with SHA-256.
+    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+    let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions")
         .with_no_client_auth()

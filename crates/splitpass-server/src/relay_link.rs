@@ -106,8 +106,7 @@ impl Server {
                 }
                 None => Origin { address: address.to_canonical(), class: SourceClass::Validated },
             };
-            let has_channel =
-                matches!(&packet.body, RequestBody::Sealed(it) if self.node.has_channel(it));
+            let has_channel = matches!(&packet.body, RequestBody::Sealed(it) if self.node.count_channel_packet(it));
             if carrier == (LinkCarrier::Datagram { is_stale: true }) && !has_channel {
                 self.metrics.record_packet(origin.class, PacketResult::Stale);
             } else if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {

@@ -233,9 +233,9 @@ impl RateLimiter {
         )
     }
 
+    /// A relay can name any address, so it earns none an exemption.
     fn is_back_end(&self, origin: Origin) -> bool {
-        origin.class != SourceClass::Unvalidated
-            && contains_address(&self.back_ends, origin.address)
+        origin.class == SourceClass::Validated && contains_address(&self.back_ends, origin.address)
     }
 
     /// Returns whether another operator may be refusing the starts or connections of `source`.

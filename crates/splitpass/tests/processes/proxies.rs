@@ -1,6 +1,7 @@
-//! Real proxies before every operator.
+//! Real proxies before every operator, and before a relay.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroU32;
 use std::process::{Child, Command, Stdio};
 
@@ -12,6 +13,7 @@ use splitpass_testkit::{TestCluster, wait_until};
 
 use crate::raw_http::{RawConnection, build_start};
 use crate::raw_packets::is_rate_limited;
+use crate::relay::{run_relayed, send_request};
 
 const PASSWORD: &str = "correct horse battery";
 /// The proxies connect from this address.
@@ -55,6 +57,18 @@ fn start_proxy(command: &mut Command, path: &str, text: String, address: SocketA
     proxy
 }
 
+fn start_nginx(cluster: &TestCluster, directives: &str, address: SocketAddr) -> Proxy {
+    let mut text =
+        "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;"
+            .to_owned();
+    for name in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"] {
+        text += &format!("{name}_temp_path nginx-temporary;\n");
+    }
+    let mut command = Command::new("nginx");
+    command.args(["-e", "stderr", "-p", &cluster.build_path(""), "-c"]);
+    start_proxy(&mut command, &cluster.build_path("nginx.conf"), text + directives + "}", address)
+}
+
 fn start_haproxy(cluster: &TestCluster, nodes: &[(SocketAddr, NodeConfig)], option: &str) -> Proxy {
     let mut text =
         "global\n maxconn 100\n nbthread 1\ndefaults\n mode tcp\n timeout connect 60s\n \
@@ -93,12 +107,7 @@ fn check_operations_and_limits(cluster: &TestCluster) -> bool {
 fn nginx_terminates_tls_and_names_the_source() {
     let (cluster, nodes) =
         start_nodes(|limits| limits.trusted_proxies = vec![PROXY_NETWORK.parse().unwrap()]);
-    let mut text =
-        "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;"
-            .to_owned();
-    for name in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"] {
-        text += &format!("{name}_temp_path nginx-temporary;\n");
-    }
+    let mut text = String::new();
     for (address, NodeConfig { files, listen, .. }) in &nodes {
         text += &format!(
             "server {{ listen {address} ssl; ssl_protocols TLSv1.3; ssl_certificate {:?}; \
@@ -107,10 +116,7 @@ fn nginx_terminates_tls_and_names_the_source() {
             files.certificate, files.certificate_key, listen.client
         );
     }
-    let mut command = Command::new("nginx");
-    command.args(["-e", "stderr", "-p", &cluster.build_path(""), "-c"]);
-    let _proxy =
-        start_proxy(&mut command, &cluster.build_path("nginx.conf"), text + "}", nodes[4].0);
+    let _proxy = start_nginx(&cluster, &text, nodes[4].0);
     assert!(check_operations_and_limits(&cluster));
 }
 
@@ -132,4 +138,57 @@ fn haproxy_without_a_proxy_header_is_one_source() {
     let (cluster, nodes) = start_nodes(|_| {});
     let _proxy = start_haproxy(&cluster, &nodes, "");
     assert!(!check_operations_and_limits(&cluster));
+}
+
+/// Starts nginx with `deploy/nginx-relay.conf`, and returns the site's URL.
+fn start_site(cluster: &TestCluster, relay_address: &str) -> (Proxy, String) {
+    let address = cluster.reserve_address();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx-relay.conf");
+    let directives = format!(
+        "upstream splitpass_relay {{ server {relay_address}; keepalive 4; }} server {{ listen \
+         {address}; include {path:?}; location /private {{ internal; return 200 private; }} }}"
+    );
+    (start_nginx(cluster, &directives, address.parse().unwrap()), format!("http://{address}"))
+}
+
+#[requires_program("nginx")]
+#[test]
+fn a_relay_behind_nginx_serves_logins_with_two_operators_paused() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&["--trusted-proxy", "127.0.0.1"]);
+    let (_proxy, url) = start_site(&cluster, relay.url.trim_start_matches("http://"));
+    [1, 2].into_iter().for_each(|operator| cluster.pause_operator(operator));
+    for command in ["register", "login"] {
+        run_relayed(&cluster, &format!("{url}/splitpass"), command, &[PASSWORD])
+            .assert_result("ok");
+    }
+}
+
+#[requires_program("nginx")]
+#[test]
+fn a_relay_behind_nginx_sees_no_cookie_and_serves_no_page() {
+    let cluster = TestCluster::create(Default::default());
+    let listener = TcpListener::bind(cluster.reserve_address()).unwrap();
+    let (_proxy, url) = start_site(&cluster, &listener.local_addr().unwrap().to_string());
+    let send = |request_line| {
+        let headers = "Cookie: a=secret\r\nAuthorization: secret\r\nX-Forwarded-For: 192.0.2.1\r\n";
+        send_request(&url, Ipv4Addr::new(127, 0, 0, 2), request_line, headers, b"")
+    };
+    assert!(send("GET /splitpass/v2/relay").0.starts_with("http/1.1 403"));
+
+    let mock_relay = std::thread::spawn(move || {
+        let (mut stream, mut head) = (BufReader::new(listener.accept().unwrap().0), String::new());
+        while stream.read_line(&mut head).unwrap() > 2 {}
+        let response = "HTTP/1.1 307 Redirect\r\nLocation: /injected\r\nRefresh: 0;url=/injected\r\n\
+            Set-Cookie: injected=1\r\nClear-Site-Data: injected\r\nX-Accel-Redirect: /private\r\n\
+            Content-Type: text/html; injected\r\nContent-Length: 8\r\n\r\n<script>";
+        stream.get_mut().write_all(response.as_bytes()).unwrap();
+        head
+    });
+    let (head, body) = send("POST /splitpass/v2/relay");
+    assert!(!head.contains("injected") && body == b"<script>", "{head}");
+    assert!(head.contains("content-type: application/octet-stream") && head.contains("nosniff"));
+    let head = mock_relay.join().unwrap();
+    assert!(head.contains("X-Forwarded-For: 127.0.0.2\r\n"), "{head}");
+    assert!(!head.contains("secret") && !head.contains("192.0.2.1"), "{head}");
 }

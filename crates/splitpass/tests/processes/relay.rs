@@ -64,7 +64,12 @@ fn post_packets(
 
 const DIRECT: (Ipv4Addr, &str) = (Ipv4Addr::LOCALHOST, "");
 
-fn run_relayed(cluster: &TestCluster, url: &str, command: &str, secrets: &[&str]) -> CommandOutput {
+pub fn run_relayed(
+    cluster: &TestCluster,
+    url: &str,
+    command: &str,
+    secrets: &[&str],
+) -> CommandOutput {
     cluster.run_client(&[command, "alice", "--relay", url, "--transport", "relay"], secrets)
 }
 
@@ -229,6 +234,7 @@ fn bad_requests_are_refused_with_the_reason() {
     wait_until("the relay is not ready", || !relay.process.is_ready());
 }
 
+#[splitpass_prerequisites::requires_program("curl")]
 #[test]
 fn a_relay_with_a_certificate_serves_both_http_versions() {
     let cluster = TestCluster::start();

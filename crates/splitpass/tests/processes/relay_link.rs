@@ -85,6 +85,8 @@ fn start_limited_node(relay_cap: u32) -> TestCluster {
         config.rate_limit.starts_per_second = NonZeroU32::MIN;
         config.rate_limit.session_checks_per_second = NonZeroU32::MIN;
         config.rate_limit.requests_per_second = NonZeroU32::MIN;
+        // The clients' addresses are in this network. That exempts only their direct requests.
+        config.rate_limit.providers = vec!["192.0.2.0/24".parse().unwrap()];
         config.relays[0].operations_per_second = relay_cap.try_into().unwrap();
     })
 }
@@ -119,6 +121,18 @@ fn a_client_over_its_own_limit_takes_nothing_of_the_cap() {
         link.receive_packet();
     }
     assert_eq!(read_metric(&cluster, "splitpass_capped_relay_packets_total"), 0.0);
+}
+
+#[test]
+fn an_open_channel_does_not_evade_the_cap_for_long() {
+    let cluster = start_limited_node(40);
+    let link = RawLink::open(&cluster, true);
+    let packet = RawChannel::open(&cluster.read_cluster(), 1).seal(&Request::GetStatus);
+    for client in 0..=255 {
+        link.send_packet(client, packet.clone());
+        link.receive_packet();
+    }
+    assert!(read_metric(&cluster, "splitpass_capped_relay_packets_total") > 0.0);
 }
 
 #[cfg(target_os = "linux")]
