@@ -5,8 +5,10 @@ import { after, before, describe, it } from "node:test";
 
 import type { Page } from "playwright-core";
 
+import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   createAddress,
+  createCookies,
   Deployment,
   NEW_PASSWORD,
   PASSWORD,
@@ -19,6 +21,7 @@ import {
   waitForHeading,
   waitForResult,
 } from "./support/device.js";
+import { createAttack } from "./support/journeys.js";
 
 const WRONG_CREDENTIALS = "error: The address or the password is wrong.";
 
@@ -203,6 +206,36 @@ for (const database of ["SQLite", "PostgreSQL"] as const) {
           code: "invalid_credentials",
         });
         await client.reset(username, other.savedCodes[0] ?? "", NEW_PASSWORD);
+      });
+
+      it("admits a throttled browser with the recovery code", async () => {
+        await using device = await deployment.createDevice();
+        const { email, recoveryCode } = await deployment.createUser();
+        await (await createAttack(deployment, email)).guessUntilThrottled();
+        const page = await device.open("/login");
+        await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+        await submitForm(page, "Use the code", { "Recovery code": recoveryCode });
+        assert.equal(await waitForResult(page), "Your account");
+      });
+
+      it("gives a link to one of many simultaneous claimants", async () => {
+        const email = createAddress();
+        await deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
+        const link = new URL(await deployment.waitForLink(email, 0)).hash.slice(1);
+        const claim = () => deployment.post("link/claim", { link }, createCookies());
+        const replies = await Promise.all(Array.from({ length: 16 }, claim));
+        assert.equal(replies.filter(({ tickets }) => tickets).length, 1);
+      });
+
+      it("redeems an authorization code once, also in simultaneous requests", async () => {
+        const adapter = createAdapter(deployment.database, "AuthorizationCode");
+        await adapter.upsert("code", { grantId: "grant" }, 60);
+        const results = await Promise.allSettled(
+          Array.from({ length: 16 }, () => adapter.consume("code")),
+        );
+        assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
+        await adapter.revokeByGrantId("grant");
+        assert.equal(await adapter.find("code"), undefined);
       });
 
       it("asks again for prompt=login, and switches accounts", async () => {

@@ -166,12 +166,9 @@ describe("a link", { concurrency: 3 }, () => {
     await waitForHeading(await device.open(url), "This link did not work");
   });
 
-  it("goes to one of many simultaneous claimants, and is not in the database", async () => {
+  it("is not in the database", async () => {
     const link = getToken(await requestLink("sign-up", createAddress()));
-    const claims = Array.from({ length: 8 }, () =>
-      deployment.post("link/claim", link, createCookies()),
-    );
-    assert.equal((await Promise.all(claims)).filter(({ tickets }) => tickets).length, 1);
+    await deployment.post("link/claim", link, createCookies());
     for (const name of ["login.sqlite", "login.sqlite-wal"]) {
       assert.ok(!readFileSync(join(deployment.directory, name)).includes(link.link));
     }

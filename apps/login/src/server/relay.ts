@@ -1,3 +1,5 @@
+import { pipeline } from "node:stream/promises";
+
 import express, { Router } from "express";
 
 const PATH = "/v2/relay";
@@ -20,10 +22,10 @@ export function createRelayRouter(relayUrl: string): Router {
         redirect: "error",
         signal: AbortSignal.timeout(TIMEOUT_MS),
       });
-      response.status(reply.status).end(Buffer.from(await reply.arrayBuffer()));
+      await pipeline(reply.body ?? [], response.status(reply.status));
     } catch {
       // The page then reaches the operators directly.
-      response.status(502).end();
+      if (!response.headersSent) response.status(502).end();
     }
   });
 }

@@ -114,7 +114,7 @@ async function requestLink(device: Device, linkName: string, email: string): Pro
 const attackersByDeployment = new WeakMap<Deployment, Promise<Client[]>>();
 
 /** Guesses through every set of three running operators, which is how to get the most guesses. */
-async function createAttack(deployment: Deployment, email: string) {
+export async function createAttack(deployment: Deployment, email: string) {
   const operatorSets = [123, 145, 234, 125, 345, 124, 135, 245, 134, 235].map((digits) =>
     [...String(digits)].map(Number),
   );
