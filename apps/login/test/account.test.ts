@@ -9,6 +9,8 @@ import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   createAddress,
   createCookies,
+  type DatabaseName,
+  DATABASES,
   Deployment,
   NEW_PASSWORD,
   PASSWORD,
@@ -38,231 +40,225 @@ async function assertLoggedOut(device: Device, applicationPage: Page): Promise<v
   assert.equal(await waitForResult(await device.openApplication()), "Log in");
 }
 
-for (const database of ["SQLite", "PostgreSQL"] as const) {
-  describe(`accounts in ${database}`, () => {
-    const deployment = new Deployment();
-    before(() => deployment.start({ database }));
-    after(() => deployment.stop());
+function defineTests(database: DatabaseName): void {
+  const deployment = new Deployment();
+  before(() => deployment.start({ database }));
+  after(() => deployment.stop());
 
-    /** Returns a user who is logged in to the relying party on `other`, and signed up on `device`. */
-    async function signUpTwice(device: Device, other: Device) {
-      const user = await deployment.signUp(device);
-      return { ...user, otherPage: await other.logIn(user.email, PASSWORD) };
+  /** Returns a user who is logged in to the relying party on `other`, and signed up on `device`. */
+  async function signUpTwice(device: Device, other: Device) {
+    const user = await deployment.signUp(device);
+    return { ...user, otherPage: await other.logIn(user.email, PASSWORD) };
+  }
+
+  describe("each flow", { concurrency: 3 }, () => {
+    it("ends other sessions with a password change, and keeps the recovery code", async () => {
+      await using device = await deployment.createDevice();
+      await using other = await deployment.createDevice();
+      const { email, subject, recoveryCode = "", otherPage } = await signUpTwice(device, other);
+      const page = await device.open("/account/password");
+      const fields = { "Current password": "a wrong password", "New password": NEW_PASSWORD };
+      await submitForm(page, "Change the password", fields);
+      assert.equal(await waitForResult(page), "error: The current password is wrong.");
+      await submitForm(page, "Change the password", { "Current password": PASSWORD }, 2);
+      assert.equal(await waitForResult(page), "Your password was changed");
+
+      await assertLoggedOut(other, otherPage);
+      assert.equal(await readSubject(await device.openApplication()), subject);
+      assert.equal(await tryLogin(other, email, PASSWORD), WRONG_CREDENTIALS);
+      assert.equal(await tryLogin(other, email, NEW_PASSWORD), "Your account");
+      await deployment.waitForMessage(email, "Your password was changed");
+
+      const recoveryPage = await other.open("/recover");
+      await submitForm(recoveryPage, "Set the password", {
+        "E-mail address": email,
+        "Recovery code": recoveryCode,
+        "New password": PASSWORD,
+      });
+      assert.equal(await other.continueFlow(recoveryPage), "Your account");
+      assert.equal(other.savedCodes.length, 1);
+      assert.equal(await waitForResult(await device.open("/account")), "Log in");
+    });
+
+    it("finishes a password change whose last response was lost", async () => {
+      await using device = await deployment.createDevice();
+      await deployment.signUp(device);
+      const page = await device.open("/account/password");
+      void device.network.cutAfter((path) => path === "/api/login");
+      const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+      await submitForm(page, "Change the password", fields);
+      assert.match(await waitForResult(page), /^error: The service cannot be reached/);
+      device.network.restore();
+      await submitForm(page, "Change the password");
+      assert.equal(await waitForResult(page), "Your password was changed");
+    });
+
+    it("ends sessions when another client changes the password", async () => {
+      await using device = await deployment.createDevice();
+      const { email } = await deployment.signUp(device);
+      const page = await device.openApplication();
+      await readSubject(page);
+      const client = await deployment.createClient();
+      await client.changePassword(await deployment.getUsername(email), PASSWORD, NEW_PASSWORD);
+      await assertLoggedOut(device, page);
+    });
+
+    it("logs out here, and then everywhere", async () => {
+      await using device = await deployment.createDevice();
+      await using other = await deployment.createDevice();
+      const { email, subject, otherPage } = await signUpTwice(device, other);
+      const page = await device.openApplication();
+      await page.getByRole("link", { name: "Log out" }).click();
+      await submitForm(page, "Log out");
+      assert.equal(await waitForResult(page), "Example application");
+      await assertLoggedOut(device, page);
+      await otherPage.reload();
+      assert.equal(await readSubject(otherPage), subject);
+
+      await device.logIn(email, PASSWORD);
+      await page.goto(`${deployment.origin}/account`);
+      await submitForm(page, "Log out everywhere");
+      assert.equal(await waitForResult(page), "You are logged out");
+      await assertLoggedOut(other, otherPage);
+    });
+
+    it("changes the address after a confirmation, and keeps the subject", async () => {
+      await using device = await deployment.createDevice();
+      await using other = await deployment.createDevice();
+      const { email, subject, otherPage } = await signUpTwice(device, other);
+      const earlierLink = await deployment.requestLink("forgot-password", email);
+      const newEmail = createAddress();
+      const page = await device.open("/account/address");
+      const fields = { "New e-mail address": newEmail, Password: PASSWORD };
+      await page.goto(await device.requestLink(page, newEmail, undefined, fields));
+      assert.equal(await tryLogin(device, newEmail, PASSWORD), WRONG_CREDENTIALS);
+      await submitForm(page, "Use this address", { Password: PASSWORD });
+      assert.equal(await waitForResult(page), "Your account");
+
+      await deployment.waitForMessage(email, "Your address was changed");
+      await waitForHeading(await other.open(earlierLink), "This link did not work");
+      await assertLoggedOut(other, otherPage);
+      const applicationPage = await other.logIn(newEmail.toUpperCase(), PASSWORD);
+      assert.equal(await readSubject(applicationPage), subject);
+      assert.equal(await applicationPage.locator("#email").innerText(), newEmail);
+
+      await using successor = await deployment.createDevice();
+      assert.equal(await tryLogin(successor, email, PASSWORD), WRONG_CREDENTIALS);
+      assert.notEqual((await deployment.signUp(successor, email)).subject, subject);
+      await page.goto(`${deployment.origin}/account/address`);
+      const oldFields = { "New e-mail address": email, Password: PASSWORD };
+      await page.goto(await device.requestLink(page, email, undefined, oldFields));
+      await submitForm(page, "Use this address", { Password: PASSWORD });
+      assert.equal(await waitForResult(page), "error: This address already has an account.");
+    });
+
+    for (const isInterrupted of [false, true]) {
+      it(`deletes an account${isInterrupted ? " despite a network cut" : ""}`, async () => {
+        await using device = await deployment.createDevice();
+        await using other = await deployment.createDevice();
+        const { email, subject, otherPage } = await signUpTwice(device, other);
+        const username = await deployment.getUsername(email);
+        const page = await device.open("/account/delete");
+        if (isInterrupted) void device.network.cutAfter((path) => path.endsWith("/delete"));
+        await submitForm(page, "Delete the account", { Password: PASSWORD }, 2);
+        assert.match(await waitForResult(page), isInterrupted ? /^error/ : /was deleted$/);
+        await assertLoggedOut(other, otherPage);
+        await deployment.waitForMessage(email, "Your account was deleted");
+
+        const isFree = async () => (await deployment.getUsername(email)) === username;
+        await waitUntil("the username is free", isFree);
+        const login = (await deployment.createClient()).login(username, PASSWORD, {
+          challenge: await deployment.post("challenge", {}),
+        });
+        await assert.rejects(login, { code: "invalid_credentials" });
+        assert.notEqual((await deployment.signUp(other, email)).subject, subject);
+      });
     }
 
-    describe("each flow", { concurrency: 3 }, () => {
-      it("ends other sessions with a password change, and keeps the recovery code", async () => {
-        await using device = await deployment.createDevice();
-        await using other = await deployment.createDevice();
-        const { email, subject, recoveryCode = "", otherPage } = await signUpTwice(device, other);
-        const page = await device.open("/account/password");
-        const fields = { "Current password": "a wrong password", "New password": NEW_PASSWORD };
-        await submitForm(page, "Change the password", fields);
-        assert.equal(await waitForResult(page), "error: The current password is wrong.");
-        await submitForm(page, "Change the password", { "Current password": PASSWORD }, 2);
-        assert.equal(await waitForResult(page), "Your password was changed");
+    it("offers a new recovery code if the first was left in another browser", async () => {
+      await using device = await deployment.createDevice();
+      await using other = await deployment.createDevice();
+      const email = createAddress();
+      const firstPage = await device.open(await deployment.requestLink("sign-up", email));
+      await submitForm(firstPage, "Create the account", { "New password": PASSWORD });
+      const firstCode = await firstPage.locator("code").innerText();
 
-        await assertLoggedOut(other, otherPage);
-        assert.equal(await readSubject(await device.openApplication()), subject);
-        assert.equal(await tryLogin(other, email, PASSWORD), WRONG_CREDENTIALS);
-        assert.equal(await tryLogin(other, email, NEW_PASSWORD), "Your account");
-        await deployment.waitForMessage(email, "Your password was changed");
+      const page = await other.open("/login");
+      await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+      await page.getByRole("link", { name: "Create a new code" }).click();
+      await page.goto(await other.requestLink(page, email));
+      await submitForm(page, "Log in", { Password: PASSWORD });
+      assert.equal(await waitForResult(page), "Create a new recovery code");
+      await submitForm(page, "Create the code", { Password: PASSWORD });
+      assert.equal(await other.continueFlow(page), "Your account");
 
-        const recoveryPage = await other.open("/recover");
-        await submitForm(recoveryPage, "Set the password", {
-          "E-mail address": email,
-          "Recovery code": recoveryCode,
-          "New password": PASSWORD,
-        });
-        assert.equal(await other.continueFlow(recoveryPage), "Your account");
-        assert.equal(other.savedCodes.length, 1);
-        assert.equal(await waitForResult(await device.open("/account")), "Log in");
+      await submitForm(firstPage, "I have saved it");
+      assert.match(await waitForResult(firstPage), /^error: (A newer recovery code|Your session)/);
+      const [client, username] = [
+        await deployment.createClient(),
+        await deployment.getUsername(email),
+      ];
+      await assert.rejects(client.reset(username, firstCode, NEW_PASSWORD), {
+        code: "invalid_credentials",
       });
-
-      it("finishes a password change whose last response was lost", async () => {
-        await using device = await deployment.createDevice();
-        await deployment.signUp(device);
-        const page = await device.open("/account/password");
-        void device.network.cutAfter((path) => path === "/api/login");
-        const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
-        await submitForm(page, "Change the password", fields);
-        assert.match(await waitForResult(page), /^error: The service cannot be reached/);
-        device.network.restore();
-        await submitForm(page, "Change the password");
-        assert.equal(await waitForResult(page), "Your password was changed");
-      });
-
-      it("ends sessions when another client changes the password", async () => {
-        await using device = await deployment.createDevice();
-        const { email } = await deployment.signUp(device);
-        const page = await device.openApplication();
-        await readSubject(page);
-        const client = await deployment.createClient();
-        await client.changePassword(await deployment.getUsername(email), PASSWORD, NEW_PASSWORD);
-        await assertLoggedOut(device, page);
-      });
-
-      it("logs out here, and then everywhere", async () => {
-        await using device = await deployment.createDevice();
-        await using other = await deployment.createDevice();
-        const { email, subject, otherPage } = await signUpTwice(device, other);
-        const page = await device.openApplication();
-        await page.getByRole("link", { name: "Log out" }).click();
-        await submitForm(page, "Log out");
-        assert.equal(await waitForResult(page), "Example application");
-        await assertLoggedOut(device, page);
-        await otherPage.reload();
-        assert.equal(await readSubject(otherPage), subject);
-
-        await device.logIn(email, PASSWORD);
-        await page.goto(`${deployment.origin}/account`);
-        await submitForm(page, "Log out everywhere");
-        assert.equal(await waitForResult(page), "You are logged out");
-        await assertLoggedOut(other, otherPage);
-      });
-
-      it("changes the address after a confirmation, and keeps the subject", async () => {
-        await using device = await deployment.createDevice();
-        await using other = await deployment.createDevice();
-        const { email, subject, otherPage } = await signUpTwice(device, other);
-        await deployment.post("mail", { kind: "forgot-password", email, returnPath: "" });
-        const earlierLink = await deployment.waitForLink(email, 1);
-        const newEmail = createAddress();
-        const page = await device.open("/account/address");
-        const fields = { "New e-mail address": newEmail, Password: PASSWORD };
-        await page.goto(await device.requestLink(page, newEmail, undefined, fields));
-        assert.equal(await tryLogin(device, newEmail, PASSWORD), WRONG_CREDENTIALS);
-        await submitForm(page, "Use this address", { Password: PASSWORD });
-        assert.equal(await waitForResult(page), "Your account");
-
-        await deployment.waitForMessage(email, "Your address was changed");
-        await waitForHeading(await other.open(earlierLink), "This link did not work");
-        await assertLoggedOut(other, otherPage);
-        const applicationPage = await other.logIn(newEmail.toUpperCase(), PASSWORD);
-        assert.equal(await readSubject(applicationPage), subject);
-        assert.equal(await applicationPage.locator("#email").innerText(), newEmail);
-
-        await using successor = await deployment.createDevice();
-        assert.equal(await tryLogin(successor, email, PASSWORD), WRONG_CREDENTIALS);
-        assert.notEqual((await deployment.signUp(successor, email)).subject, subject);
-        await page.goto(`${deployment.origin}/account/address`);
-        const oldFields = { "New e-mail address": email, Password: PASSWORD };
-        await page.goto(await device.requestLink(page, email, undefined, oldFields));
-        await submitForm(page, "Use this address", { Password: PASSWORD });
-        assert.equal(await waitForResult(page), "error: This address already has an account.");
-      });
-
-      for (const isInterrupted of [false, true]) {
-        it(`deletes an account${isInterrupted ? " despite a network cut" : ""}`, async () => {
-          await using device = await deployment.createDevice();
-          await using other = await deployment.createDevice();
-          const { email, subject, otherPage } = await signUpTwice(device, other);
-          const username = await deployment.getUsername(email);
-          const page = await device.open("/account/delete");
-          if (isInterrupted) void device.network.cutAfter((path) => path.endsWith("/delete"));
-          await submitForm(page, "Delete the account", { Password: PASSWORD }, 2);
-          assert.match(await waitForResult(page), isInterrupted ? /^error/ : /was deleted$/);
-          await assertLoggedOut(other, otherPage);
-          await deployment.waitForMessage(email, "Your account was deleted");
-
-          const isFree = async () => (await deployment.getUsername(email)) === username;
-          await waitUntil("the username is free", isFree);
-          const login = (await deployment.createClient()).login(username, PASSWORD, {
-            challenge: await deployment.post("challenge", {}),
-          });
-          await assert.rejects(login, { code: "invalid_credentials" });
-          assert.notEqual((await deployment.signUp(other, email)).subject, subject);
-        });
-      }
-
-      it("offers a new recovery code if the first was left in another browser", async () => {
-        await using device = await deployment.createDevice();
-        await using other = await deployment.createDevice();
-        const email = createAddress();
-        await deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
-        const firstPage = await device.open(await deployment.waitForLink(email, 0));
-        await submitForm(firstPage, "Create the account", { "New password": PASSWORD });
-        const firstCode = await firstPage.locator("code").innerText();
-
-        const page = await other.open("/login");
-        await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
-        await page.getByRole("link", { name: "Create a new code" }).click();
-        await page.goto(await other.requestLink(page, email));
-        await submitForm(page, "Log in", { Password: PASSWORD });
-        assert.equal(await waitForResult(page), "Create a new recovery code");
-        await submitForm(page, "Create the code", { Password: PASSWORD });
-        assert.equal(await other.continueFlow(page), "Your account");
-
-        await submitForm(firstPage, "I have saved it");
-        assert.match(
-          await waitForResult(firstPage),
-          /^error: (A newer recovery code|Your session)/,
-        );
-        const [client, username] = [
-          await deployment.createClient(),
-          await deployment.getUsername(email),
-        ];
-        await assert.rejects(client.reset(username, firstCode, NEW_PASSWORD), {
-          code: "invalid_credentials",
-        });
-        await client.reset(username, other.savedCodes[0] ?? "", NEW_PASSWORD);
-      });
-
-      it("admits a throttled browser with the recovery code", async () => {
-        await using device = await deployment.createDevice();
-        const { email, recoveryCode } = await deployment.createUser();
-        await (await createAttack(deployment, email)).guessUntilThrottled();
-        const page = await device.open("/login");
-        await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
-        await submitForm(page, "Use the code", { "Recovery code": recoveryCode });
-        assert.equal(await waitForResult(page), "Your account");
-      });
-
-      it("gives a link to one of many simultaneous claimants", async () => {
-        const email = createAddress();
-        await deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
-        const link = new URL(await deployment.waitForLink(email, 0)).hash.slice(1);
-        const claim = () => deployment.post("link/claim", { link }, createCookies());
-        const replies = await Promise.all(Array.from({ length: 16 }, claim));
-        assert.equal(replies.filter(({ tickets }) => tickets).length, 1);
-      });
-
-      it("redeems an authorization code once, also in simultaneous requests", async () => {
-        const adapter = createAdapter(deployment.database, "AuthorizationCode");
-        await adapter.upsert("code", { grantId: "grant" }, 60);
-        const results = await Promise.allSettled(
-          Array.from({ length: 16 }, () => adapter.consume("code")),
-        );
-        assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
-        await adapter.revokeByGrantId("grant");
-        assert.equal(await adapter.find("code"), undefined);
-      });
-
-      it("asks again for prompt=login, and switches accounts", async () => {
-        await using device = await deployment.createDevice();
-        const [first, second] = [await deployment.signUp(device), await deployment.createUser()];
-        assert.equal(
-          await readSubject(await device.openApplication("?prompt=none")),
-          first.subject,
-        );
-        const page = await device.openApplication("?prompt=login");
-        await submitForm(page, "Log in", { "E-mail address": second.email, Password: PASSWORD });
-        assert.equal(await readSubject(page), second.subject);
-      });
+      await client.reset(username, other.savedCodes[0] ?? "", NEW_PASSWORD);
     });
 
-    it("keeps accounts, sessions and links across a restart", async () => {
+    it("admits a throttled browser with the recovery code", async () => {
       await using device = await deployment.createDevice();
-      const { subject } = await deployment.signUp(device);
+      const { email, recoveryCode } = await deployment.createUser();
+      await (await createAttack(deployment, email)).guessUntilThrottled();
+      const page = await device.open("/login");
+      await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+      await submitForm(page, "Use the code", { "Recovery code": recoveryCode });
+      assert.equal(await waitForResult(page), "Your account");
+    });
+
+    it("gives a link to one of many simultaneous claimants", async () => {
       const email = createAddress();
-      await deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
-      await deployment.stopInstances();
-      await deployment.startInstances();
-      assert.equal(await readSubject(await device.openApplication()), subject);
-      await waitForHeading(
-        await device.open(await deployment.waitForLink(email, 0)),
-        "Choose a password",
+      const link = new URL(await deployment.requestLink("sign-up", email)).hash.slice(1);
+      const claim = () => deployment.post("link/claim", { link }, createCookies());
+      const replies = await Promise.all(Array.from({ length: 16 }, claim));
+      assert.equal(replies.filter(({ tickets }) => tickets).length, 1);
+    });
+
+    it("redeems an authorization code once, also in simultaneous requests", async () => {
+      const adapter = createAdapter(deployment.database, "AuthorizationCode");
+      await adapter.upsert("code", { grantId: "grant" }, 60);
+      const results = await Promise.allSettled(
+        Array.from({ length: 16 }, () => adapter.consume("code")),
       );
+      assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
+      await adapter.revokeByGrantId("grant");
+      assert.equal(await adapter.find("code"), undefined);
+    });
+
+    it("asks again for prompt=login, and switches accounts", async () => {
+      await using device = await deployment.createDevice();
+      const [first, second] = [await deployment.signUp(device), await deployment.createUser()];
+      assert.equal(await readSubject(await device.openApplication("?prompt=none")), first.subject);
+      const page = await device.openApplication("?prompt=login");
+      await submitForm(page, "Log in", { "E-mail address": second.email, Password: PASSWORD });
+      assert.equal(await readSubject(page), second.subject);
     });
   });
+
+  it("keeps accounts, sessions and links across a restart", async () => {
+    await using device = await deployment.createDevice();
+    const { subject } = await deployment.signUp(device);
+    const email = createAddress();
+    await deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
+    await deployment.stopInstances();
+    await deployment.startInstances();
+    assert.equal(await readSubject(await device.openApplication()), subject);
+    await waitForHeading(
+      await device.open(await deployment.waitForLink(email, 0)),
+      "Choose a password",
+    );
+  });
 }
+
+describe("accounts", { concurrency: true }, () => {
+  for (const database of DATABASES)
+    describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database));
+});

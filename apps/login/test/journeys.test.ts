@@ -6,13 +6,12 @@ import { after, before, describe, it } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { Deployment } from "./support/deployment.js";
+import { type DatabaseName, DATABASES, Deployment } from "./support/deployment.js";
 import { type Device, fillForm, readSubject, submitForm, waitForResult } from "./support/device.js";
 import { type Journey, JOURNEYS } from "./support/journeys.js";
 import { createLegacyUser } from "./support/legacy.js";
 
 const APPLICATION = "Example application";
-const DATABASES = ["SQLite", "PostgreSQL"] as const;
 
 async function assertCompleted(device: Device, journey: Journey, page: Page): Promise<void> {
   const { deployment, network, savedCodes } = device;
@@ -60,82 +59,83 @@ async function resume(device: Device, journey: Journey, url: string): Promise<Pa
   return page;
 }
 
-for (const [databaseIndex, database] of DATABASES.entries()) {
-  describe(`journeys in ${database}`, () => {
-    const deployment = new Deployment();
-    const legacyUsers = Array.from({ length: 40 }, (_, index) => createLegacyUser(index));
-    before(() =>
-      deployment.start({ database, legacyUsers, clusterArguments: ["--sign-up=grant"] }),
-    );
-    after(() => deployment.stop());
+function defineTests(database: DatabaseName, databaseIndex: number): void {
+  const deployment = new Deployment();
+  const legacyUsers = Array.from({ length: 40 }, (_, index) => createLegacyUser(index));
+  before(() => deployment.start({ database, legacyUsers, clusterArguments: ["--sign-up=grant"] }));
+  after(() => deployment.stop());
 
-    describe("with five operators", { concurrency: 5 }, () => {
-      for (const [name, startJourney] of Object.entries(JOURNEYS)) {
-        it(`${name} survives a double click`, async () => {
-          await using device = await deployment.createDevice();
-          await complete(device, await startJourney(device, legacyUsers), 2);
-          assert.equal(device.network.posts.filter(({ path }) => path === "/api/login").length, 1);
-        });
+  describe("with five operators", { concurrency: 5 }, () => {
+    for (const [name, startJourney] of Object.entries(JOURNEYS)) {
+      it(`${name} survives a double click`, async () => {
+        await using device = await deployment.createDevice();
+        await complete(device, await startJourney(device, legacyUsers), 2);
+        assert.equal(device.network.posts.filter(({ path }) => path === "/api/login").length, 1);
+      });
 
-        it(`${name} survives a second tab`, async () => {
-          await using device = await deployment.createDevice();
-          const journey = await startJourney(device, legacyUsers);
-          const pages = [journey.page, await device.open(journey.page.url())];
-          for (const page of pages) await fillForm(page, journey.fields);
-          await Promise.all(pages.map((page) => submitForm(page, journey.button)));
-          await Promise.all(pages.map(waitForResult));
-          const headings = [];
-          for (const page of pages) headings.push(await device.continueFlow(page));
-          const page = pages[headings.indexOf(APPLICATION)] ?? assert.fail(headings.join(", "));
-          assert.ok(new Set(device.savedCodes).size <= 1, "the tabs showed different codes");
-          await assertCompleted(device, journey, page);
-        });
+      it(`${name} survives a second tab`, async () => {
+        await using device = await deployment.createDevice();
+        const journey = await startJourney(device, legacyUsers);
+        const pages = [journey.page, await device.open(journey.page.url())];
+        for (const page of pages) await fillForm(page, journey.fields);
+        await Promise.all(pages.map((page) => submitForm(page, journey.button)));
+        await Promise.all(pages.map(waitForResult));
+        const headings = [];
+        for (const page of pages) headings.push(await device.continueFlow(page));
+        const page = pages[headings.indexOf(APPLICATION)] ?? assert.fail(headings.join(", "));
+        assert.ok(new Set(device.savedCodes).size <= 1, "the tabs showed different codes");
+        await assertCompleted(device, journey, page);
+      });
 
-        it(`${name} can be submitted again after a network cut in the cluster's messages`, async () => {
+      it(`${name} can be submitted again after a network cut`, async () => {
+        await using device = await deployment.createDevice();
+        const journey = await startJourney(device, legacyUsers);
+        let index = 0;
+        void device.network.cutAfter(
+          (path) => path.startsWith("/relay") && index++ === databaseIndex,
+        );
+        await submitForm(journey.page, journey.button, journey.fields);
+        assert.match(await waitForResult(journey.page), /^error: .*connection/);
+        device.network.restore();
+        await complete(device, { ...journey, fields: {} });
+      });
+
+      // Each database takes every other request. The tab is closed too, so its memory is lost.
+      it(`${name} survives a network cut after any request`, async (context) => {
+        let cutCount = 0;
+        for (let lastIndex = databaseIndex; ; lastIndex += DATABASES.length, cutCount++) {
           await using device = await deployment.createDevice();
-          const journey = await startJourney(device, legacyUsers);
+          const journey = await startJourney(device, legacyUsers, true);
+          const url = journey.page.url();
+          await fillForm(journey.page, journey.fields);
           let index = 0;
-          void device.network.cutAfter(
-            (path) => path.startsWith("/relay") && index++ === databaseIndex,
-          );
-          await submitForm(journey.page, journey.button, journey.fields);
-          assert.match(await waitForResult(journey.page), /^error: .*connection/);
+          const cut = device.network.cutAfter(() => index++ === lastIndex);
+          await submitForm(journey.page, journey.button);
+          await Promise.race([cut, device.continueFlow(journey.page)]);
+          if (!device.network.isCut) break;
+          await cut;
+          await journey.page.close();
           device.network.restore();
-          await complete(device, { ...journey, fields: {} });
-        });
+          await assertCompleted(device, journey, await resume(device, journey, url));
+        }
+        assert.ok(cutCount > 0);
+        context.diagnostic(`${cutCount} cuts`);
+      });
+    }
+  });
 
-        // Each database takes every other request. The tab is closed too, so its memory is lost.
-        it(`${name} survives a network cut after any request`, async (context) => {
-          let cutCount = 0;
-          for (let lastIndex = databaseIndex; ; lastIndex += DATABASES.length, cutCount++) {
-            await using device = await deployment.createDevice();
-            const journey = await startJourney(device, legacyUsers);
-            const url = journey.page.url();
-            await fillForm(journey.page, journey.fields);
-            let index = 0;
-            const cut = device.network.cutAfter(() => index++ === lastIndex);
-            await submitForm(journey.page, journey.button);
-            await Promise.race([cut, device.continueFlow(journey.page)]);
-            if (!device.network.isCut) break;
-            await cut;
-            await journey.page.close();
-            device.network.restore();
-            await assertCompleted(device, journey, await resume(device, journey, url));
-          }
-          assert.ok(cutCount > 0);
-          context.diagnostic(`${cutCount} cuts`);
-        });
-      }
-    });
-
-    describe("with an operator down", { concurrency: 5 }, () => {
-      before(() => deployment.stopOperator(2));
-      for (const [name, startJourney] of Object.entries(JOURNEYS)) {
-        it(`${name} succeeds`, async () => {
-          await using device = await deployment.createDevice();
-          await complete(device, await startJourney(device, legacyUsers));
-        });
-      }
-    });
+  describe("with an operator down", { concurrency: 5 }, () => {
+    before(() => deployment.stopOperator(2));
+    for (const [name, startJourney] of Object.entries(JOURNEYS)) {
+      it(`${name} succeeds`, async () => {
+        await using device = await deployment.createDevice();
+        await complete(device, await startJourney(device, legacyUsers));
+      });
+    }
   });
 }
+
+describe("journeys", { concurrency: true }, () => {
+  for (const [index, database] of DATABASES.entries())
+    describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database, index));
+});

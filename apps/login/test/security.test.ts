@@ -41,16 +41,6 @@ const legacyUsers = [unsupportedUser, forgetfulUser, deletedUser, squattedUser, 
 before(() => deployment.start({ database: "SQLite", legacyUsers }));
 after(() => deployment.stop());
 
-async function requestLink(
-  kind: "sign-up" | "forgot-password" | "login",
-  email: string,
-  returnPath = "",
-) {
-  const linkCount = deployment.listLinks(email).length;
-  await deployment.post("mail", { kind, email, returnPath });
-  return deployment.waitForLink(email, linkCount);
-}
-
 function getToken(url: string) {
   return { link: new URL(url).hash.slice(1) };
 }
@@ -155,7 +145,7 @@ describe("a link", { concurrency: 3 }, () => {
   it("survives a scanner, and then works once", async () => {
     await using scanner = await deployment.createDevice();
     await using device = await deployment.createDevice();
-    const url = await requestLink("sign-up", createAddress(), "//example.com/");
+    const url = await deployment.requestLink("sign-up", createAddress(), "//example.com/");
     await submitForm(await scanner.open(url), "Create the account");
     const page = await device.open(url);
     await submitForm(page, "Create the account", { "New password": "password" });
@@ -167,7 +157,7 @@ describe("a link", { concurrency: 3 }, () => {
   });
 
   it("is not in the database", async () => {
-    const link = getToken(await requestLink("sign-up", createAddress()));
+    const link = getToken(await deployment.requestLink("sign-up", createAddress()));
     await deployment.post("link/claim", link, createCookies());
     for (const name of ["login.sqlite", "login.sqlite-wal"]) {
       assert.ok(!readFileSync(join(deployment.directory, name)).includes(link.link));
@@ -178,7 +168,7 @@ describe("a link", { concurrency: 3 }, () => {
     const { email } = await deployment.createUser();
     const claim = async (url: string) =>
       Object.keys((await deployment.post("link/claim", getToken(url), createCookies())).tickets);
-    assert.deepEqual(await claim(await requestLink("login", email)), ["admit"]);
+    assert.deepEqual(await claim(await deployment.requestLink("login", email)), ["admit"]);
     const [newEmail, username] = [createAddress(), await deployment.getUsername(email)];
     await deployment.post("account/address", {
       ...(await deployment.prove(username, PASSWORD)),
@@ -191,8 +181,8 @@ describe("a link", { concurrency: 3 }, () => {
     await using device = await deployment.createDevice();
     const { email } = await deployment.createUser();
     const urls = [
-      await requestLink("forgot-password", email),
-      await requestLink("forgot-password", email),
+      await deployment.requestLink("forgot-password", email),
+      await deployment.requestLink("forgot-password", email),
     ] as const;
     const username = await deployment.getUsername(email);
     await (await deployment.createClient()).changePassword(username, PASSWORD, "the thief's own");
@@ -279,7 +269,9 @@ describe("an imported user", { concurrency: 3 }, () => {
 
   it("loses the legacy password with a reset or a deletion, also after another import", async () => {
     await using device = await deployment.createDevice();
-    const page = await device.open(await requestLink("forgot-password", forgetfulUser.email));
+    const page = await device.open(
+      await deployment.requestLink("forgot-password", forgetfulUser.email),
+    );
     await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
     assert.equal(await device.continueFlow(page), "Your account");
     assert.equal(await readSubject(await device.openApplication()), forgetfulUser.id);
@@ -308,7 +300,9 @@ describe("an imported user", { concurrency: 3 }, () => {
     assert.equal(code, "link_required");
 
     await using device = await deployment.createDevice();
-    const page = await device.open(await requestLink("forgot-password", squattedUser.email));
+    const page = await device.open(
+      await deployment.requestLink("forgot-password", squattedUser.email),
+    );
     await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
     assert.equal(await device.continueFlow(page), "Your account");
     assert.equal(await readSubject(await device.openApplication()), squattedUser.id);

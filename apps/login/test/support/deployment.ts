@@ -20,7 +20,7 @@ import {
   waitUntil,
 } from "../../../../sdk/test/support/processes.js";
 import { Inbox } from "../../src/development/inbox.js";
-import type { Api, LoginProof } from "../../src/protocol.js";
+import type { Api, LoginProof, MailKind } from "../../src/protocol.js";
 import type { ConfigFile } from "../../src/server/config.js";
 import { type Database, openDatabase } from "../../src/server/database.js";
 import { Device, readSubject, submitForm } from "./device.js";
@@ -34,6 +34,9 @@ export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const CLIENT_SECRET = "the example's secret";
 const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
 
+export const DATABASES = ["SQLite", "PostgreSQL"] as const;
+export type DatabaseName = (typeof DATABASES)[number];
+
 export interface User {
   email: string;
   password: string;
@@ -43,7 +46,7 @@ export interface User {
 
 interface Options {
   /** PostgreSQL gets two instances of the service. */
-  database: "SQLite" | "PostgreSQL";
+  database: DatabaseName;
   clusterArguments?: string[];
   /** Default: the development key, which has every action. */
   registrarKeyFile?: string;
@@ -223,6 +226,12 @@ export class Deployment {
     return this.listMessages(email).flatMap(({ text }) => /^\S+#\S+/m.exec(text) ?? []);
   }
 
+  async requestLink(kind: MailKind, email: string, returnPath = ""): Promise<string> {
+    const linkCount = this.listLinks(email).length;
+    await this.post("mail", { kind, email, returnPath });
+    return this.waitForLink(email, linkCount);
+  }
+
   async waitForLink(email: string, index: number): Promise<string> {
     await waitUntil(`link ${index} for ${email} arrives`, () => this.listLinks(email)[index]);
     return this.listLinks(email)[index] ?? "";
@@ -250,8 +259,7 @@ export class Deployment {
   /** Makes the page's requests for a sign-up, which is faster without a browser. */
   async createUser(): Promise<User> {
     const [email, cookies] = [createAddress(), createCookies()];
-    await this.post("mail", { kind: "sign-up", email, returnPath: "" });
-    const link = new URL(await this.waitForLink(email, 0)).hash.slice(1);
+    const link = new URL(await this.requestLink("sign-up", email)).hash.slice(1);
     const { username, tickets } = await this.post("link/claim", { link }, cookies);
     const client = await this.createClient();
     const { recoveryCode } = await client.register(username, PASSWORD, {

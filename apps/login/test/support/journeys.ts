@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
 import type { Client, SplitpassError } from "splitpass";
 
+import type { MailKind } from "../../src/protocol.js";
 import { createAddress, type Deployment, NEW_PASSWORD, PASSWORD } from "./deployment.js";
 import { type Device, submitForm, waitForResult } from "./device.js";
 import type { LegacyUser } from "./legacy.js";
@@ -28,12 +29,17 @@ export interface Journey {
   verify?: () => Promise<void>;
 }
 
-type StartJourney = (device: Device, legacyUsers: LegacyUser[]) => Promise<Journey>;
+/** With `isDirect`, a link is requested without its pages, which saves time. */
+type StartJourney = (
+  device: Device,
+  legacyUsers: LegacyUser[],
+  isDirect?: boolean,
+) => Promise<Journey>;
 
 export const JOURNEYS: Record<string, StartJourney> = {
-  async "a sign-up"(device) {
+  async "a sign-up"(device, _, isDirect) {
     const email = createAddress();
-    const page = await requestLink(device, "Create an account", email);
+    const page = await openLink(device, "sign-up", email, isDirect);
     const fields = { "New password": PASSWORD };
     return { email, password: PASSWORD, page, button: "Create the account", fields };
   },
@@ -57,7 +63,7 @@ export const JOURNEYS: Record<string, StartJourney> = {
     return { email, password, subject: id, page, button: "Log in", fields, verify };
   },
 
-  async "a reset by e-mail"(device) {
+  async "a reset by e-mail"(device, _, isDirect) {
     const { email, subject, recoveryCode = "" } = await device.deployment.createUser();
     async function verify() {
       const username = await device.deployment.getUsername(email);
@@ -68,7 +74,7 @@ export const JOURNEYS: Record<string, StartJourney> = {
       );
       await assert.rejects(reset, { code: "invalid_credentials" });
     }
-    const page = await requestLink(device, "Forgot your password?", email);
+    const page = await openLink(device, "forgot-password", email, isDirect);
     const fields = { "New password": NEW_PASSWORD };
     return {
       email,
@@ -81,14 +87,11 @@ export const JOURNEYS: Record<string, StartJourney> = {
     };
   },
 
-  async "a login under attack"(device) {
+  async "a login under attack"(device, _, isDirect) {
     const user = await device.deployment.createUser();
     const attack = await createAttack(device.deployment, user.email);
     await attack.guessUntilThrottled();
-    const page = await device.openApplication();
-    await submitForm(page, "Log in", { "E-mail address": user.email, Password: PASSWORD });
-    assert.equal(await waitForResult(page), "Too many wrong passwords");
-    await page.goto(await device.requestLink(page, user.email, "Send me a link"));
+    const page = await openLink(device, "login", user.email, isDirect);
     async function verify() {
       const guessCount = attack.getGuessCount();
       await attack.guessUntilThrottled();
@@ -103,11 +106,18 @@ export const JOURNEYS: Record<string, StartJourney> = {
 };
 
 /** Goes from the relying party's login to the page of an e-mailed link. */
-async function requestLink(device: Device, linkName: string, email: string): Promise<Page> {
+async function openLink(device: Device, kind: MailKind, email: string, isDirect?: boolean) {
+  if (isDirect) return device.open(await device.deployment.requestLink(kind, email));
   const page = await device.openApplication();
-  await page.getByRole("link", { name: linkName }).click();
-  await page.waitForURL(/return=/);
-  await page.goto(await device.requestLink(page, email, undefined, { "E-mail address": email }));
+  if (kind === "login") {
+    await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+    assert.equal(await waitForResult(page), "Too many wrong passwords");
+    await page.goto(await device.requestLink(page, email, "Send me a link"));
+  } else {
+    await page.locator(`a[href^="/${kind}"]`).click();
+    await page.waitForURL(/return=/);
+    await page.goto(await device.requestLink(page, email, undefined, { "E-mail address": email }));
+  }
   return page;
 }
 
