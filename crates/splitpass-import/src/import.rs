@@ -18,6 +18,7 @@ use crate::hash::LegacyHash;
 use crate::key::RowKey;
 use crate::rows::{Row, RowReader};
 use crate::table::{Entry, Origin};
+use crate::window::Window;
 use crate::{DeletionKey, Error, LegacyAccounts, RowError};
 
 /// How often the table is written and progress is reported.
@@ -28,8 +29,8 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(300);
 /// The options of [`LegacyAccounts::import_rows`].
 #[derive(Clone, Copy, Debug)]
 pub struct ImportOptions {
-    /// The most registrations in progress. The client must allow as many requests, and the process
-    /// five times as many sockets. Default: 128.
+    /// The most registrations in progress; the import uses fewer while they delay each other. The
+    /// client must allow as many requests, and the process five times as many sockets. Default: 128.
     pub concurrency: NonZeroUsize,
     /// How long a row is retried while the cluster is unavailable. Default: 60 s.
     pub retry_timeout: Duration,
@@ -86,7 +87,8 @@ struct Importer<'a, F> {
     registrar_key: Arc<SigningKey>,
     options: ImportOptions,
     report_event: F,
-    tasks: JoinSet<(Job, Result<Outcome, ClientError>)>,
+    tasks: JoinSet<(Job, Duration, Result<Outcome, ClientError>)>,
+    window: Window,
     /// The latest running job of each id, and a channel that closes when it ends. The next row with
     /// that id waits for it, so that the first row wins.
     latest_jobs: HashMap<RowKey, ([u64; 2], oneshot::Receiver<()>)>,
@@ -124,6 +126,7 @@ impl LegacyAccounts {
             options,
             report_event,
             tasks: JoinSet::new(),
+            window: Window::new(options.concurrency.get()),
             latest_jobs: HashMap::new(),
             unwritten_entries: Vec::new(),
             commit_time: Instant::now(),
@@ -194,7 +197,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
                 Ok((id, hash)) => self.start_row(lines, &id, hash)?,
                 Err(error) => self.count_outcome(lines, Outcome::Rejected(error)),
             }
-            if self.tasks.len() >= self.options.concurrency.get() {
+            while self.tasks.len() >= self.window.get_size() {
                 self.finish_job().await?;
             }
             if self.commit_time.elapsed() >= COMMIT_PERIOD {
@@ -238,16 +241,18 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
             if let Some((_, receiver)) = predecessor {
                 receiver.await.ok();
             }
+            let start_time = Instant::now();
             let result =
                 accounts.register_with_retries(&job.key, &password, &registrar_key, timeout).await;
             drop(sender);
-            (job, result)
+            (job, start_time.elapsed(), result)
         });
     }
 
     async fn finish_job(&mut self) -> Result<(), Error> {
         let Some(joined) = self.tasks.join_next().await else { return Ok(()) };
-        let (Job { key, lines, entry }, result) = joined.expect("a job does not panic");
+        let (Job { key, lines, entry }, latency, result) = joined.expect("a job does not panic");
+        self.window.record_latency(latency);
         if self.latest_jobs.get(&key).is_some_and(|latest| latest.0 == lines) {
             self.latest_jobs.remove(&key);
         }

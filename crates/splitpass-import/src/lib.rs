@@ -26,6 +26,7 @@ mod import;
 mod key;
 mod rows;
 mod table;
+mod window;
 
 pub use accounts::{LegacyAccounts, MAX_LEGACY_PASSWORD_BYTES};
 pub use error::{Error, RowError};

@@ -42,8 +42,8 @@ pub struct ImportArguments {
     registrar_key: PathBuf,
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The most registrations in progress
-    #[arg(long, value_name = "COUNT", default_value = "512")]
+    /// The most registrations in progress. The import uses fewer while they delay each other
+    #[arg(long, value_name = "COUNT", default_value = "2048")]
     concurrency: NonZeroUsize,
     /// Print the counts as one JSON object
     #[arg(long)]

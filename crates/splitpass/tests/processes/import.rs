@@ -110,6 +110,7 @@ fn every_format_and_every_refused_name_or_password_has_a_way_in() {
     provider.cluster.kill_operator(2);
     let output = provider.import_text(VECTORS).assert_success();
     assert_eq!(output.parse_json(), build_summary([VECTORS.lines().count(), 0, 0, 0]));
+    provider.cluster.start_operators(&[2]);
     for line in VECTORS.lines() {
         let vector: Value = serde_json::from_str(line).unwrap();
         let [id, password] = ["id", "password"].map(|name| vector[name].as_str().unwrap());
