@@ -1,16 +1,6 @@
-// Bundles the package's JavaScript. Modules that several entry points use become shared chunks.
+// Bundles the package's JavaScript. Modules that several entry points of a bundle use become chunks.
 
-const entryNames = [
-  "browser/index",
-  "browser/worker",
-  "node/index",
-  "node/worker",
-  // Tests import these two.
-  "generated/splitpass",
-  "node/expiring-store",
-];
-
-export default {
+const createBundle = (...entryNames) => ({
   input: Object.fromEntries(entryNames.map((name) => [name, `./src/${name}`])),
   external: /^node:/,
   transform: { target: "es2022" },
@@ -19,4 +9,11 @@ export default {
     chunkFileNames: "[name].js",
     minify: { mangle: { keepNames: { class: true, function: false } } },
   },
-};
+});
+
+export default [
+  createBundle("browser/index", "node/index"),
+  // A worker imports nothing, so that an application can copy its file.
+  createBundle("browser/worker"),
+  createBundle("node/worker"),
+];

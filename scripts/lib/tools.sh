@@ -65,8 +65,8 @@ download_node() {
 require_chromium() {
     CHROMIUM=${CHROMIUM:-$(type -P chromium chromium-browser google-chrome | head -n 1 || true)}
     if [[ -z "$CHROMIUM" ]] && grep -qsx ID=debian /etc/os-release; then
-        install_once chromium unpack_debian_chromium
-        CHROMIUM=$tools_directory/chromium/bin/chromium
+        install_once chromium-shell unpack_debian_program lib/chromium/chromium-headless-shell chromium-headless-shell
+        CHROMIUM=$(type -P chromium-headless-shell)
     elif [[ -z "$CHROMIUM" ]]; then
         sdk/node_modules/.bin/playwright-core install --no-shell chromium
         CHROMIUM=$(cd sdk && node --print 'require("playwright-core").chromium.executablePath()')
@@ -94,6 +94,33 @@ unpack_debian_proxies() {
     done
 }
 
+# Sets FIREFOX to an installed browser, or else to Debian's package.
+require_firefox() {
+    FIREFOX=${FIREFOX:-$(type -P firefox-esr firefox | head -n 1 || true)}
+    if [[ -z "$FIREFOX" ]]; then
+        install_once firefox unpack_debian_program lib/firefox-esr/firefox-esr firefox-esr
+        FIREFOX=$(type -P firefox-esr)
+    fi
+    export FIREFOX
+}
+
+# Usage: unpack_debian_program PATH_BELOW_USR PACKAGE DIRECTORY
+# Writes DIRECTORY/bin/PACKAGE, which runs the program with the unpacked libraries and fonts.
+unpack_debian_program() {
+    local triplet
+    triplet=$(uname -m)-linux-gnu
+    unpack_debian_packages "$3" "$2" fonts-dejavu-core
+    echo "<fontconfig><dir>$3/usr/share/fonts</dir><cachedir>$3/cache</cachedir></fontconfig>" >"$3/fonts.conf"
+    mkdir -p "$3/bin"
+    cat >"$3/bin/$2" <<SCRIPT
+#!/bin/sh
+export FONTCONFIG_FILE="$3/fonts.conf"
+export LD_LIBRARY_PATH="$3/lib/$triplet:$3/usr/lib/$triplet:$3/usr/lib/$triplet/pulseaudio"
+exec "$3/usr/$1" "\$@"
+SCRIPT
+    chmod +x "$3/bin/$2"
+}
+
 # Usage: unpack_debian_packages DIRECTORY PACKAGE...
 # Unpacks the packages, and those of their dependencies that the system lacks, without installing them.
 unpack_debian_packages() {
@@ -105,20 +132,4 @@ unpack_debian_packages() {
     apt-get "${options[@]}" install --download-only --reinstall --no-install-recommends "${@:2}"
     for archive in "$state"/archives/*.deb; do dpkg --extract "$archive" "$1"; done
     rm -rf "$state"
-}
-
-# Usage: unpack_debian_chromium DIRECTORY
-unpack_debian_chromium() {
-    local triplet
-    triplet=$(uname -m)-linux-gnu
-    unpack_debian_packages "$1" chromium-headless-shell chromium-common fonts-dejavu-core
-    echo "<fontconfig><dir>$1/usr/share/fonts</dir><cachedir>$1/cache</cachedir></fontconfig>" >"$1/fonts.conf"
-    mkdir -p "$1/bin"
-    cat >"$1/bin/chromium" <<SCRIPT
-#!/bin/sh
-export FONTCONFIG_FILE="$1/fonts.conf"
-export LD_LIBRARY_PATH="$1/lib/$triplet:$1/usr/lib/$triplet:$1/usr/lib/$triplet/pulseaudio"
-exec "$1/usr/lib/chromium/chromium-headless-shell" "\$@"
-SCRIPT
-    chmod +x "$1/bin/chromium"
 }

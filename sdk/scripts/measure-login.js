@@ -1,15 +1,23 @@
-// Times logins in Chromium against five local nodes with the default Argon2 profile, and finds the
-// longest time that the page's main thread is blocked. Usage: node measure-login.js [PAGE_COUNT]
+// Times whole logins against five local nodes with the default Argon2 profile, alternating with those
+// of `@serenity-kit/opaque`, whose server runs in the same thread without a network.
+// Usage: [taskset -c CORES] node measure-login.js [PAGE_COUNT [ENGINE...]]
+// SPLITPASS_DIST and SPLITPASS_BINARY select another build.
 
+import { cpSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { pathToFileURL } from "node:url";
 
-import { launchBrowser, openPage, serveDirectory } from "../test/support/browser.js";
-import { PASSWORD, SDK_DIRECTORY, TestCluster } from "../test/support/processes.js";
+import { ENGINES, ISOLATION_HEADERS, serveDirectory } from "../test/support/browser.js";
+import {
+  createTemporaryDirectory,
+  PASSWORD,
+  runCommand,
+  SDK_DIRECTORY,
+  TestCluster,
+} from "../test/support/processes.js";
 
-const LOGINS_PER_PAGE = 4;
-
-/** Runs in a new page. A block is the interval between two ticks of a timer, at least 4 ms. */
-async function measurePage({ cluster, password, loginCount, shouldPreconnect, typingMs }) {
+/** Runs in a new page or process. A block is the interval between two ticks of a 4 ms timer. */
+async function measurePage({ entryUrl, peerUrl, cluster, password, typingMs }) {
   const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
   const measure = async (run) => {
     const startTime = performance.now();
@@ -22,67 +30,90 @@ async function measurePage({ cluster, password, loginCount, shouldPreconnect, ty
     await run();
     recordTick();
     clearInterval(timer);
+    await sleep(100);
     return { durationMs: tickTime - startTime, blockMs };
   };
 
-  await sleep(1000); // Chromium is still starting the page's process.
-  let client;
-  const creation = await measure(async () => {
-    client = await (await import("/browser/index.js")).Client.create({ cluster });
-  });
-  await sleep(typingMs / 10); // The user moves to the password field.
-  const preconnection = await measure(() => shouldPreconnect && client.preconnect("alice"));
-  await sleep(typingMs); // The user types the password.
-  const logins = [];
-  while (logins.length < loginCount)
-    logins.push(await measure(() => client.login("alice", password)));
-  return { creation, preconnection, logins };
-}
+  await sleep(500); // The browser is still starting the page's process.
+  const client = await (await import(entryUrl)).Client.create({ cluster });
+  const logIn = () => client.login("alice", password);
+  if (typingMs === 0) return { immediate: [await measure(logIn)] };
+  client.preconnect("alice");
+  await sleep(typingMs);
+  const samples = { first: [await measure(logIn)], later: [], peer: [] };
 
-function summarize(values) {
-  const sorted = values.toSorted((a, b) => a - b).map(Math.round);
-  return {
-    count: sorted.length,
-    min: sorted[0],
-    median: sorted[sorted.length >> 1],
-    max: sorted.at(-1),
+  // The peer's default is the same profile. Its registration also warms its code and memory.
+  const peer = await import(peerUrl);
+  await peer.ready;
+  const account = { serverSetup: peer.server.createSetup(), userIdentifier: "alice" };
+  const registration = peer.client.startRegistration({ password });
+  const response = peer.server.createRegistrationResponse({ ...account, ...registration });
+  const record = peer.client.finishRegistration({ password, ...registration, ...response });
+  const logInToPeer = () => {
+    const start = peer.client.startLogin({ password });
+    const reply = peer.server.startLogin({ ...account, ...record, ...start });
+    const finish = peer.client.finishLogin({ password, ...start, ...reply });
+    if (peer.server.finishLogin({ ...reply, ...finish }).sessionKey !== finish.sessionKey) {
+      throw new Error("the peer's session keys differ");
+    }
   };
+  while (samples.later.length < 3) {
+    samples.peer.push(await measure(logInToPeer));
+    samples.later.push(await measure(logIn));
+  }
+  return samples;
 }
 
+/** Prints the median and maximum of each case, and the median's ratio to the peer's. */
+async function measureCases(name, runPage) {
+  const results = [];
+  for (let count = 0; count < Number(process.argv[2] ?? 10); count++) {
+    for (const typingMs of [1000, 0]) {
+      results.push(await runPage({ cluster: cluster.document, password: PASSWORD, typingMs }));
+    }
+  }
+  const listValues = (key, member = "durationMs") =>
+    results.flatMap((result) => result[key] ?? []).map((sample) => Math.round(sample[member]));
+  const getMedian = (key) => listValues(key).sort((a, b) => a - b)[listValues(key).length >> 1];
+  const keys = ["first", "later", "immediate"];
+  const describe = (key) =>
+    `${key} ${getMedian(key)} (${Math.round((100 * getMedian(key)) / getMedian("peer"))}%, max ${Math.max(...listValues(key))})`;
+  const blockMs = Math.max(...keys.flatMap((key) => listValues(key, "blockMs")));
+  console.log(
+    `${name}, ms: peer ${getMedian("peer")}, ${keys.map(describe).join(", ")}, block ${blockMs}`,
+  );
+}
+
+const directory = createTemporaryDirectory();
+const peerPath = join(SDK_DIRECTORY, "node_modules/@serenity-kit/opaque/esm/index.js");
+cpSync(process.env.SPLITPASS_DIST ?? join(SDK_DIRECTORY, "dist"), directory, { recursive: true });
+cpSync(peerPath, join(directory, "peer.js"));
+writeFileSync(join(directory, "package.json"), '{"type": "module"}');
 const cluster = await TestCluster.start();
-const browser = await launchBrowser(cluster);
-const url = await serveDirectory(join(SDK_DIRECTORY, "dist"));
 cluster.runClient(["register", "alice"], PASSWORD);
-async function measureNewPage(options) {
-  const page = await openPage(browser, url);
-  const input = {
-    cluster: cluster.document,
-    password: PASSWORD,
-    loginCount: 1,
-    typingMs: 1000,
-    ...options,
-  };
-  const result = await page.evaluate(measurePage, input);
-  await page.context().close();
-  return result;
+
+const engineNames =
+  process.argv.length > 3 ? process.argv.slice(3) : ["Node.js", ...Object.keys(ENGINES)];
+for (const name of engineNames) {
+  if (name === "Node.js") {
+    const base = pathToFileURL(directory);
+    const urls = { entryUrl: `${base}/node/index.js`, peerUrl: `${base}/peer.js` };
+    await measureCases(name, (input) => {
+      const program = `(${measurePage})(${JSON.stringify({ ...input, ...urls })}).then(JSON.stringify).then(console.log)`;
+      const env = { ...process.env, XDG_STATE_HOME: createTemporaryDirectory() };
+      return JSON.parse(runCommand(process.execPath, ["--eval", program], { env }));
+    });
+    continue;
+  }
+  const browser = await ENGINES[name](cluster);
+  for (const headers of [ISOLATION_HEADERS, undefined]) {
+    const url = await serveDirectory(directory, { headers });
+    await measureCases(`${name}${headers ? ", isolated" : ""}`, async (input) => {
+      const page = await browser.openPage(url);
+      const urls = { entryUrl: `${url}/browser/index.js`, peerUrl: `${url}/peer.js` };
+      return page.evaluate(measurePage, { ...input, ...urls }).finally(() => page.close());
+    });
+  }
+  await browser.close();
 }
-const [results, unconnectedResults, immediateResults] = [[], [], []];
-while (results.length < Number(process.argv[2] ?? 10)) {
-  results.push(await measureNewPage({ loginCount: LOGINS_PER_PAGE, shouldPreconnect: true }));
-  unconnectedResults.push(await measureNewPage({}));
-  immediateResults.push(await measureNewPage({ typingMs: 0 }));
-}
-await Promise.all([browser.close(), cluster.stop()]);
-const phases = {
-  "import and create": results.map(({ creation }) => creation),
-  preconnect: results.map(({ preconnection }) => preconnection),
-  "first login of a page": results.map(({ logins }) => logins[0]),
-  "first login without preconnect": unconnectedResults.map(({ logins }) => logins[0]),
-  "login immediately after create": immediateResults.map(({ logins }) => logins[0]),
-  "later logins": results.flatMap(({ logins }) => logins.slice(1)),
-};
-const rows = Object.entries(phases).flatMap(([name, samples]) => [
-  [`${name}, ms`, summarize(samples.map(({ durationMs }) => durationMs))],
-  [`${name}: longest block, ms`, summarize(samples.map(({ blockMs }) => blockMs))],
-]);
-console.table(Object.fromEntries(rows));
+await cluster.stop();

@@ -12,7 +12,7 @@ const { packages } = JSON.parse(
   runCargo(`metadata --format-version 1 --filter-platform ${TARGET}`),
 );
 const tree = runCargo(
-  `tree --package splitpass-wasm --target ${TARGET} --edges normal,no-proc-macro --prefix none`,
+  `tree --package splitpass-wasm --package splitpass-wasm-argon2 --target ${TARGET} --edges normal,no-proc-macro --prefix none`,
 );
 const linkedNames = new Set(tree.split("\n").map((line) => line.split(" ", 2).join(" ")));
 

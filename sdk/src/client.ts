@@ -54,7 +54,7 @@ export abstract class BaseClient {
     const savedCluster = await client.#loadItem(CLUSTER_ITEM);
     if (savedCluster) runtime.core.restoreCluster(savedCluster);
     client.#savedDigest = runtime.core.getClusterDigest();
-    runtime.workers.prepareWorker(runtime.core.getArgon2MemoryKib());
+    runtime.workers.prepareWorkers(runtime.core.getArgon2MemoryKib());
     return client;
   }
 
@@ -64,7 +64,7 @@ export abstract class BaseClient {
    */
   preconnect(username: string): void {
     const [last, time] = [this.#lastPreconnect, performance.now()];
-    this.#runtime.workers.prepareWorker(this.#runtime.core.getArgon2MemoryKib());
+    this.#runtime.workers.prepareWorkers(this.#runtime.core.getArgon2MemoryKib());
     if (username !== last.username || time > last.time + PRECONNECT_INTERVAL_MS) {
       this.#lastPreconnect = { username, time };
       this.#runtime.core.preconnect(checkText("username", username));
@@ -210,7 +210,7 @@ export abstract class BaseClient {
     signal?.throwIfAborted();
     const earlierWorkerError = host.workerError;
     const operation = start(deviceState ?? new Uint8Array());
-    workers.prepareWorker(core.getArgon2MemoryKib());
+    workers.prepareWorkers(core.getArgon2MemoryKib());
 
     const outcome = await waitForOutcome<T>(operation, signal);
     if (outcome.deviceState) {

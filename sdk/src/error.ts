@@ -33,3 +33,8 @@ export class SplitpassError extends Error {
     Object.defineProperty(this, "recoveryCode", { value: recoveryCode });
   }
 }
+
+/** @internal */
+export function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

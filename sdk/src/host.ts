@@ -1,29 +1,9 @@
 // The services that the WebAssembly core imports: see `crates/splitpass-wasm/src/platform.rs`.
 
-import { SplitpassError } from "./error.js";
+import type { Profile } from "./argon2/kernel.js";
+import type { WorkerPool } from "./argon2/pool.js";
+import { describeError, SplitpassError } from "./error.js";
 import type { DeviceStorage, OperatorReply, PasswordCheck } from "./types.js";
-import type { WorkerPool } from "./worker-pool.js";
-
-/** One operation's route to one node. */
-export interface Target {
-  operator: number;
-  /** `HOST:PORT`. */
-  address: string;
-  path: string;
-  /** The name in the node's pinned certificate. */
-  tlsName: string;
-  /** The operator's root certificates, in DER. */
-  tlsRoots: Uint8Array[];
-  operationId: number;
-  maxReplyBytes: number;
-}
-
-/** Posts `body`, and returns the body of the response, whatever its status. */
-export type Transport = (
-  target: Target,
-  body: Uint8Array<ArrayBuffer>,
-  signal: AbortSignal,
-) => Promise<Uint8Array>;
 
 /** The network access of a browser or of Node.js. Nothing that it returns is trusted. */
 export interface Carriers {
@@ -33,7 +13,6 @@ export interface Carriers {
     body: Uint8Array<ArrayBuffer>,
     signal: AbortSignal,
   ): Promise<AsyncIterable<Uint8Array>>;
-  preconnect?(url: string): void;
   openSocket?(): DatagramSocket;
 }
 
@@ -48,9 +27,6 @@ export interface DatagramSocket {
   close(): void;
 }
 
-/** A transport's failure before any byte of the request was sent. */
-export class ConnectError extends Error {}
-
 /** The core calls `cancel` when it drops the task, also after `result` has settled. */
 interface Task<T> {
   result: Promise<T>;
@@ -62,7 +38,6 @@ const MAX_DELAY_MS = 2 ** 31 - 1;
 
 export class Host {
   constructor(
-    private readonly transport: Transport,
     private readonly carriers: Carriers,
     private readonly workers: WorkerPool,
     private readonly onReply?: (reply: OperatorReply) => void,
@@ -83,30 +58,6 @@ export class Host {
     return { result, cancel };
   }
 
-  postRequest(target: Target, body: Uint8Array<ArrayBuffer>): Task<Uint8Array> {
-    const startTime = performance.now();
-    return startTask(async (signal) => {
-      const report = (error?: string) => {
-        const reply = {
-          operator: target.operator,
-          durationMs: performance.now() - startTime,
-          error,
-        };
-        // An exception in the listener must not fail the request.
-        queueMicrotask(() => this.onReply?.(reply));
-      };
-      try {
-        const reply = await this.transport(target, body, signal);
-        report();
-        return reply;
-      } catch (error) {
-        const message = `${target.address}: ${error instanceof Error ? error.message : "failed"}`;
-        if (!signal.aborted) report(message);
-        throw Object.assign(new Error(message), { isNotSent: error instanceof ConnectError });
-      }
-    });
-  }
-
   /** Rejects with a string. */
   post(url: string, body: Uint8Array<ArrayBuffer>, maxReplyBytes: number): Task<Uint8Array> {
     return startTask(async (signal) => {
@@ -114,13 +65,9 @@ export class Host {
         return await readReply(await this.carriers.post(url, body, signal), maxReplyBytes);
       } catch (error) {
         // eslint-disable-next-line @typescript-eslint/only-throw-error
-        throw `${url}: ${error instanceof Error ? error.message : "failed"}`;
+        throw `${url}: ${describeError(error)}`;
       }
     });
-  }
-
-  preconnect(url: string): void {
-    this.carriers.preconnect?.(url);
   }
 
   openSocket(): DatagramSocket | undefined {
@@ -166,13 +113,13 @@ export class Host {
   /** The latest failure of a worker. The core reports it only as an unusable Argon2 profile. */
   workerError?: SplitpassError;
 
-  stretch(bytes: Uint8Array<ArrayBuffer>, ...profile: [number, number, number]): Task<Uint8Array> {
+  stretch(bytes: Uint8Array<ArrayBuffer>, ...profile: Profile): Task<Uint8Array> {
     return startTask(async (signal) => {
       try {
         return await this.workers.run({ bytes, profile }, signal);
       } catch (error) {
-        const reason = error instanceof Error ? error.message : "unknown error";
-        const message = `the Argon2 worker failed: ${reason}`;
+        const advice = "The worker option locates a copy of splitpass/worker.js on this origin";
+        const message = `the Argon2 worker failed: ${describeError(error)}. ${advice}`;
         if (!signal.aborted) this.workerError = new SplitpassError("unavailable", message);
         throw error;
       }
@@ -181,7 +128,7 @@ export class Host {
 }
 
 /** Concatenates the `chunks` of a reply, and fails as soon as they exceed `maxByteCount`. */
-export async function readReply(
+async function readReply(
   chunks: AsyncIterable<Uint8Array>,
   maxByteCount: number,
 ): Promise<Uint8Array> {

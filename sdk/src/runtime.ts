@@ -1,20 +1,17 @@
 // Loads the WebAssembly module once, and creates cores on it.
 
+import { type Threads, WorkerPool } from "./argon2/pool.js";
 import { checkInteger, checkOptionalText } from "./arguments.js";
-import { SplitpassError } from "./error.js";
-import { createFetchTransport } from "./fetch-transport.js";
+import { describeError, SplitpassError } from "./error.js";
 import instantiate, { Core } from "./generated/splitpass.js";
-import { type Carriers, Host, type Transport } from "./host.js";
-import type { ClientOptions, DeviceStorage } from "./types.js";
-import { type Setup, type StretchWorker, WorkerPool } from "./worker-pool.js";
+import { type Carriers, Host } from "./host.js";
+import type { ClientOptions, DeviceStorage, WasmSource } from "./types.js";
 
 /** What differs between a browser and Node.js. */
 export interface Environment {
-  /** Compiles the module at `url`, or else the package's own. */
-  compileModule(url?: URL): Promise<WebAssembly.Module>;
-  startWorker(setup: Setup): StretchWorker;
-  maxWorkerCount: number;
-  transport: Transport;
+  /** Compiles the module at `source`, or else the package's own. */
+  compileModule(source?: URL | string): Promise<WebAssembly.Module>;
+  threads: Threads;
   carriers: Carriers;
   createStorage(): DeviceStorage;
 }
@@ -31,16 +28,14 @@ export async function createRuntime(
   environment: Environment,
   options: ClientOptions,
 ): Promise<Runtime> {
-  const { cluster, developmentRelay, operators, passwordPolicy } = options;
+  const { cluster, operators, passwordPolicy } = options;
   if (!cluster)
     throw new SplitpassError("invalid_input", "cluster must be the parsed cluster.json");
   operators?.forEach((operator) => checkInteger("each of operators", operator, 1, 5));
   if (operators && new Set(operators).size < 3) {
     throw new SplitpassError("invalid_input", "operators must list at least three operators");
   }
-  const transport = developmentRelay
-    ? createRelayTransport(developmentRelay)
-    : environment.transport;
+  const routes = selectRoutes(environment.carriers, options);
 
   const workers = await (sharedWorkers ??= loadModule(environment, options).catch(
     (error: unknown) => {
@@ -48,19 +43,44 @@ export async function createRuntime(
       throw error;
     },
   ));
-  const host = new Host(transport, environment.carriers, workers, options.onReply);
+  workers.source = options.worker ?? workers.source;
+  const host = new Host(environment.carriers, workers, options.onReply);
   host.passwordCheck = passwordPolicy?.check;
-  const core = new Core(
-    host,
-    typeof cluster === "string" ? cluster : JSON.stringify(cluster),
-    checkInteger("timeoutMs", options.timeoutMs, 1),
-    operators && Uint8Array.from(operators),
-    checkInteger("passwordPolicy.minimumLength", passwordPolicy?.minimumLength, 1, 1024),
-    passwordPolicy?.rejectCommon,
-    passwordPolicy?.migration === true,
-    ...selectRoutes(environment.carriers, options),
-  );
-  return { core, host, workers };
+  const clusterJson = typeof cluster === "string" ? cluster : JSON.stringify(cluster, null, 1);
+  try {
+    const core = new Core(
+      host,
+      clusterJson,
+      checkInteger("timeoutMs", options.timeoutMs, 1),
+      operators && Uint8Array.from(operators),
+      checkInteger("passwordPolicy.minimumLength", passwordPolicy?.minimumLength, 1, 1024),
+      passwordPolicy?.rejectCommon,
+      passwordPolicy?.migration === true,
+      ...routes,
+    );
+    return { core, host, workers };
+  } catch (error) {
+    throw typeof cluster === "string" ? error : addJsonPath(error as Error, clusterJson);
+  }
+}
+
+/** Replaces the position in `error` by a path. `json` is indented by one space per level. */
+function addJsonPath(error: Error, json: string): Error {
+  const [, reason, lineCount] =
+    /^cluster: (.*) at line (\d+) column \d+$/s.exec(error.message) ?? [];
+  if (!reason) return error;
+  const keys: (string | number)[] = [];
+  for (const line of json.split("\n").slice(1, Number(lineCount))) {
+    const [, indent = "", name, closingBracket] = /^( *)(?:"(.*?)": |([\]}]))?/.exec(line) ?? [];
+    const previousKey = keys.splice(indent.length - Number(!closingBracket))[0];
+    if (!closingBracket) keys.push(name ?? (typeof previousKey === "number" ? previousKey + 1 : 0));
+  }
+  // That is how `serde_json` describes a surplus element of a fixed-length array.
+  const isSurplus = reason.startsWith("trailing");
+  if (isSurplus) keys.pop();
+  const path = keys.map((key) => (typeof key === "number" ? `[${key}]` : `.${key}`)).join("");
+  const message = `cluster${path}: ${isSurplus ? "too many elements" : reason}`;
+  return new SplitpassError("invalid_input", message);
 }
 
 /** Returns the relay's absolute URL and the only carrier to use. */
@@ -93,21 +113,29 @@ function resolveRelayUrl(relay: string | URL): string {
 }
 
 async function loadModule(environment: Environment, { wasm }: ClientOptions): Promise<WorkerPool> {
-  let module: WebAssembly.Module;
-  if (wasm === undefined || wasm instanceof URL) module = await environment.compileModule(wasm);
-  else if (wasm instanceof WebAssembly.Module) module = wasm;
-  else module = await WebAssembly.compile(wasm);
-  await instantiate({ module_or_path: module });
-  return new WorkerPool(
-    (memoryKib) => environment.startWorker({ module, memoryKib }),
-    environment.maxWorkerCount,
-  );
+  if (typeof WebAssembly === "undefined") {
+    throw new SplitpassError("unavailable", "WebAssembly is disabled, and splitpass needs it");
+  }
+  try {
+    const module = await compileModule(environment, wasm);
+    const [workers] = await Promise.all([
+      WorkerPool.create(environment.threads, module),
+      instantiate({ module_or_path: module }),
+    ]);
+    return workers;
+  } catch (error) {
+    const advice = "The wasm option locates a copy of splitpass/splitpass.wasm";
+    const message = `the WebAssembly module did not load: ${describeError(error)}. ${advice}`;
+    throw new SplitpassError("unavailable", message);
+  }
 }
 
-/** One relay sees all five operators' traffic, so it must be on the user's own machine. */
-function createRelayTransport(relay: string): Transport {
-  if (!/^http:\/\/(localhost|127\.0\.0\.1|\[::1\]):\d+\/?$/.test(relay)) {
-    throw new SplitpassError("invalid_input", "developmentRelay must be http://localhost:PORT");
+async function compileModule(
+  environment: Environment,
+  wasm?: WasmSource,
+): Promise<WebAssembly.Module> {
+  if (wasm === undefined || typeof wasm === "string" || wasm instanceof URL) {
+    return environment.compileModule(wasm);
   }
-  return createFetchTransport(({ operator, path }) => new URL(`/${operator}${path}`, relay));
+  return wasm instanceof WebAssembly.Module ? wasm : WebAssembly.compile(wasm);
 }

@@ -1,11 +1,11 @@
 /** The WebAssembly module, or its bytes or location. */
-export type WasmSource = WebAssembly.Module | BufferSource | URL;
+export type WasmSource = WebAssembly.Module | BufferSource | URL | string;
 
 /** The options of both a client and a verifier. */
 export interface CommonOptions {
   /** The parsed `cluster.json`, or its text. */
   cluster: object | string;
-  /** The longest that one operation waits for operators. Default: 10,000. */
+  /** The longest that one operation waits for operators, not counting Argon2. Default: 10,000. */
   timeoutMs?: number;
   /** The operators to contact, from 1 to 5. Default: all. */
   operators?: number[];
@@ -18,18 +18,20 @@ export interface CommonOptions {
   relay?: string | URL;
   /** The only carrier to use, for diagnosis. `"datagram"` needs Node.js. Default: all. */
   transport?: "datagram" | "relay" | "https";
-  /**
-   * The loopback URL that `splitpass dev` prints for browsers, which do not trust a development
-   * cluster's certificates. Node.js does not need it.
-   */
+  /** As `relay` with `transport: "relay"`. Browsers do not trust development nodes' certificates. */
   developmentRelay?: string;
-  /** Called when an operator replies or a request to it fails. */
+  /** Called for each sealed reply, and when a request fails on its operator's last route. */
   onReply?: (reply: OperatorReply) => void;
 }
 
 export interface ClientOptions extends CommonOptions {
   /** The application's name. Never take it from the back end. Default: `"default"`. */
   audience?: string;
+  /**
+   * The location of a copy of `splitpass/worker.js`, in a browser on the page's origin. It is needed
+   * if the bundler does not emit that file, or scripts have another origin.
+   */
+  worker?: URL | string;
   /** Applies only when a password is set. The cluster's `min_password_length` is a lower bound. */
   passwordPolicy?: {
     /** In Unicode code points. Default: 8. */

@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
+import { Worker } from "node:worker_threads";
 
 import { Client, createFileStorage, SplitpassError } from "splitpass";
 
@@ -17,7 +18,6 @@ import {
   runCommand,
   TestCluster,
   TIMEOUT_MS,
-  waitUntil,
 } from "./support/processes.js";
 
 let cluster, client;
@@ -149,7 +149,10 @@ test("invalid options are refused by name", async () => {
     [{ timeoutMs: -1 }, /timeoutMs/],
     [{ operators: [1, 2, 259] }, /operators/],
     [{ operators: [1, 2, 2] }, /operators/],
-    [{ developmentRelay: "http://localhost.example:80" }, /developmentRelay/],
+    [{ relay: "/relay" }, /relay must be an HTTP or HTTPS URL/],
+    [{ relay: "localhost:7600" }, /relay must be an HTTP or HTTPS URL/],
+    [{ transport: "udp" }, /transport must be/],
+    [{ transport: "relay" }, /needs the relay option/],
   ]) {
     await expectCode("invalid_input", createClient(options), message);
   }
@@ -262,16 +265,32 @@ test("an abort at any reply either prevents the write or is ignored, and costs n
   assert.deepEqual([...outcomes], ["AbortError", "ok"]);
 });
 
-test("a node with another cluster's certificate gets no request", async (context) => {
+test("Argon2's time does not count toward timeoutMs", async () => {
+  await client.register("slow", PASSWORD);
+  const timeoutMs = 3000;
+  const { postMessage } = Worker.prototype;
+  const delay = mock.method(Worker.prototype, "postMessage", function (message, transfer) {
+    setTimeout(() => postMessage.call(this, message, transfer), message.profile ? timeoutMs : 0);
+  });
+  const login = (await createClient({ timeoutMs })).login("slow", PASSWORD);
+  await login.finally(() => delay.mock.restore());
+  assert.ok(delay.mock.calls.some((call) => call.arguments[0].profile));
+});
+
+test("nodes of another cluster give no sealed reply", async () => {
   const directory = join(createTemporaryDirectory(), "cluster");
   runCommand(BINARY, ["dev", "--init-only", "--dir", directory, `--base-port=${cluster.basePort}`]);
-  const [controller, replies] = [new AbortController(), []];
-  context.after(() => controller.abort());
-  const document = readFileSync(join(directory, "cluster.json"), "utf8");
-  const other = await createClient({ cluster: document, onReply: (reply) => replies.push(reply) });
-  other.login("alice", PASSWORD, { signal: controller.signal }).catch(() => {});
-  await waitUntil("five requests fail", () => replies.length >= 5);
-  for (const { error } of replies) assert.match(error, /certificate/);
+  const replies = [];
+  const other = await createClient({
+    cluster: readFileSync(join(directory, "cluster.json"), "utf8"),
+    onReply: (reply) => replies.push(reply),
+    timeoutMs: 2000,
+  });
+  await expectCode("unavailable", other.login("alice", PASSWORD), /transport keys/);
+  assert.deepEqual(
+    replies.filter(({ error }) => !error),
+    [],
+  );
 });
 
 test("a logged error does not show its recovery code", () => {

@@ -28,7 +28,6 @@ test("without a built SDK, the message names the command that builds it", () => 
 test("the demo serves only loopback pages, and leaves no node running", async (context) => {
   const demo = await startWebDemo(BINARY, ["--sdk", SDK_DIRECTORY]);
   context.after(demo.stop);
-  const { developmentRelay } = await (await fetch(`${demo.url}/api/config`)).json();
   const getStatus = (url, method, headers) =>
     new Promise((resolve, reject) => {
       const options = { method, headers, family: 4 };
@@ -39,7 +38,6 @@ test("the demo serves only loopback pages, and leaves no node running", async (c
   for (const [url, method] of [
     [`${demo.url}/splitpass/browser/index.js`, "GET"],
     [`${demo.url}/demo/operators`, "GET"],
-    [`${developmentRelay}/1/v1/request`, "POST"],
   ]) {
     assert.equal(await getStatus(url, method, { origin: "http://localhost:5173" }), 200);
     assert.equal(await getStatus(url, method, { origin: "https://localhost.example" }), 403);

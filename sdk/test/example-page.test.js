@@ -88,6 +88,10 @@ test("a change revokes the old password and the other sessions", async () => {
   assert.equal(await logIn(other, "dave", NEW_PASSWORD), LOGGED_IN);
 });
 
+test("the page is cross-origin isolated, so Argon2's lanes run in parallel", async () => {
+  assert.ok(await (await openPage(browser, demo.url)).evaluate(() => crossOriginIsolated));
+});
+
 test("a change is reported even if the login after it fails", async () => {
   const page = await signUp("heidi");
   await page.route("**/api/challenge", (route) => route.abort(), { times: 1 });

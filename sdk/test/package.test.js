@@ -130,10 +130,11 @@ test("both submissions of a double click on Sign up show the account's code", as
 
 test("after a network cut during Sign up, a reloaded page gets the account's code", async () => {
   const page = await openForm("offline");
-  const writeTag = 5;
+  // Requests are sealed, but only a write is this large.
+  const minWriteBytes = 5000;
   const committed = new Promise((resolve) => {
     void page.route(`http://localhost:${basePort + 20}/**`, async (route) => {
-      if (route.request().postDataBuffer()?.[1] !== writeTag) return route.continue();
+      if (route.request().postDataBuffer().length < minWriteBytes) return route.continue();
       // The write commits, but the page gets no reply.
       resolve(await route.fetch().catch(() => undefined));
     });

@@ -7,7 +7,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { launchBrowser } from "./support/browser.js";
+import { ENGINES } from "./support/browser.js";
 import { SDK_DIRECTORY } from "./support/processes.js";
 
 const readData = (name) =>
@@ -36,8 +36,11 @@ test("Node.js normalizes every character as the native client does", () => {
   assertNativeDigest(normalizeCharacters(ranges));
 });
 
-test("Chromium normalizes every character as the native client does", async (context) => {
-  const browser = await launchBrowser();
-  context.after(() => browser.close());
-  assertNativeDigest(await (await browser.newPage()).evaluate(normalizeCharacters, ranges));
-});
+for (const [engineName, launch] of Object.entries(ENGINES)) {
+  test(`${engineName} normalizes every character as the native client does`, async (context) => {
+    const browser = await launch();
+    context.after(() => browser.close());
+    const page = await browser.openPage("about:blank");
+    assertNativeDigest(await page.evaluate(normalizeCharacters, ranges));
+  });
+}

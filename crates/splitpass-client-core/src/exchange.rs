@@ -229,9 +229,14 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     }
 
     /// Lets the outstanding requests complete in the background. The relay is not asked again.
-    pub fn linger(mut self) {
+    pub fn linger(self) {
+        self.linger_for(LINGER_DURATION);
+    }
+
+    /// As [`Self::linger`], for at most `duration`.
+    pub fn linger_for(mut self, duration: Duration) {
         if !self.router.is_idle() {
-            self.begin_linger();
+            self.operation.deadline = self.get_time() + duration;
             let client = self.operation.client.clone();
             client.spawn(async move {
                 while self.wait_for_late_reply(Urgency::Idle).await.is_some() {}

@@ -42,6 +42,7 @@ pub use recovery_code::RecoveryCode;
 use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
 use splitpass_protocol::account::{WriteKind, WriteValue, is_outdated};
 use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
 use splitpass_protocol::session::{Challenge, Token, derive_session_key};
 use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
@@ -56,6 +57,9 @@ use self::operation::Operation;
 use self::router::RouteCache;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword};
+
+/// Long enough for a TLS handshake and a request on a slow mobile network.
+const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A client of one cluster. Clones share their state, and operations may run concurrently.
 #[derive(Clone)]
@@ -267,10 +271,15 @@ impl Client {
         result
     }
 
-    /// Begins to connect to the relay, or to the nodes of `username` if a login would need that.
+    /// Sends a status request to the nodes of `username`, which opens the connections that a login
+    /// will use. Browsers may ignore a mere hint to connect.
     pub fn preconnect(&self, username: &Username) {
         let account = username.derive_account(self.get_cluster().get_id());
-        router::preconnect(&Operation::new(self, account), false);
+        let mut exchange = Exchange::<()>::new(Operation::new(self, account));
+        for operator in exchange.operation.get_operators().iter() {
+            exchange.send(operator, &encode(&Request::GetStatus), ());
+        }
+        exchange.linger_for(PRECONNECT_TIMEOUT);
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `grant` or a `ticket`.

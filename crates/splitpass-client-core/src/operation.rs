@@ -11,7 +11,7 @@ use splitpass_protocol::encoding::{DecodeError, decode};
 use splitpass_protocol::message::{
     AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal, Reply, Response,
 };
-use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
@@ -181,9 +181,8 @@ impl Operation {
     /// Returns the third-latest of the operators' times: the median of five, and never later than an
     /// honest operator's. Before three have replied, returns the corrected wall clock.
     pub fn estimate_time(&self) -> Timestamp {
-        let mut offsets = self.reports.map(|report| report.clock_offset);
-        offsets.sort_unstable();
-        let time = match offsets[OPERATOR_COUNT - THRESHOLD] {
+        let offsets = self.reports.map(|report| report.clock_offset);
+        let time = match select_by_rank(&offsets, OPERATOR_COUNT - THRESHOLD).flatten() {
             Some(offset) => self.get_monotonic_ms().saturating_add(offset),
             None => to_milliseconds(self.get_platform().get_wall_time())
                 .saturating_add(self.client.shared.get_clock_correction()),

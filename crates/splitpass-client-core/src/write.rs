@@ -190,7 +190,7 @@ impl Write<'_> {
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         if self.value.get_credential().is_some() {
-            preconnect(operation, true);
+            preconnect(operation);
         }
         let mut is_first_commit = true;
         loop {

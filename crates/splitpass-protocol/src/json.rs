@@ -11,6 +11,10 @@ pub enum Error {
     /// A value does not suit its type. The message starts with the value's path.
     #[error("{0}")]
     Value(serde_path_to_error::Error<serde_json::Error>),
+    /// As [`Self::Value`], in WebAssembly. The npm package derives the path from the line number,
+    /// because tracking it would add 6 KB.
+    #[error("{0}")]
+    UntrackedValue(serde_json::Error),
     /// The array at this path has more elements than its type.
     #[error("{0}: too many elements")]
     Length(serde_path_to_error::Path),
@@ -19,6 +23,9 @@ pub enum Error {
 /// Parses `text`, which must contain one JSON value and nothing else.
 pub fn from_str<T: DeserializeOwned>(text: &str) -> Result<T, Error> {
     serde_json::from_str::<IgnoredAny>(text).map_err(Error::Syntax)?;
+    if cfg!(target_arch = "wasm32") {
+        return serde_json::from_str(text).map_err(Error::UntrackedValue);
+    }
     let mut deserializer = serde_json::Deserializer::from_str(text);
     serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
         // `serde_json` describes a surplus element of a fixed-length array as trailing characters.

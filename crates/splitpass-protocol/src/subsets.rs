@@ -11,6 +11,14 @@ pub fn iter_quorums(operators: OperatorSet) -> impl Iterator<Item = OperatorSet>
     (THRESHOLD..=operators.count()).rev().flat_map(move |size| iter_subsets(operators, size))
 }
 
+/// Returns the element that sorting `values`, one per operator, would put at `index`.
+///
+/// Each use of the standard library's sort would add over a kilobyte to the npm package.
+pub fn select_by_rank<T: Copy + Ord>(values: &[T], index: usize) -> Option<T> {
+    let count_up_to = |bound: &T| values.iter().filter(|value| *value <= bound).count();
+    values.iter().copied().filter(|value| count_up_to(value) > index).min()
+}
+
 /// Iterates over the subsets of `operators` with `size` members.
 pub fn iter_subsets(operators: OperatorSet, size: usize) -> impl Iterator<Item = OperatorSet> {
     (0..1 << OPERATOR_COUNT)
@@ -56,5 +64,20 @@ impl std::ops::Sub for OperatorSet {
 
     fn sub(self, other: Self) -> Self {
         Self(self.0 & !other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn selection_by_rank_equals_sorting() {
+        for digits in 0..5_u32.pow(5) {
+            let values = [0, 1, 2, 3, 4].map(|exponent| digits / 5_u32.pow(exponent) % 5);
+            let mut sorted = values;
+            sorted.sort_unstable();
+            for index in 0..=values.len() {
+                assert_eq!(super::select_by_rank(&values, index), sorted.get(index).copied());
+            }
+        }
     }
 }

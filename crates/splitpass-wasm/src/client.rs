@@ -2,25 +2,21 @@
 
 use std::time::Duration;
 
-use futures::future::select;
 use js_sys::Array;
 use splitpass_client_core::{
-    Carrier, Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, Platform, PlatformRng,
-    RecoveryCode, RegisterOptions, SessionRequest, Ticket, Username, WriteOptions, WriteReceipt,
+    Carrier, Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, PlatformRng, RecoveryCode,
+    RegisterOptions, SessionRequest, Ticket, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::Request;
 use splitpass_protocol::ticket::Action;
 use wasm_bindgen::prelude::*;
 
 use crate::operation::Operation;
 use crate::platform::{Host, WebPlatform};
 use crate::values::{Error, build_object, export_json, export_key, export_recovery_code};
-
-const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A client of one cluster.
 #[wasm_bindgen]

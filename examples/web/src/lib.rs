@@ -20,7 +20,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
@@ -46,7 +46,7 @@ pub struct Config {
     pub cluster: Arc<Cluster>,
     /// The `dist` directory of the npm package.
     pub sdk_directory: PathBuf,
-    /// The SDK's `developmentRelay`. Without it, the page must be served over HTTPS.
+    /// The URL of a development cluster's relay. Without it, the page must be served over HTTPS.
     pub development_relay: Option<String>,
     /// Trusted HTML to show next to the forms.
     pub side_panel: &'static str,
@@ -72,9 +72,9 @@ struct ApiError(StatusCode, String);
 pub fn build_router(config: Config) -> Router {
     // `form-action` keeps a password out of a request even if the page's script fails to load.
     let policy = format!(
-        "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' {}; \
+        "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' https: {}; \
          form-action 'none'; frame-ancestors 'none'; base-uri 'none'",
-        config.development_relay.as_deref().unwrap_or("https:")
+        config.development_relay.as_deref().unwrap_or_default()
     );
     let policy = HeaderValue::try_from(policy).expect("development_relay is a URL");
     let page = include_str!("../page/index.html").replace("<!-- side panel -->", config.side_panel);
@@ -104,17 +104,22 @@ pub fn build_router(config: Config) -> Router {
         .route("/api/note", put(session::save_note))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(SetResponseHeaderLayer::overriding(header::CONTENT_SECURITY_POLICY, policy))
-        .layer(SetResponseHeaderLayer::overriding(
-            header::CACHE_CONTROL,
-            HeaderValue::from_static("private, no-cache"),
-        ))
+        .layer(set_header("cache-control", "private, no-cache"))
+        // Cross-origin isolation lets the SDK compute Argon2's lanes in parallel.
+        .layer(set_header("cross-origin-opener-policy", "same-origin"))
+        .layer(set_header("cross-origin-embedder-policy", "require-corp"))
         .with_state(application)
+}
+
+fn set_header(name: &'static str, value: &'static str) -> SetResponseHeaderLayer<HeaderValue> {
+    let name = HeaderName::from_static(name);
+    SetResponseHeaderLayer::overriding(name, HeaderValue::from_static(value))
 }
 
 async fn get_client_options(State(application): State<Arc<Application>>) -> impl IntoResponse {
     Json(json!({
         "cluster": application.client.get_cluster().get_document().to_json(),
-        "developmentRelay": application.development_relay,
+        "relay": application.development_relay,
     }))
 }
 

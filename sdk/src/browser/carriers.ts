@@ -13,13 +13,6 @@ export const carriers: Carriers = {
     });
     return iterateChunks(response);
   },
-
-  preconnect(url) {
-    if (typeof document === "undefined") return;
-    // `crossOrigin` selects the connection pool of requests without credentials.
-    const attributes = { rel: "preconnect", href: url, crossOrigin: "anonymous" };
-    document.head.appendChild(Object.assign(document.createElement("link"), attributes)).remove();
-  },
 };
 
 /** Safari's `ReadableStream` is not async iterable. */

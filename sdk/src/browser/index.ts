@@ -1,45 +1,41 @@
 import { BaseClient } from "../client.js";
-import { createFetchTransport } from "../fetch-transport.js";
 import type { Environment } from "../runtime.js";
 import type { ClientOptions } from "../types.js";
 import { carriers } from "./carriers.js";
 import { createBrowserStorage } from "./storage.js";
 
-export * from "../error.js";
+export { type ErrorCode, SplitpassError } from "../error.js";
 export type * from "../types.js";
+export { createBrowserStorage } from "./storage.js";
+
+/** Only an isolated page may share memory with workers, and in WebKitGTK not even that. */
+const hasSharedMemory = globalThis.crossOriginIsolated && typeof SharedArrayBuffer !== "undefined";
 
 const environment: Environment = {
   // Bundlers recognize the two `new URL` expressions, and emit the files that they name.
-  async compileModule(url = new URL("../generated/splitpass_bg.wasm", import.meta.url)) {
-    const response = await fetch(url);
-    if (!response.ok) throw new Error(`cannot load ${url.href}: status ${response.status}`);
+  async compileModule(source = new URL("../generated/splitpass_bg.wasm", import.meta.url)) {
+    const response = await fetch(source);
+    if (!response.ok) throw new Error(`${response.url} has status ${response.status}`);
     return response.headers.get("content-type") === "application/wasm"
       ? WebAssembly.compileStreaming(response)
       : WebAssembly.compile(await response.arrayBuffer());
   },
 
-  startWorker(setup) {
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-    const failure = new Promise<never>((_, reject) => {
-      worker.onerror = (event) => reject(new Error(event.message || "its script did not load"));
-    });
-    failure.catch(() => undefined);
-    worker.postMessage(setup);
-    return {
-      run(job) {
-        const output = new Promise<Uint8Array>((resolve) => {
-          worker.onmessage = (event: MessageEvent<Uint8Array>) => resolve(event.data);
-        });
-        worker.postMessage(job, [job.bytes.buffer]);
-        return Promise.race([output, failure]);
-      },
-      terminate: () => worker.terminate(),
-    };
+  threads: {
+    startWorker(source, onOutput, onError) {
+      const worker = source
+        ? new Worker(source, { type: "module" })
+        : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+      worker.onmessage = ({ data }: MessageEvent<Uint8Array>) => onOutput(data);
+      worker.onerror = (event) => {
+        event.preventDefault();
+        onError(new Error(event.message || "its script did not load"));
+      };
+      return worker;
+    },
+    coreCount: hasSharedMemory ? navigator.hardwareConcurrency : 1,
+    maxHashCount: 2,
   },
-
-  maxWorkerCount: 2,
-
-  transport: createFetchTransport(({ address, path }) => new URL(`https://${address}${path}`)),
 
   carriers,
   createStorage: createBrowserStorage,

@@ -6,7 +6,7 @@ const STORE_NAME = "items";
  * Device keys and `cluster.json` updates are in `localStorage`. Backups of recovery codes are in
  * IndexedDB, because only that reports when an item has reached the disk.
  */
-export function createBrowserStorage(): DeviceStorage {
+export function createBrowserStorage(): Required<DeviceStorage> {
   const select = (key: string) => (/\.(device|bin)$/.test(key) ? localItems : durableItems);
   return {
     get: (key) => select(key).get(key),

@@ -1,5 +1,4 @@
-import { handleMessage } from "../stretch.js";
-import type { Job, Setup } from "../worker-pool.js";
+import { handleMessage, type Job, type Setup } from "../argon2/worker.js";
 
 onmessage = ({ data }: MessageEvent<Setup | Job>) => {
   handleMessage(data, (bytes, transfer) => postMessage(bytes, { transfer }));

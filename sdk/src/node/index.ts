@@ -2,7 +2,7 @@ import { BaseClient } from "../client.js";
 import type { ClientOptions } from "../types.js";
 import { environment } from "./environment.js";
 
-export * from "../error.js";
+export { type ErrorCode, SplitpassError } from "../error.js";
 export type * from "../types.js";
 export type { ExpiringStore } from "./expiring-store.js";
 export { createFileStorage } from "./file-storage.js";

@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import { extname, join } from "node:path";
 
 import { chromium } from "playwright-core";
+import puppeteer from "puppeteer-core";
 
 import { runCommand, TIMEOUT_MS } from "./processes.js";
 
@@ -14,23 +15,48 @@ const CONTENT_TYPES = {
   ".wasm": "application/wasm",
 };
 
-/** Starts headless Chromium. It trusts the node certificates of `cluster`, and no other. */
+/** Starts headless Chromium. It trusts the public certificate of `cluster`, but no node's own. */
 export function launchBrowser(cluster) {
-  const hashKey = (operator) => {
-    const certificate = new X509Certificate(
-      cluster.readFile(`operator-${operator}/node-1/node.pem`),
-    );
-    const key = certificate.publicKey.export({ type: "spki", format: "der" });
-    return createHash("sha256").update(key).digest("base64");
-  };
-  const args = cluster
-    ? [`--ignore-certificate-errors-spki-list=${[1, 2, 3, 4, 5].map(hashKey)}`]
-    : [];
+  const args = [];
+  if (cluster) {
+    const { publicKey } = new X509Certificate(cluster.readFile("public.pem"));
+    const key = publicKey.export({ type: "spki", format: "der" });
+    const hash = createHash("sha256").update(key).digest("base64");
+    args.push(`--ignore-certificate-errors-spki-list=${hash}`);
+  }
   return chromium.launch({
     executablePath: process.env.CHROMIUM ?? runCommand("which", ["chromium"]).trim(),
     args,
   });
 }
+
+/**
+ * Each function starts a browser for `cluster`, and returns `close()` and `openPage(url)`. A page is a
+ * new device, and has `evaluate(function, argument)` and `close()`.
+ */
+export const ENGINES = {
+  async Chromium(cluster) {
+    const browser = await launchBrowser(cluster);
+    return { openPage: (url) => openPage(browser, url), close: () => browser.close() };
+  },
+
+  // Playwright drives only its own build of Firefox.
+  async Firefox(cluster, extraPrefsFirefox) {
+    const browser = await puppeteer.launch({
+      browser: "firefox",
+      executablePath: process.env.FIREFOX ?? runCommand("which", ["firefox-esr"]).trim(),
+      acceptInsecureCerts: cluster !== undefined,
+      extraPrefsFirefox,
+      timeout: TIMEOUT_MS,
+    });
+    const openPage = async (url) => {
+      const page = await (await browser.createBrowserContext()).newPage();
+      await page.goto(url, { timeout: TIMEOUT_MS });
+      return page;
+    };
+    return { openPage, close: () => browser.close() };
+  },
+};
 
 /** Opens `url` as a new device. `page.errors` collects its exceptions and policy violations. */
 export async function openPage(browser, url, options) {
@@ -45,12 +71,47 @@ export async function openPage(browser, url, options) {
   return page;
 }
 
-/** Serves the files in `directory`, and an empty page for any other path. */
-export async function serveDirectory(directory) {
+/** Gives `page` the global `client`, or returns the members of the error. */
+export function createClient(page, options, entryUrl = "/browser/index.js") {
+  const create = async ([options, entryUrl]) => {
+    try {
+      const { Client } = await import(entryUrl);
+      globalThis.client = await Client.create({ ...options, ...globalThis.options });
+      return undefined;
+    } catch (error) {
+      return { ...error, message: error.message };
+    }
+  };
+  return page.evaluate(create, [{ timeoutMs: TIMEOUT_MS, ...options }, entryUrl]);
+}
+
+/** Returns the result of a method of the page's `client`, or the members of its error. */
+export function callClient(page, ...call) {
+  return page.evaluate(([method, ...args]) => {
+    return globalThis.client[method](...args)?.then(
+      (result) => ({ ...result, sessionKey: [...(result.sessionKey ?? [])] }),
+      (error) => ({ ...error, message: error.message }),
+    );
+  }, call);
+}
+
+/** The headers that make a page cross-origin isolated. */
+export const ISOLATION_HEADERS = {
+  "cross-origin-opener-policy": "same-origin",
+  "cross-origin-embedder-policy": "require-corp",
+};
+
+/**
+ * Serves the files in `directory` with `headers`, and an empty page for any other path. It drops the
+ * connection of a request whose path `isBlocked`.
+ */
+export async function serveDirectory(directory, { headers, isBlocked } = {}) {
   const server = createServer(async (request, response) => {
     const path = new URL(request.url, "http://localhost").pathname.replace(/\/$/, "/index.html");
+    if (isBlocked?.(path)) return void request.destroy();
     const body = await readFile(join(directory, path)).catch(() => "<!doctype html>");
-    response.setHeader("content-type", CONTENT_TYPES[extname(path)] ?? "text/plain").end(body);
+    const contentType = CONTENT_TYPES[extname(path)] ?? "text/plain";
+    response.writeHead(200, { "content-type": contentType, ...headers }).end(body);
   });
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return `http://127.0.0.1:${server.address().port}`;

@@ -3,7 +3,7 @@
 import { spawn, spawnSync } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -59,7 +59,7 @@ export async function startServer(command, args, pattern, options) {
     child.kill();
     return (await exit)[0];
   };
-  return { match: output.match(pattern), stop };
+  return { match: output.match(pattern), stop, sendSignal: (signal) => child.kill(signal) };
 }
 
 export async function startWebDemo(binary = BINARY, args = []) {
@@ -86,7 +86,7 @@ export async function reservePorts() {
   }
 }
 
-/** Five node processes. */
+/** Five node processes, with a certificate for browsers in `public.pem`. */
 export class TestCluster {
   directory = join(createTemporaryDirectory(), "cluster");
   clusterPath = join(this.directory, "cluster.json");
@@ -98,6 +98,7 @@ export class TestCluster {
     const location = ["--dir", cluster.directory, `--base-port=${cluster.basePort}`];
     runCommand(BINARY, ["dev", "--init-only", ...location, ...devArguments]);
     cluster.document = JSON.parse(cluster.readFile("cluster.json"));
+    cluster.#addPublicCertificate();
     await cluster.startOperators(1, 2, 3, 4, 5);
     return cluster;
   }
@@ -124,6 +125,27 @@ export class TestCluster {
         );
       await waitUntil(`operator ${operator} is ready`, probe);
     }
+  }
+
+  get relayPort() {
+    return this.basePort + 20;
+  }
+
+  /** Starts `splitpass relay` on `relayPort`. */
+  async startRelay() {
+    const address = `127.0.0.1:${this.relayPort}`;
+    const args = [
+      "relay",
+      "--cluster",
+      this.clusterPath,
+      "--listen",
+      address,
+      "--worker-threads=1",
+    ];
+    const url = `http://${address}`;
+    const relay = await startServer(BINARY, args, /^/, { stdio: ["ignore", "pipe", "ignore"] });
+    await waitUntil("the relay listens", () => fetch(url).catch(() => false));
+    return { ...relay, url };
   }
 
   sendSignal(signal, ...operators) {
@@ -163,6 +185,27 @@ export class TestCluster {
   verifyLogin({ token, proof }) {
     const key = join(this.directory, "application.key");
     return this.runClient(["verify", "--application-key", key], JSON.stringify({ token, proof }));
+  }
+
+  #addPublicCertificate() {
+    const [certificate, key] = ["public.pem", "public.key"].map((name) =>
+      join(this.directory, name),
+    );
+    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=public";
+    const extensions = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+    runCommand("openssl", [
+      ...`${request} ${extensions}`.split(" "),
+      "-out",
+      certificate,
+      "-keyout",
+      key,
+    ]);
+    for (let operator = 1; operator <= 5; operator++) {
+      appendFileSync(
+        join(this.directory, `operator-${operator}/node-1/node.toml`),
+        `[public_certificate]\ncertificate = "${certificate}"\ncertificate_key = "${key}"\n`,
+      );
+    }
   }
 
   #fetchPage(operator, path) {

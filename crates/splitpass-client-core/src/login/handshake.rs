@@ -99,7 +99,11 @@ impl Handshake {
         let answers: Vec<_> = candidates.iter().map(|candidate| candidate.get_answer()).collect();
         let operators: OperatorSet = answers.iter().map(|answer| answer.operator).collect();
         let mut subsets: Vec<_> = iter_subsets(operators, THRESHOLD).collect();
-        subsets.sort_by_key(|subset| Some(*subset) != exchange.operation.opening_subset);
+        let opening_subset = exchange.operation.opening_subset;
+        if let Some(index) = subsets.iter().position(|subset| Some(*subset) == opening_subset) {
+            let subset = subsets.remove(index);
+            subsets.insert(0, subset);
+        }
         for (index, subset) in subsets.into_iter().enumerate() {
             let (members, others): (Vec<Answer<'_>>, Vec<_>) =
                 answers.iter().partition(|answer| subset.contains(answer.operator));
@@ -147,7 +151,13 @@ impl Handshake {
             return Ok(stretched.clone());
         }
         let task = exchange.operation.client.stretch(output.clone(), profile);
+        let start_time = exchange.get_time();
         let stretched = exchange.run_concurrently(task).await?;
+        // Only waiting counts toward the timeout. Further runs are bounded, because liars cause them.
+        if self.stretched.is_empty() {
+            let duration = exchange.get_time() - start_time;
+            exchange.operation.deadline = exchange.operation.deadline.saturating_add(duration);
+        }
         if self.stretched.len() == MAX_STRETCHED_COUNT {
             self.stretched.remove(0);
         }

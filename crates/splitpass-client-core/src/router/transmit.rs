@@ -26,20 +26,14 @@ const RECONNECTION_DELAY: Duration = Duration::from_millis(200);
 /// A lingering phase stops asking the relay for a reply after this many requests with its packet.
 const MAX_LINGERING_POST_COUNT: u32 = 3;
 
-/// Begins to open the connections that the next small or large request will use.
-pub(crate) fn preconnect(operation: &Operation, is_large: bool) {
-    let carriers = operation.channels.lock().get_carriers(operation.get_platform()).clone();
-    match (select_carrier(operation, is_large, Carrier::Relay), &operation.client.config.relay) {
-        (Some(Carrier::Https), _) => {
-            for operator in operation.get_operators().iter() {
-                carriers.preconnect(&build_url(operation.get_owner(operator)));
-            }
+/// Begins to open the connections that a large request will use. The small requests before it open
+/// the one to a relay.
+pub(crate) fn preconnect(operation: &Operation) {
+    if select_carrier(operation, true, Carrier::Relay) == Some(Carrier::Https) {
+        let carriers = operation.channels.lock().get_carriers(operation.get_platform()).clone();
+        for operator in operation.get_operators().iter() {
+            carriers.preconnect(&build_url(operation.get_owner(operator)));
         }
-        // A large request follows small ones, which open this connection.
-        (Some(Carrier::Relay), Some(relay)) if !is_large => {
-            carriers.preconnect(&build_relay_url(relay));
-        }
-        _ => {}
     }
 }
 

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::merge::{Vouching, count_common_updates, count_replacements, needs_quorum};
 use super::{Cluster, ClusterDocument, ClusterError, SignedUpdate};
 use crate::statement::OperatorSignature;
+use crate::subsets::select_by_rank;
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 /// The `cluster.json` that each operator has reported over an authenticated channel.
@@ -50,9 +51,8 @@ impl Reports<'_> {
     ) -> usize {
         let count =
             |it: &Cluster| count_common_updates(get_chain(document), get_chain(&it.document));
-        let mut lengths = self.0.map(|report| report.map_or(0, count));
-        lengths.sort_unstable();
-        lengths[OPERATOR_COUNT - THRESHOLD]
+        let lengths = self.0.map(|report| report.map_or(0, count));
+        select_by_rank(&lengths, OPERATOR_COUNT - THRESHOLD).unwrap_or(0)
     }
 
     /// Iterates over the distinct reports, each without the updates that fewer than three hold.
@@ -99,9 +99,9 @@ impl Reports<'_> {
             report.map_or(chain.len(), count)
         });
         lengths[offset] = chain.len();
-        lengths.sort_unstable();
+        let length = select_by_rank(&lengths, THRESHOLD - 1).unwrap_or(chain.len());
         let replacement_index = chain.iter().rposition(|signed| needs_quorum(&signed.update));
-        lengths[THRESHOLD - 1].max(replacement_index.map_or(0, |index| index + 1))
+        length.max(replacement_index.map_or(0, |index| index + 1))
     }
 }
 

@@ -9,7 +9,7 @@ mod tests;
 use std::time::Duration;
 
 use splitpass_protocol::THRESHOLD;
-use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 
 use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
 use crate::exchange::RequestStatus;
@@ -268,7 +268,7 @@ fn compute_retry_delay(
         state.context.owner_key.is_none()
             || state.list_operators(has_equal_tag).count() >= THRESHOLD
     };
-    let mut delays: Vec<_> = (state.operators.iter())
+    let delays: Vec<_> = (state.operators.iter())
         .filter_map(|operator| match get_reply(operator)? {
             Reply::Throttled { retry_after_s } if is_current(operator) => {
                 Some(retry_after_s.max(MIN_RETRY_AFTER_S))
@@ -278,8 +278,7 @@ fn compute_retry_delay(
             _ => None,
         })
         .collect();
-    delays.sort_unstable();
-    delays.get(THRESHOLD - 1).copied().filter(|delay| *delay > 0)
+    select_by_rank(&delays, THRESHOLD - 1).filter(|delay| *delay > 0)
 }
 
 /// Returns the reservations whose group no operator that has accepted before is about to complete.
