@@ -66,6 +66,9 @@ handshakes per login. Ignoring it for good would let a forged hint block a clien
 - The first 2,000 random seeds with relays, losses and replays had three failures, in rules that are older than the transport.
   In one, a verifier whose key update reached no quorum called a good token invalid; it now reports `unavailable`. In two, a login with a
   3 s timeout was refused at a full guess limit as `unavailable`; a timeout within 3 s of a full limit is now `throttled`.
+- A sweep of 39,000 seeds found three more causes. A distant operator's refusal always arrived during the backoff, and the retry replaced it
+  before it was counted. A login did not ask the operators that had evaluated again, so a new key never got three confirmations.
+  And a scenario took a resharding for finished before the nodes had its shard map, and so exceeded its own fault model.
 
 ## The simulator
 

@@ -415,25 +415,25 @@ async fn authorize_by_evidence(
                     break Ok(certified);
                 }
             }
-            Event::Reply(_) => {}
-            Event::Stall => {
-                // Two stale operators and a liar also give three refusals.
-                let minimum_count =
-                    if exchange.operation.sync { THRESHOLD } else { OPERATOR_COUNT };
-                let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
-                if let Err(error) = exchange.check_permanent_failures() {
-                    break Err(error);
-                } else if let Err(error) = check_ticket_refusals(&exchange) {
-                    break Err(error.into());
-                } else if is_refused(Refusal::UsernameTaken) {
-                    break Err(ClientError::UsernameTaken);
-                } else if is_refused(Refusal::InvalidProof) {
-                    break Err(invalid_error);
-                }
-            }
+            Event::Reply(_) | Event::Stall => {}
             Event::Deadline => break Err(exchange.build_unavailable_error()),
         }
         event = exchange.wait_for_event().await;
+        // A distant operator's refusal arrives during the backoff, and the retry would replace it.
+        if matches!(event, Event::Stall | Event::Retry) {
+            // Two stale operators and a liar also give three refusals.
+            let minimum_count = if exchange.operation.sync { THRESHOLD } else { OPERATOR_COUNT };
+            let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
+            if let Err(error) = exchange.check_permanent_failures() {
+                break Err(error);
+            } else if let Err(error) = check_ticket_refusals(&exchange) {
+                break Err(error.into());
+            } else if is_refused(Refusal::UsernameTaken) {
+                break Err(ClientError::UsernameTaken);
+            } else if is_refused(Refusal::InvalidProof) {
+                break Err(invalid_error);
+            }
+        }
     };
     operation.clone_from(&exchange.operation);
     exchange.linger();

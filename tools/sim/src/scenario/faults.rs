@@ -6,6 +6,7 @@ use futures::future::join_all;
 use splitpass_history::{Outage, OutageKind};
 use splitpass_node::StoreOrigin;
 use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::Cluster;
 
 use super::Scenario;
 use crate::{DiskImage, Host, NetworkConditions, NodeName};
@@ -155,7 +156,14 @@ impl Scenario {
 
     pub(super) async fn wait_until_recovered(&self, operator: OperatorIndex) {
         let names = self.list_operator_nodes(operator);
-        let is_ready = || names.iter().all(|name| self.simulation.get_node(*name).is_ready());
+        // A node that has not received the shard map yet is ready, and its takeovers are still to come.
+        let get_version =
+            |cluster: &Cluster| cluster.get_operator(operator).get_shard_map_version();
+        let version = get_version(&self.simulation.get_cluster());
+        let is_ready = || {
+            let mut nodes = names.iter().map(|name| self.simulation.get_node(*name));
+            nodes.all(|node| node.is_ready() && get_version(&node.get_cluster()) >= version)
+        };
         let has_recovered = self.simulation.wait_until(RECOVERY_TIMEOUT, is_ready).await;
         assert!(has_recovered, "operator {operator} is not ready after {RECOVERY_TIMEOUT:?}");
     }

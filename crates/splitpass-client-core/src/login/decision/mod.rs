@@ -231,8 +231,10 @@ fn select_retry(state: &State, now: Duration) -> Retry {
         || state.is_opened
         || state.rejection.is_some() && has_reply(Reply::Unusable);
     let due = state.list_operators(|it| it.request.get_due_time().is_none_or(|time| time <= now));
+    // An unknown key becomes usable once three operators' replies confirm the new cluster.json.
+    let needs_all = needs_sync || has_reply(Reply::Unusable);
     Retry {
-        operators: if needs_sync { due } else { due - state.list_evaluated() },
+        operators: if needs_all { due } else { due - state.list_evaluated() },
         needs_sync,
         // The timestamp is the login's rank among those that wait, so it is kept while it is fresh.
         needs_timestamp: !state.is_timestamp_fresh || is_blocked_by_shedding(state, now),

@@ -360,6 +360,13 @@ fn shed_timestamp_is_replaced_unless_the_others_may_still_make_three() {
 }
 
 #[test]
+fn retry_after_an_unusable_reply_asks_evaluated_operators_for_their_cluster_digest() {
+    let scripts = [EVALUATES, EVALUATES, Refuses(Reply::Unusable), Silent, Silent];
+    let expected = Retry { operators: build_set(&[1, 2, 3]), ..Retry::default() };
+    assert_eq!(select_in(Phase::RetryDue, build_state(scripts, 0)), Action::Retry(expected));
+}
+
+#[test]
 fn retry_skips_evaluated_operators_and_requests_that_are_not_due() {
     let scripts = [EVALUATES, BUSY, Interrupted, Unreachable, Silent];
     for (is_opened, time_s, expected) in [

@@ -209,3 +209,19 @@ fn stale_operators_alone_refuse_no_registration_or_reset() {
         assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
     }
 }
+
+#[test]
+fn refusal_of_a_distant_operator_counts_beside_a_liar_that_accepts() {
+    let fixture = Fixture::new(40);
+    fixture.crash(get_name(2));
+    fixture.intercept(
+        |operator, _| delay_if(operator == 1, 7 * ROUND_TRIP),
+        |operator, reply| {
+            if operator == 5 {
+                reply.result = Ok(Response::Done);
+            }
+        },
+    );
+    let result = fixture.block_on(fixture.client.register(USERNAME, PASSWORD, Default::default()));
+    assert_eq!(result, Err(ClientError::UsernameTaken));
+}
