@@ -214,12 +214,16 @@ fn stale_operators_alone_refuse_no_registration_or_reset() {
 fn refusal_of_a_distant_operator_counts_beside_a_liar_that_accepts() {
     let fixture = Fixture::new(40);
     fixture.crash(get_name(2));
+    // By the time that operator 1 is ready, the backoff is longer than its round trip.
+    let reply_count = AtomicUsize::new(0);
     fixture.intercept(
         |operator, _| delay_if(operator == 1, 7 * ROUND_TRIP),
-        |operator, reply| {
-            if operator == 5 {
-                reply.result = Ok(Response::Done);
+        move |operator, reply| match operator {
+            1 if reply_count.fetch_add(1, Ordering::Relaxed) < 5 => {
+                reply.result = Err(Refusal::NotReady("rebuilding".to_owned()));
             }
+            5 => reply.result = Ok(Response::Done),
+            _ => {}
         },
     );
     let result = fixture.block_on(fixture.client.register(USERNAME, PASSWORD, Default::default()));
