@@ -233,11 +233,16 @@ impl Server {
         let _permit = (kind.begins_operation())
             .then(|| self.new_requests.try_acquire().ok_or(Hint::Overloaded))
             .transpose()?;
+        let is_authorization = kind == RequestKind::Authorize
+            || matches!(&request, Request::Finish(finish) if finish.expiry.is_some());
         let reply = if kind.is_first_round() && !self.shutdown.admit_start() {
             self.node.build_reply(Err(Refusal::NotReady("the node is shutting down".to_owned())))
         } else {
             self.node.handle_request(request).await
         };
+        if is_authorization && reply.result.is_ok() {
+            self.overload.expect_write(origin.address);
+        }
         self.metrics.record_request(kind, &reply, start_time.elapsed());
         Ok(reply)
     }

@@ -24,13 +24,15 @@ impl Meter {
         self.shed_count.fetch_add(count as u64, Relaxed);
     }
 
-    pub(super) fn end_interval(&self) {
+    /// Returns the interval's numbers of served and of shed jobs.
+    pub(super) fn end_interval(&self) -> [f32; 2] {
         let [served_count, shed_count, total_delay_us] =
             [&self.served_count, &self.shed_count, &self.total_delay_us]
                 .map(|counter| counter.swap(0, Relaxed));
         let fraction = shed_count as f32 / (served_count + shed_count + 1) as f32;
         self.shed_fraction.store(fraction.to_bits(), Relaxed);
         self.delay_us.store(total_delay_us / served_count.max(1), Relaxed);
+        [served_count as f32, shed_count as f32]
     }
 
     pub(super) fn get_served_fraction(&self) -> f32 {

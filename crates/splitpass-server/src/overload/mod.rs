@@ -10,6 +10,8 @@ mod recent;
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -20,7 +22,7 @@ use splitpass_protocol::Timestamp;
 use tokio::sync::oneshot;
 
 use self::meter::Meter;
-use self::queue::Queue;
+use self::queue::{Queue, Timeout};
 pub(crate) use self::recent::RecentHashes;
 
 /// The cost of the jobs that begin in one pass. Sixteen packets fill eight SIMD lanes twice.
@@ -30,13 +32,18 @@ const HANDSHAKE_COST: u32 = 8;
 /// How long the rank of a tag or an address holds.
 const TIME_BUCKET_MS: u64 = 2000;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// A rank above this multiple of the served fraction may be shed by other operators.
+/// A rank above this multiple of the served fraction that had to wait may be shed by other operators.
 const MARGINAL_FACTOR: f32 = 0.8;
-/// A shed rank below this multiple of the served fraction gets a hint. Sending costs more than
-/// receiving, so hints to all of a flood would take most of the node's time.
-const HINT_FACTOR: f32 = 4.0;
-/// Below this served fraction, a datagram without a cookie ranks last.
-const FLOOD_FRACTION: f32 = 0.2;
+/// The hints that each served packet pays for. Sending costs more than receiving, so hints to all
+/// of a flood would take most of the node's time.
+const HINTS_PER_SERVED_PACKET: f32 = 4.0;
+/// A real client answers silence with retransmissions and connections, which cost more than hints.
+const HINTS_PER_SHED_HANDSHAKE: f32 = 64.0;
+/// The part of the earlier shed handshakes that still counts after one interval.
+const HANDSHAKE_DECAY: f32 = 0.98;
+/// Below this served fraction, a datagram without a cookie ranks last. The retries of an ordinary
+/// overload must not reach it, because a cookie doubles their packets.
+const FLOOD_FRACTION: f32 = 0.03;
 
 thread_local! {
     static WORKER: Arc<Mutex<Worker>> =
@@ -52,6 +59,10 @@ pub(crate) struct OverloadControl {
     packets: Meter,
     /// Those, and TLS handshakes.
     jobs: Meter,
+    /// The bits of an `f32`: shed ranks up to this fraction get a hint.
+    hint_fraction: AtomicU32,
+    /// The sources that have a write to send, which does not fit a datagram.
+    writers: RecentHashes,
 }
 
 /// A position in the order of service. The lowest is served first.
@@ -77,6 +88,7 @@ pub(crate) enum Level {
 pub(crate) struct Job {
     rank: Rank,
     cost: u32,
+    timeout: Timeout,
     /// A client that has found a low rank must not use it again.
     is_single_use: bool,
     /// Must not block.
@@ -118,11 +130,17 @@ impl Rank {
 
 impl Job {
     pub(crate) fn for_packet(rank: Rank, run: impl FnOnce(Verdict) + Send + 'static) -> Self {
-        Self { rank, cost: 1, is_single_use: true, run: Box::new(run) }
+        Self { rank, cost: 1, timeout: Timeout::Adaptive, is_single_use: true, run: Box::new(run) }
     }
 
     pub(crate) fn for_handshake(rank: Rank, run: impl FnOnce(Verdict) + Send + 'static) -> Self {
-        Self { rank, cost: HANDSHAKE_COST, is_single_use: false, run: Box::new(run) }
+        Self {
+            rank,
+            cost: HANDSHAKE_COST,
+            timeout: Timeout::Long,
+            is_single_use: false,
+            run: Box::new(run),
+        }
     }
 }
 
@@ -137,6 +155,8 @@ impl OverloadControl {
             used_hashes: RecentHashes::new(),
             packets: Meter::default(),
             jobs: Meter::default(),
+            hint_fraction: AtomicU32::new(1.0_f32.to_bits()),
+            writers: RecentHashes::new(),
         })
     }
 
@@ -148,13 +168,17 @@ impl OverloadControl {
     ///
     /// Its chance to rank among the packets is in inverse proportion to its cost.
     pub(crate) fn rank_address(&self, address: IpAddr, time: Timestamp) -> Rank {
-        let group = match address {
-            IpAddr::V4(address) => [4, address.to_bits().into()],
-            IpAddr::V6(address) => [6, (address.to_bits() >> 64) as u64],
-        };
-        let rank = self.compute_rank(Level::Handshake, group, time);
+        if self.writers.remove(self.hash_writer(address)) {
+            return Rank::from_hash(Level::Ordinary, 0);
+        }
+        let rank = self.compute_rank(Level::Handshake, group_address(address), time);
         let scaled_hash = rank.hash.checked_mul(HANDSHAKE_COST.into());
         scaled_hash.map_or(rank, |hash| Rank::from_hash(Level::Ordinary, hash))
+    }
+
+    /// Lets the next connection from `address` precede the packets without a token.
+    pub(crate) fn expect_write(&self, address: IpAddr) {
+        self.writers.insert(self.hash_writer(address));
     }
 
     /// Adds `job` to the calling worker's queue.
@@ -164,7 +188,7 @@ impl OverloadControl {
             if !std::mem::replace(&mut state.has_dispatcher, true) {
                 tokio::spawn(Arc::clone(self).dispatch_jobs(Arc::clone(worker)));
             }
-            state.queue.push(job.rank, job, Instant::now())
+            state.queue.push(job.rank, job.timeout, job, Instant::now())
         });
         if let Some(job) = last_job {
             self.shed_jobs([job]);
@@ -184,7 +208,7 @@ impl OverloadControl {
     /// Returns whether to tell the sender of a shed packet.
     pub(crate) fn can_afford_hint(&self, rank: Rank) -> bool {
         rank.level == Level::Token
-            || rank.get_fraction() <= HINT_FACTOR * self.get_served_fraction()
+            || rank.get_fraction() <= f32::from_bits(self.hint_fraction.load(Relaxed))
     }
 
     /// Returns whether a new job of the calling worker may have to wait for a later pass.
@@ -211,15 +235,31 @@ impl OverloadControl {
     }
 
     pub(crate) async fn run_measurements(self: Arc<Self>) {
+        let mut handshake_count = 0.0;
         loop {
             tokio::time::sleep(MEASUREMENT_INTERVAL).await;
-            self.packets.end_interval();
-            self.jobs.end_interval();
+            self.end_interval(&mut handshake_count);
         }
+    }
+
+    /// `handshake_count` is the moving average of the handshakes shed per interval.
+    fn end_interval(&self, handshake_count: &mut f32) {
+        let [served_count, shed_count] = self.packets.end_interval();
+        let [_, shed_job_count] = self.jobs.end_interval();
+        *handshake_count +=
+            (1.0 - HANDSHAKE_DECAY) * (shed_job_count - shed_count - *handshake_count);
+        let hint_count = HINTS_PER_SERVED_PACKET * served_count
+            + HINTS_PER_SHED_HANDSHAKE * handshake_count.max(0.0);
+        let fraction = (hint_count + 1.0) / (served_count + shed_count + 1.0);
+        self.hint_fraction.store(fraction.to_bits(), Relaxed);
     }
 
     fn get_served_fraction(&self) -> f32 {
         self.packets.get_served_fraction()
+    }
+
+    fn hash_writer(&self, address: IpAddr) -> u64 {
+        self.hasher.hash(group_address(address).map(u64::to_le_bytes).as_flattened())
     }
 
     fn compute_rank(&self, level: Level, [kind, value]: [u64; 2], time: Timestamp) -> Rank {
@@ -238,16 +278,8 @@ impl OverloadControl {
                 state.has_dispatcher = !state.queue.is_empty();
                 (served_jobs, expired_jobs, !state.has_dispatcher)
             };
-            let fraction = self.get_served_fraction();
-            for Job { rank, run, .. } in served_jobs {
-                let is_marginal = fraction < 1.0
-                    && rank.level != Level::Token
-                    && rank.get_fraction() > MARGINAL_FACTOR * fraction;
-                run(Verdict::Serve(if is_marginal {
-                    Admission::Marginal
-                } else {
-                    Admission::Clear
-                }));
+            for (job, admission) in served_jobs {
+                (job.run)(Verdict::Serve(admission));
             }
             if !expired_jobs.is_empty() {
                 self.shed_jobs(expired_jobs);
@@ -259,39 +291,52 @@ impl OverloadControl {
         }
     }
 
-    fn select_jobs(&self, queue: &mut Queue<Job>, now: Instant) -> Vec<Job> {
+    fn select_jobs(&self, queue: &mut Queue<Job>, now: Instant) -> Vec<(Job, Admission)> {
         let (mut jobs, mut cost, mut total_delay) = (Vec::new(), 0, Duration::ZERO);
         while cost < PASS_BUDGET
             && let Some((arrival_time, job)) = queue.pop()
         {
             if job.is_single_use && !self.used_hashes.insert(job.rank.hash) {
                 let job = Job { rank: Rank::draw(job.rank.level), is_single_use: false, ..job };
-                queue.push(job.rank, job, now);
+                queue.push(job.rank, job.timeout, job, now);
                 continue;
             }
             if job.rank.level != Level::Token {
                 total_delay += now - arrival_time;
             }
             cost += job.cost;
-            jobs.push(job);
+            let fraction = self.get_served_fraction();
+            let is_marginal = fraction < 1.0
+                && job.rank.level != Level::Token
+                && job.rank.get_fraction() > MARGINAL_FACTOR * fraction
+                && now - arrival_time > self.timeout / 8;
+            jobs.push((job, if is_marginal { Admission::Marginal } else { Admission::Clear }));
         }
-        let (packet_count, job_count) = count_metered_jobs(&jobs);
+        let (packet_count, job_count) = count_metered_jobs(jobs.iter().map(|(job, _)| job));
         self.packets.record_served(packet_count, Duration::ZERO);
         self.jobs.record_served(job_count, total_delay);
         jobs
     }
 
     fn shed_jobs(&self, jobs: impl AsRef<[Job]> + IntoIterator<Item = Job>) {
-        let (packet_count, job_count) = count_metered_jobs(jobs.as_ref());
+        let (packet_count, job_count) = count_metered_jobs(jobs.as_ref().iter());
         self.packets.record_shed(packet_count);
         self.jobs.record_shed(job_count);
         jobs.into_iter().for_each(|job| (job.run)(Verdict::Shed));
     }
 }
 
+/// Returns the family, and the IPv4 address or the IPv6 /64.
+fn group_address(address: IpAddr) -> [u64; 2] {
+    match address {
+        IpAddr::V4(address) => [4, address.to_bits().into()],
+        IpAddr::V6(address) => [6, (address.to_bits() >> 64) as u64],
+    }
+}
+
 /// Counts the packets and all jobs, except those with a token.
-fn count_metered_jobs(jobs: &[Job]) -> (usize, usize) {
-    let jobs = jobs.iter().filter(|job| job.rank.level != Level::Token);
+fn count_metered_jobs<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> (usize, usize) {
+    let jobs = jobs.filter(|job| job.rank.level != Level::Token);
     (jobs.clone().filter(|job| job.cost != HANDSHAKE_COST).count(), jobs.count())
 }
 
@@ -349,6 +394,36 @@ mod tests {
         }
         let handshake_count = order.lock()[..1000].iter().filter(|cost| **cost > 1).count();
         assert!((70..160).contains(&handshake_count), "{handshake_count}");
+    }
+
+    #[test]
+    fn a_flood_gets_few_hints_unless_silence_causes_connections() {
+        let control = build_control(1);
+        let can_hint = |shed_handshake_count: usize| {
+            let mut handshake_count = 0.0;
+            for _ in 0..10 {
+                for (meter, extra_count) in
+                    [(&control.packets, 0), (&control.jobs, shed_handshake_count)]
+                {
+                    meter.record_served(100, Duration::ZERO);
+                    meter.record_shed(900 + extra_count);
+                }
+                control.end_interval(&mut handshake_count);
+            }
+            [4, 1].map(|divisor| {
+                control.can_afford_hint(Rank::from_hash(Level::Ordinary, u64::MAX / divisor))
+            })
+        };
+        assert_eq!((can_hint(0), can_hint(100)), ([true, false], [true, true]));
+    }
+
+    #[test]
+    fn an_authorized_write_moves_one_connection_ahead() {
+        let (control, address) = (build_control(1), IpAddr::from([192, 0, 2, 1]));
+        control.expect_write(address);
+        let ranks = [(); 2].map(|()| control.rank_address(address, Timestamp(0)));
+        assert_eq!(ranks[0], Rank::from_hash(Level::Ordinary, 0));
+        assert!(ranks[1] > ranks[0]);
     }
 
     #[tokio::test]

@@ -17,10 +17,19 @@ const BURST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rank, then the order of arrival.
 type Key = (Rank, u64);
 
+/// How long a job may wait.
+#[derive(Clone, Copy)]
+pub(super) enum Timeout {
+    /// Briefly during an overload, so that its client learns of that before it retransmits.
+    Adaptive,
+    /// Always [`BURST_TIMEOUT`].
+    Long,
+}
+
 pub(super) struct Queue<T> {
     jobs: BTreeMap<Key, (Instant, T)>,
-    /// Arrival times in ascending order, also of jobs that have left.
-    arrivals: VecDeque<(Instant, Key)>,
+    /// By [`Timeout`], the arrival times in ascending order, also of jobs that have left.
+    arrivals: [VecDeque<(Instant, Key)>; 2],
     arrival_count: u64,
     /// When the last pass ended, if it left a job.
     pass_time: Option<Instant>,
@@ -31,7 +40,7 @@ impl<T> Queue<T> {
     pub(super) fn new() -> Self {
         Self {
             jobs: BTreeMap::new(),
-            arrivals: VecDeque::new(),
+            arrivals: Default::default(),
             arrival_count: 0,
             pass_time: None,
             backlog_duration: Duration::ZERO,
@@ -47,10 +56,10 @@ impl<T> Queue<T> {
     }
 
     /// Adds `job`. Returns the last job if the queue is full.
-    pub(super) fn push(&mut self, rank: Rank, job: T, now: Instant) -> Option<T> {
+    pub(super) fn push(&mut self, rank: Rank, timeout: Timeout, job: T, now: Instant) -> Option<T> {
         self.arrival_count += 1;
         self.jobs.insert((rank, self.arrival_count), (now, job));
-        self.arrivals.push_back((now, (rank, self.arrival_count)));
+        self.arrivals[timeout as usize].push_back((now, (rank, self.arrival_count)));
         if self.jobs.len() > MAX_LENGTH { self.jobs.pop_last().map(|(_, it)| it.1) } else { None }
     }
 
@@ -66,12 +75,15 @@ impl<T> Queue<T> {
         self.pass_time = Some(now);
         if self.jobs.is_empty() {
             (self.pass_time, self.backlog_duration) = (None, Duration::ZERO);
-            self.arrivals.clear();
+            self.arrivals.iter_mut().for_each(VecDeque::clear);
         }
         let is_overload = self.backlog_duration >= ONSET_DURATION;
         let timeout = if is_overload { overload_timeout } else { BURST_TIMEOUT };
-        let expired_count = self.arrivals.partition_point(|(time, _)| *time + timeout <= now);
-        let keys = self.arrivals.drain(..expired_count);
+        let keys = self.arrivals.iter_mut().zip([timeout, BURST_TIMEOUT]).flat_map(
+            |(arrivals, timeout)| {
+                arrivals.drain(..arrivals.partition_point(|(time, _)| *time + timeout <= now))
+            },
+        );
         keys.filter_map(|(_, key)| Some(self.jobs.remove(&key)?.1)).collect()
     }
 }
@@ -104,7 +116,7 @@ mod tests {
             (self.served, self.shed) = (vec![], vec![]);
             for _ in 0..pass_count {
                 for rank in list_arrivals() {
-                    self.shed.extend(self.queue.push(rank, rank, self.now));
+                    self.shed.extend(self.queue.push(rank, Timeout::Adaptive, rank, self.now));
                 }
                 let jobs = std::iter::from_fn(|| self.queue.pop()).take(PASS_CAPACITY);
                 self.served.extend(jobs.map(|(_, rank)| rank));
@@ -135,6 +147,17 @@ mod tests {
         worker.run_passes(200, || draw_ranks(rng, Level::Ordinary, 14));
         worker.run_passes(1000, || draw_ranks(rng, Level::Ordinary, 14));
         assert_eq!(worker.shed, []);
+    }
+
+    #[test]
+    fn a_job_with_the_long_timeout_outlasts_a_short_overload() {
+        let (mut worker, rng) = (Worker::new(), &mut StdRng::seed_from_u64(4));
+        let rank = Rank::from_hash(Level::Handshake, 0);
+        worker.queue.push(rank, Timeout::Long, rank, worker.now);
+        worker.run_passes(500, || draw_ranks(rng, Level::Ordinary, 40));
+        assert!(!worker.shed.is_empty() && !worker.served.contains(&rank));
+        worker.run_passes(100, Vec::new);
+        assert!(worker.served.contains(&rank));
     }
 
     #[test]

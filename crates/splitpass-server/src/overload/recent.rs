@@ -16,7 +16,17 @@ impl RecentHashes {
 
     /// Returns whether `hash` is new.
     pub(crate) fn insert(&self, hash: u64) -> bool {
-        let fingerprint = (hash / SLOT_COUNT as u64) as u32;
-        self.0[hash as usize % SLOT_COUNT].swap(fingerprint, Relaxed) != fingerprint
+        let (slot, fingerprint) = self.locate_slot(hash);
+        slot.swap(fingerprint, Relaxed) != fingerprint
+    }
+
+    /// Returns whether `hash` was present.
+    pub(crate) fn remove(&self, hash: u64) -> bool {
+        let (slot, fingerprint) = self.locate_slot(hash);
+        slot.compare_exchange(fingerprint, 0, Relaxed, Relaxed).is_ok()
+    }
+
+    fn locate_slot(&self, hash: u64) -> (&AtomicU32, u32) {
+        (&self.0[hash as usize % SLOT_COUNT], (hash / SLOT_COUNT as u64) as u32)
     }
 }
