@@ -2,10 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use splitpass_client::{Client, ClientError, SessionRequest};
-use splitpass_crypto::{ExchangeKey, Zeroizing};
+use splitpass_client::{
+    Action, Client, ClientError, SessionRequest, Ticket, Username, WriteOptions,
+};
+use splitpass_crypto::{ExchangeKey, SigningKey, Zeroizing};
 
 use crate::key::RowKey;
 use crate::table::{Entry, Table};
@@ -16,6 +19,7 @@ pub const MAX_LEGACY_PASSWORD_BYTES: usize = 64 << 10;
 
 /// No application has this audience, so none accepts the token of a legacy account.
 const AUDIENCE: &str = "splitpass/legacy";
+const TICKET_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The legacy accounts of one migration. Clones share their state, and calls need a Tokio runtime.
 ///
@@ -26,6 +30,7 @@ pub struct LegacyAccounts {
     pub(crate) key: Arc<MigrationKey>,
     pub(crate) table: Arc<Mutex<Table>>,
     decoy_fraction: f64,
+    registrar_key: Option<Arc<SigningKey>>,
 }
 
 impl LegacyAccounts {
@@ -48,6 +53,11 @@ impl LegacyAccounts {
     /// Lowering it only changes answers from `true` to `false`, as users who move do.
     pub fn with_decoy_fraction(self, decoy_fraction: f64) -> Self {
         Self { decoy_fraction, ..self }
+    }
+
+    /// Sets the key that [`Self::delete_account`] needs where the cluster requires `change` tickets.
+    pub fn with_registrar_key(self, registrar_key: SigningKey) -> Self {
+        Self { registrar_key: Some(Arc::new(registrar_key)), ..self }
     }
 
     /// Returns whether `id` was imported and has not moved. For an id that the table does not have,
@@ -95,7 +105,9 @@ impl LegacyAccounts {
         run_blocking(move || table.lock().write_entries([&(row_key, Entry::Moved)])).await?;
         let Some(password) = deletion_key.map(DeletionKey::expose_text) else { return Ok(()) };
         let username = self.key.derive_username(&row_key);
-        match self.client.delete(&username, &password, Default::default()).await {
+        let ticket = self.issue_change_ticket(&username)?;
+        let options = WriteOptions { ticket: ticket.as_ref(), ..Default::default() };
+        match self.client.delete(&username, &password, options).await {
             // Another call has deleted the account.
             Ok(_) | Err(ClientError::InvalidCredentials | ClientError::Conflict) => Ok(()),
             Err(error) => Err(error.into()),
@@ -114,6 +126,25 @@ impl LegacyAccounts {
         self.client.login(&username, &password, &request, Default::default()).await.map(drop)
     }
 
+    fn issue_change_ticket(&self, username: &str) -> Result<Option<Ticket>, ClientError> {
+        let cluster = self.client.get_cluster();
+        let is_required = cluster.get_settings().is_change_ticket_required();
+        let Some(key) = self.registrar_key.as_ref().filter(|_| is_required) else {
+            return Ok(None);
+        };
+        let (username, now) = (Username::parse(username)?, SystemTime::now().into());
+        let rng = &mut rand::rng();
+        Ok(Some(Ticket::issue(
+            &cluster,
+            &username,
+            Action::Change,
+            key,
+            now,
+            TICKET_LIFETIME,
+            rng,
+        )?))
+    }
+
     fn open_table(
         client: &Client,
         key: MigrationKey,
@@ -126,6 +157,7 @@ impl LegacyAccounts {
             key: Arc::new(key),
             table: Arc::new(Mutex::new(Table::open(table_path, &fingerprint, may_create)?)),
             decoy_fraction: 0.5,
+            registrar_key: None,
         })
     }
 }

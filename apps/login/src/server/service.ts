@@ -23,6 +23,7 @@ export async function openService(config: Config) {
       migrationKey: readTextFile(config.legacy.migrationKeyFile),
       table: new Sqlite(config.legacy.table, { fileMustExist: true }),
       decoyFraction: config.legacy.decoyFraction,
+      registrarKey: readTextFile(config.registrarKeyFile),
     }));
   return {
     config,

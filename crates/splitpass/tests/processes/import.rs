@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use splitpass_client::{ClientConfig, ClientError, create_client};
 use splitpass_crypto::{Argon2Profile, SymmetricKey};
 use splitpass_import::{Error, LegacyAccounts, MigrationKey};
-use splitpass_protocol::cluster::{SignUp, parse_migration_key};
+use splitpass_protocol::cluster::{SignUp, parse_migration_key, parse_registrar_key};
 use splitpass_testkit::{ClusterOptions, CommandOutput, TestCluster, run_command, wait_until};
 
 const VECTORS: &str = include_str!("../../../splitpass-import/tests/data/hashes.jsonl");
@@ -27,7 +27,10 @@ struct Provider {
 
 impl Provider {
     fn start() -> Self {
-        let mut options = ClusterOptions::default();
+        Self::start_with(ClusterOptions::default())
+    }
+
+    fn start_with(mut options: ClusterOptions) -> Self {
         // Without the exemption, these limits would admit one row a second.
         options.node_template.extend(toml::toml! {
             [rate_limit]
@@ -215,6 +218,26 @@ async fn only_the_providers_client_omits_argon2() {
     assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
     let client = client.for_legacy_accounts();
     client.login(&username, &password, &request, Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn deletion_needs_the_registrar_key_where_change_tickets_are_required() {
+    let mut options = ClusterOptions::default();
+    options.settings.tickets.get_or_insert_default().require_change = true;
+    let provider = Provider::start_with(options);
+    provider.import_text(&build_csv(["alice"])).assert_success();
+    let old_table = fs::read(&provider.table_path).unwrap();
+    let accounts = provider.try_open_accounts().unwrap();
+    let deletion_key = accounts.check_password("alice", PASSWORD.as_bytes()).await.unwrap();
+    let error = accounts.delete_account("alice", Some(&deletion_key)).await.unwrap_err();
+    assert!(error.to_string().contains("requires a ticket"), "{error}");
+
+    let text = fs::read_to_string(provider.cluster.get_directory().get_registrar_key_path());
+    let accounts = accounts.with_registrar_key(parse_registrar_key(&text.unwrap()).unwrap());
+    accounts.delete_account("alice", Some(&deletion_key)).await.unwrap();
+    drop(accounts);
+    fs::write(&provider.table_path, old_table).unwrap();
+    provider.check_password("alice", PASSWORD, &[]).assert_result("invalid_credentials");
 }
 
 #[tokio::test]
