@@ -1,6 +1,6 @@
 # Security review
 
-These are four reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are five reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -245,3 +245,68 @@ simulator tests, and measured no timing.
 
 No changed test is weaker. The checker's `list_entries` builds the same entries, and the monitoring test only waits for a series
 before its unchanged assertions.
+
+## Fifth review: the changes after commit 8cd5739
+
+A language model that wrote none of them read the sealed transport, the relay and its link, priority tokens, tickets, the import, the
+store's scrub, the recovery code's backup, the lease, the takeover's window and the AVX2 products. It then wrote the fixes of findings
+30, 31, 34, 40 and 41, which nobody else has read. "Read" means that the finding was derived from the code and not reproduced.
+
+### Findings
+
+| | Who | Effect | Evidence | State |
+|---|---|---|---|---|
+| 29 | A relay | It provokes sealed refusals, which never changed the route, so every login failed although UDP worked. It sent each finish to a second node first, or was over its own rate limit. | Simulator | Fixed in `b322a80`: the seal binds the node, and such a refusal ends the relay's use. |
+| 30 | A thief who holds a token | Revocation. A repeated reset learned of its commit by a login and returned at once. A verifier then accepted the old password within the lease. | Simulator | Fixed: `held_token_is_refused_after_the_repetition_of_an_interrupted_reset` |
+| 31 | One changed field on disk | A branch page with a lower pointer count hid a child's rows. The scrub accepted the page and zeroed the pointer. | Test | Fixed: `scrub_finds_a_branch_page_that_has_lost_its_last_child`. Reads miss those rows until the next scrub. |
+| 32 | Anyone with one channel | Packets that named it skipped the overload queue without a bound, from forged addresses or through a link. | Read | Fixed in `c459988` and `c9cbee5`: 32 packets per channel |
+| 33 | An observer | A copy from an exhausted address stored `RateLimited` as the reply for every route. | Read | Fixed in `c459988` |
+| 34 | Anyone | A forged datagram of 53 bytes made Borsh zero 1 MiB before any limit. | 13 us for that allocation alone | Fixed: `ciphertext_length_is_refused_before_its_buffer_is_allocated` |
+| 35 | Anyone | A forged request for `cluster.json` made a node encode it, only to answer `TooLarge`. | Read | STATE35 |
+| 36 | One address | It evaded a relay's limit through the cleartext counter, filled a link's queue, and used the relay's cap with refused packets. | Read | Fixed in `e21aeb8` |
+| 37 | A listed relay | It could name the address of a back end or a provider, which no limit applies to. | Read | Fixed in `c9cbee5` |
+| 38 | Anyone on the path | Control characters from an HTTP response reached the application's callback. | Read | Fixed in `b322a80` |
+| 39 | Anyone on the path | Native clients do not verify an `https://` proxy either, so its credentials leak. | Read | **Open**, and stated in the transport's limits |
+| 40 | Nobody | Where changes require a ticket, no legacy account could be deleted, and the npm package reported success. | The refusal, in a test | Fixed: the option `registrarKey`. `check-legacy --delete` still fails there, with the reason. |
+| 41 | The history checker | A reset with a wrong code excused a refused change. | Test | Fixed: `only_a_recent_reset_excuses_a_refused_change` |
+| 42 | A grant's holder | A grant has no issue time, so it registers the name again after a deletion or an erasure. | Read | **Open**, because programs of release 0.1.0 issue grants. The guide recommends tickets. |
+| 43 | One operator | It can issue priority tokens for any number of accounts. A token outlasts a change of password. | Read | **Open**, and in the threat model |
+| 44 | A relay | It withholds a login's start from one operator, and delivers it after a change within the context's lifetime. That leaves one entry there, although the login succeeded. | Read | **Open**. It costs two operators one entry each for a change. |
+
+A wrong guess: a relay that only sends a packet to the wrong node did no harm, because that node forwarded it to the owner.
+
+### No finding
+
+| Subject | Why |
+|---|---|
+| Nonces | A client's channel is not `Clone` and counts its requests. Replies have 24 random bytes. A finish removes its handshake before it encrypts. |
+| Key schedule | The repeated HPKE schedule follows RFC 9180, binds both public keys, and refuses a zero result. The model did not have the text open. |
+| Amplification | A reply to an unvalidated datagram is never longer than it. A welcome has 120 bytes and a probe 128. Replies cannot circulate between two nodes. |
+| Unsealed input | It reaches routes, timers and error texts. A failed connection can end a rejection's wait early, after 1.5 s of silence on every carrier. |
+| The password | Routing reads only whether three answers have opened one envelope. |
+| Remote panics | None was found in the packet, link and relay paths. The model ran no fuzzer. |
+| Tickets | A write's time is never before its ticket's, and is part of the outcome that Paxos decides. Only a write by password frees an older version's entry. |
+| Import | The derivations have separate labels. Only the legacy client, which has a host object of its own in the npm package, omits Argon2id. |
+| AVX2 | Both halves of a product are exact, and no value is subnormal. The model read the products and the assembly, and measured no timing. |
+| Scrub and correction | A step excludes writers and zeroes only pages that no snapshot uses. A checkpoint isolates a corrupt neighbour before it writes a key, so a correction revives no older value. |
+| The takeover's window | A peer's record count only sets the concurrency, within fixed bounds. |
+
+### Changed tests
+
+A script listed the Rust tests that were removed, or whose assertions or numbers changed, up to commit `cea76b7`. The model read those below.
+
+| Change | Judgement |
+|---|---|
+| A device key admits 11 entries; 6 and not 8 open ones with tickets | Outdated by the held entry and the ticket holders' part. The counts are still exact, and `guesses_across_resets_stop_at_the_bound` and `guess_bound_holds_for_all_parts_together_through_rebuilds` cover the other entries. |
+| A typo takes 1,750 ms with a silent operator, also after a refused connection | Outdated: a fifth operator gets the wait of a fourth, and a reset can be forged. The upper bound fell from 3 s to 2 s. |
+| `FalseThrottling`, `wrong_password_whose_retry_is_throttled_...` | The old expectation reported a correct password as wrong. The new results are exact. |
+| `guesses_excuse_a_rejection_...` | The excuse is gone, which is stricter. `throttled` is excused only for a wrong password, or one that a concurrent write makes uncertain. |
+| The checker's excuse after a failed reset | Too wide: finding 41 |
+| A malicious operator that skips the lease | Inherent, and excused only for one lease or while three operators are stale |
+| `write_that_reached_nobody_is_unavailable` | Outdated: no carrier can show that. Its replacement requires an unknown outcome. |
+| `formats.rs` pads the log | It adapts the simulated disk, and no assertion changed. |
+| `two_operators_cannot_substitute_...` | The same assertions, with the change before the logins. It bounds the downloads only within one repetition interval. |
+| `cluster_updates.rs` | Stricter: all five shares use the new epoch. |
+| The corrupt row | Outdated. The replacements require that the other rows stay, and that a lost row never reads as absent. |
+| The PRECIS test | Equal for every name that the library accepts. For newly accepted names it checks only the character class, which is weaker by design. |
+| `a_client_does_not_reconnect_once_three_operators_reset_it` | A reset no longer means overload. The simulator's `shed_login_backs_off_...` covers hints; no test with real sockets bounds the connections. |
