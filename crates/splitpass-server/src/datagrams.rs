@@ -106,9 +106,8 @@ fn handle_datagram(server: &Arc<Server>, bytes: &[u8], path: ReturnPath, is_stal
         _ => (SourceClass::Unvalidated, bytes.len()),
     };
     let RequestBody::Sealed(sealed) = &packet.body else {
-        // `cluster.json` never fits, and this hint is shorter than any request.
-        let reply = ReplyPacket { id: packet.get_id(), body: ReplyBody::Hint(Hint::TooLarge) };
-        return path.send(&reply.encode());
+        // `cluster.json` never fits, so no client asks for it this way.
+        return server.metrics.record_packet(class, PacketResult::Malformed);
     };
     // A late finish still frees guess budget. A late start would only spend it.
     if is_stale && !server.node.has_channel(sealed) {

@@ -57,13 +57,13 @@ fn no_datagram_exceeds_1200_bytes_and_bad_ones_get_silence() {
     for bytes in [packet.encode(MAX_DATAGRAM_BYTES + 1), vec![], vec![1; 100], vec![2; 100]] {
         socket.send(&bytes);
     }
-    wait_until("the datagrams are dropped", || count_packets(&cluster, "malformed") >= 3.0);
-
     let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
-    for packet in [channel.seal(&Request::GetCluster), RequestPacket { body, ..packet }] {
-        let reply = socket.send(&packet.encode(MAX_DATAGRAM_BYTES)).receive();
-        assert_eq!(channel.open_reply(&reply), Err(Failure::Hint(Hint::TooLarge)));
-    }
+    socket.send(&RequestPacket { body, ..packet }.encode(MAX_DATAGRAM_BYTES));
+    wait_until("the datagrams are dropped", || count_packets(&cluster, "malformed") >= 4.0);
+
+    let packet = channel.seal(&Request::GetCluster);
+    let reply = socket.send(&packet.encode(MAX_DATAGRAM_BYTES)).receive();
+    assert_eq!(channel.open_reply(&reply), Err(Failure::Hint(Hint::TooLarge)));
 }
 
 #[test]
