@@ -250,7 +250,7 @@ before its unchanged assertions.
 
 A language model that wrote none of them read the sealed transport, the relay and its link, priority tokens, tickets, the import, the
 store's scrub, the recovery code's backup, the lease, the takeover's window and the AVX2 products. It then wrote the fixes of findings
-30, 31, 34, 40 and 41, which nobody else has read. "Read" means that the finding was derived from the code and not reproduced.
+30, 31, 34, 35, 40 and 41, which nobody else has read. "Read" means that the finding was derived from the code and not reproduced.
 
 ### Findings
 
@@ -262,7 +262,7 @@ store's scrub, the recovery code's backup, the lease, the takeover's window and 
 | 32 | Anyone with one channel | Packets that named it skipped the overload queue without a bound, from forged addresses or through a link. | Read | Fixed in `c459988` and `c9cbee5`: 32 packets per channel |
 | 33 | An observer | A copy from an exhausted address stored `RateLimited` as the reply for every route. | Read | Fixed in `c459988` |
 | 34 | Anyone | A forged datagram of 53 bytes made Borsh zero 1 MiB before any limit. | 13 us for that allocation alone | Fixed: `ciphertext_length_is_refused_before_its_buffer_is_allocated` |
-| 35 | Anyone | A forged request for `cluster.json` made a node encode it, only to answer `TooLarge`. | Read | STATE35 |
+| 35 | Anyone | A forged request for `cluster.json` made a node encode it, only to answer `TooLarge`. | Read | Fixed. The first fix, `c459988`, still sent that hint without a budget; the datagram is now dropped. |
 | 36 | One address | It evaded a relay's limit through the cleartext counter, filled a link's queue, and used the relay's cap with refused packets. | Read | Fixed in `e21aeb8` |
 | 37 | A listed relay | It could name the address of a back end or a provider, which no limit applies to. | Read | Fixed in `c9cbee5` |
 | 38 | Anyone on the path | Control characters from an HTTP response reached the application's callback. | Read | Fixed in `b322a80` |
