@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
@@ -13,13 +14,19 @@ use parking_lot::Mutex;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ServerConfig};
-use splitpass_server::service::{accept_connection, contains_address, load_certified_key};
+use socket2::SockRef;
+use splitpass_server::service::{
+    ConnectionPermit, SourcePermit, accept_connection, contains_address, load_certified_key,
+};
 use splitpass_server::{PublicCertificateConfig, ServerError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::backlog::Backlog;
+use crate::coalescing::{CoalescedStream, run_coalesced};
 use crate::relay::Relay;
 use crate::request::serve_request;
 
@@ -31,6 +38,15 @@ const MAX_HEADER_BYTES: u32 = 32 << 10;
 const MAX_STREAM_COUNT: u32 = 32;
 /// What an HTTP/2 client can send before the relay reads it.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
+/// A pass then takes a few milliseconds, which bounds the delay of logins in progress.
+const HANDSHAKES_PER_PASS: usize = 4;
+const MAX_ACCEPTS_PER_PASS: usize = 256;
+
+struct Connection {
+    stream: TcpStream,
+    address: IpAddr,
+    permits: (ConnectionPermit, Option<SourcePermit>),
+}
 
 pub(crate) fn load_tls_acceptor(
     files: &PublicCertificateConfig,
@@ -64,27 +80,54 @@ pub(crate) fn configure_http() -> auto::Builder<TokioExecutor> {
 
 /// Serves the connections of `listener` on the calling worker.
 pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
+    let (start_time, mut backlog) = (Instant::now(), Backlog::new());
     loop {
-        let (stream, address) = accept_connection(|| listener.accept()).await;
-        let address = address.ip().to_canonical();
-        let limits = relay.source_limits.as_ref();
-        let limits = limits.filter(|_| !contains_address(&relay.trusted_proxies, address));
-        let source_permit = limits.map(|limits| limits.admit_connection(address));
-        if matches!(source_permit, Some(None)) {
-            relay.metrics.count_connection("rate_limited");
-        } else if let Some(permit) = relay.connections.try_acquire() {
+        // The kernel's queue is emptied in every pass, because a wait there cannot be measured.
+        let mut connection = match backlog.is_empty() {
+            true => Some(accept_connection(|| listener.accept()).await),
+            false => None,
+        };
+        let now = start_time.elapsed();
+        for _ in 0..MAX_ACCEPTS_PER_PASS {
+            let accept_ready = || unconstrained(listener.accept()).now_or_never()?.ok();
+            let Some((stream, address)) = connection.take().or_else(accept_ready) else { break };
+            match admit_connection(&relay, stream, address.ip().to_canonical()) {
+                Ok(connection) => backlog.push(connection, now),
+                Err(result) => relay.metrics.count_connection(result),
+            }
+        }
+        while let Some(connection) = backlog.pop_refused(now) {
+            // A reset is one packet, and sends the client to another route at once.
+            let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
+            relay.metrics.count_connection("shed");
+        }
+        for connection in std::iter::from_fn(|| backlog.pop_next()).take(HANDSHAKES_PER_PASS) {
             let relay = Arc::clone(&relay);
             tokio::spawn(async move {
-                serve_connection(&relay, stream, address).await;
-                drop((permit, source_permit));
+                let serve = |stream| serve_connection(&relay, stream, connection.address);
+                let _ = run_coalesced(connection.stream, serve).await;
+                drop(connection.permits);
             });
-        } else {
-            relay.metrics.count_connection("too_many");
         }
+        tokio::task::yield_now().await;
     }
 }
 
-async fn serve_connection(relay: &Arc<Relay>, stream: TcpStream, address: IpAddr) {
+/// The error is the label of the refusal's metric.
+fn admit_connection(
+    relay: &Relay,
+    stream: TcpStream,
+    address: IpAddr,
+) -> Result<Connection, &'static str> {
+    let limits = relay.source_limits.as_ref();
+    let limits = limits.filter(|_| !contains_address(&relay.trusted_proxies, address));
+    let source_permit =
+        limits.map(|it| it.admit_connection(address).ok_or("rate_limited")).transpose()?;
+    let permits = (relay.connections.try_acquire().ok_or("too_many")?, source_permit);
+    Ok(Connection { stream, address, permits })
+}
+
+async fn serve_connection(relay: &Arc<Relay>, stream: CoalescedStream<TcpStream>, address: IpAddr) {
     let acceptor = relay.tls.read().clone();
     let Some(acceptor) = acceptor else { return serve_http(relay, stream, address).await };
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {

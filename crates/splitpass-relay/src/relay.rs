@@ -189,7 +189,9 @@ impl Monitored for Relay {
                 Route::Https => "https",
                 Route::Connecting | Route::Down => "down",
             };
-            routes.get_or_create(&(operator, [("route", route)])).inc();
+            for name in ["datagram", "https", "down"] {
+                routes.get_or_create(&(operator, [("route", name)])).inc_by((name == route).into());
+            }
             listed_counts.get_or_create(&operator).inc_by(state.path.is_listed().into());
             pending_counts.get_or_create(&operator).inc_by(state.get_pending_count() as i64);
             let longest = round_trip_times.get_or_create(&operator);

@@ -20,6 +20,10 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the revocation lease, for which the reply to a write may wait.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// If all other replies are due by then, a complete round waits this long for them. That saves the
+/// client the requests that would fetch them: see `journal/relay-link.md`.
+const DUE_REPLY_TIMEOUT: Duration = Duration::from_millis(4);
+
 /// A request that starts no round: the label of its metric, its status and the reason.
 struct Refusal(&'static str, StatusCode, String);
 
@@ -69,14 +73,23 @@ async fn run_round(
     let round = Round::new(awaited_count, reply_count.into());
     let is_admitted =
         relay.source_limits.as_ref().is_none_or(|it| it.admit_packets(source, &packets));
+    let mut longest_round_trip = Duration::ZERO;
     for (index, packet) in packets.into_iter().enumerate() {
         let waiter = round.create_waiter(index < awaited_count);
         match is_admitted {
-            true => forward_packet(relay, source, packet, waiter),
+            true => {
+                longest_round_trip =
+                    longest_round_trip.max(forward_packet(relay, source, packet, waiter))
+            }
             false => _ = waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited)),
         }
     }
-    let replies = round.wait_for_replies(ROUND_TIMEOUT).await;
+    round.wait_until_complete(ROUND_TIMEOUT).await;
+    if longest_round_trip <= start_time.elapsed() + DUE_REPLY_TIMEOUT {
+        round.await_all();
+        round.wait_until_complete(DUE_REPLY_TIMEOUT).await;
+    }
+    let replies = round.take_replies();
 
     let answer_count = replies.iter().filter(|reply| !reply.is_hint()).count();
     relay.metrics.count_request(match is_admitted {
@@ -90,15 +103,22 @@ async fn run_round(
     Ok(Bytes::from_owner(ResponseBody(RelayResponse(packets).encode(), permits)))
 }
 
-fn forward_packet(relay: &Relay, source: IpAddr, packet: RequestPacket, waiter: Waiter) {
+/// Returns the expected round trip.
+fn forward_packet(
+    relay: &Relay,
+    source: IpAddr,
+    packet: RequestPacket,
+    waiter: Waiter,
+) -> Duration {
     match relay.links.find_link(packet.operator, packet.node) {
         Some(link) => {
             let packet = RequestPacket { cookie: None, ..packet };
-            link.submit_packet(ForwardedPacket { source: Some(source), packet }, waiter);
+            link.submit_packet(ForwardedPacket { source: Some(source), packet }, waiter)
         }
         None => {
             relay.has_unknown_node.notify_one();
             waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::Unreachable));
+            Duration::MAX
         }
     }
 }

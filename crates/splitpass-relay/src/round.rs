@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestId};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-/// Wakes its request once, when enough replies have arrived.
+/// Wakes its request only when enough replies have arrived.
 pub(crate) struct Round {
     state: Mutex<State>,
     completion: Notify,
@@ -60,12 +60,20 @@ impl Round {
         Waiter { round: Arc::downgrade(self), is_awaited }
     }
 
-    /// Returns the replies once the round is complete or `timeout` has passed.
-    pub(crate) async fn wait_for_replies(&self, timeout: Duration) -> Vec<Reply> {
-        if !self.state.lock().is_complete() {
-            let _ = tokio::time::timeout(timeout, self.completion.notified()).await;
-        }
-        self.take_replies()
+    /// Returns once the round is complete or `timeout` has passed.
+    pub(crate) async fn wait_until_complete(&self, timeout: Duration) {
+        let wait = async {
+            while !self.state.lock().is_complete() {
+                self.completion.notified().await;
+            }
+        };
+        let _ = tokio::time::timeout(timeout, wait).await;
+    }
+
+    /// Makes the round incomplete until all awaited packets have answers, or one more has a hint.
+    pub(crate) fn await_all(&self) {
+        let mut state = self.state.lock();
+        state.missing_answer_count = state.outstanding_count;
     }
 
     pub(crate) fn take_replies(&self) -> Vec<Reply> {

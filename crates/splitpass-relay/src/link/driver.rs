@@ -35,8 +35,15 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn submit_packet(&self, packet: ForwardedPacket, waiter: Waiter) {
-        self.update_state(|state, now| state.submit_packet(packet, waiter, now));
+    /// Returns the expected round trip, which is [`Duration::MAX`] unless the node answers datagrams.
+    pub(crate) fn submit_packet(&self, packet: ForwardedPacket, waiter: Waiter) -> Duration {
+        self.update_state(|state, now| {
+            state.submit_packet(packet, waiter, now);
+            match state.path.get_route() {
+                Route::Datagram(_) => state.path.get_round_trip_time(),
+                _ => Duration::MAX,
+            }
+        })
     }
 
     pub(super) fn receive_datagram(&self, body: LinkReplyBody) {
@@ -54,14 +61,15 @@ impl Link {
         tokio::join!(self.resolve_addresses(), self.send_transmissions());
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut LinkState, Duration)) {
+    fn update_state<T>(&self, update: impl FnOnce(&mut LinkState, Duration) -> T) -> T {
         let mut state = self.state.lock();
-        update(&mut state, self.network.start_time.elapsed());
+        let result = update(&mut state, self.network.start_time.elapsed());
         let has_work = state.has_queued_packets();
         drop(state);
         if has_work {
             self.has_work.notify_one();
         }
+        result
     }
 
     async fn resolve_addresses(&self) {
