@@ -25,6 +25,8 @@ oidc-provider 9 names Node.js 22 as its minimum. Version 8 supports 20, but is n
 
 - `prompt=login` compared the session's time with the interaction's `iat`, which has whole seconds. A login in the same second would have
   counted as new. The service now records the start in milliseconds.
+- A new address first needed only the password, like a change in the cluster. But a thief could then take the address, without which
+  the owner's recovery code cannot find the username. It now always needs a link to the current address.
 - axe-core passed pages that had no colours, and black text on black. The bundler rewrites `light-dark()`, which then needs a
   `color-scheme` rule. Only the screenshots showed it. The test now also checks the background.
 - `argon2` 0.45 installs on Node.js 20 without an error, and crashes the process. 0.44 works.
@@ -33,4 +35,5 @@ oidc-provider 9 names Node.js 22 as its minimum. Version 8 supports 20, but is n
 
 A sign-up through the relying party takes 6.4 s of CPU time with Chromium and 3.8 s with its headless shell, on a loaded machine. The service's
 share is 0.25 s. Reusing a browser profile, `--disable-gpu` and `--process-per-site` gained nothing, because navigations are the cost. So the
-tests create users without a browser, and the two databases take alternate cut points.
+tests create users without a browser, and the two databases take alternate cut points. Running both databases at once took the suite
+from 245 s to 147 s, at about 400 s of CPU time on that machine.

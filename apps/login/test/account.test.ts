@@ -146,6 +146,8 @@ function defineTests(database: DatabaseName): void {
       assert.equal(await tryLogin(successor, email, PASSWORD), WRONG_CREDENTIALS);
       assert.notEqual((await deployment.signUp(successor, email)).subject, subject);
       await page.goto(`${deployment.origin}/account/address`);
+      await page.goto(await device.requestLink(page, newEmail));
+      await submitForm(page, "Log in", { Password: PASSWORD });
       const oldFields = { "New e-mail address": email, Password: PASSWORD };
       await page.goto(await device.requestLink(page, email, undefined, oldFields));
       await submitForm(page, "Use this address", { Password: PASSWORD });

@@ -86,13 +86,18 @@ describe("requests", () => {
     }
   });
 
-  it("need a session for an account's actions, and a link for a new recovery code", async () => {
+  it("need a session for an account's actions, and a link for a new address or recovery code", async () => {
     const { email } = await deployment.createUser();
     assert.equal((await deployment.post("account/change-ticket", {})).code, "login_required");
     const cookies = createCookies();
     const proof = await deployment.prove(await deployment.getUsername(email), PASSWORD);
     assert.equal((await deployment.post("login", proof, cookies)).email, email);
     assert.equal((await deployment.post("account/code-ticket", {}, cookies)).code, "link_required");
+    const change = {
+      ...(await deployment.prove(proof.username, PASSWORD)),
+      email: createAddress(),
+    };
+    assert.equal((await deployment.post("account/address", change, cookies)).code, "link_required");
     for (const path of ["login", "account/delete"] as const) {
       assert.equal((await deployment.post(path, proof, cookies)).code, "invalid_credentials");
     }
@@ -166,14 +171,19 @@ describe("a link", { concurrency: 3 }, () => {
 
   it("gives only the tickets of its purpose", async () => {
     const { email } = await deployment.createUser();
+    const cookies = createCookies();
     const claim = async (url: string) =>
-      Object.keys((await deployment.post("link/claim", getToken(url), createCookies())).tickets);
+      Object.keys((await deployment.post("link/claim", getToken(url), cookies)).tickets);
     assert.deepEqual(await claim(await deployment.requestLink("login", email)), ["admit"]);
     const [newEmail, username] = [createAddress(), await deployment.getUsername(email)];
-    await deployment.post("account/address", {
-      ...(await deployment.prove(username, PASSWORD)),
-      email: newEmail,
-    });
+    await deployment.post(
+      "account/address",
+      {
+        ...(await deployment.prove(username, PASSWORD)),
+        email: newEmail,
+      },
+      cookies,
+    );
     assert.deepEqual(await claim(await deployment.waitForLink(newEmail, 0)), []);
   });
 
@@ -309,6 +319,21 @@ describe("an imported user", { concurrency: 3 }, () => {
   });
 });
 
+describe("set-address", () => {
+  it("moves an account to a free address, and ends the old one's links", async () => {
+    const { email } = await deployment.createUser();
+    const [newEmail, username] = [createAddress(), await deployment.getUsername(email)];
+    const link = getToken(await deployment.requestLink("forgot-password", email));
+    assert.match(
+      deployment.runCommand("set-address", email, dormantUser.email).stderr,
+      /already has/,
+    );
+    assert.equal(deployment.runCommand("set-address", email, newEmail).status, 0);
+    assert.equal(await deployment.getUsername(newEmail), username);
+    assert.equal((await deployment.post("link/inspect", link)).code, "invalid_link");
+  });
+});
+
 describe("OpenID Connect", () => {
   const getRedirectUri = () => `${deployment.applicationUrl}/callback`;
 
@@ -401,6 +426,7 @@ describe("without the relay", () => {
 
 describe("a malicious relay", () => {
   it("gets only POST requests without cookies, and sets no header", async (context) => {
+    await deployment.stopRelay();
     const requests: IncomingMessage[] = [];
     const relay = createServer((request, response) => {
       requests.push(request);

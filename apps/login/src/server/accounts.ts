@@ -40,6 +40,15 @@ export function incrementColumn(name: keyof AccountTable) {
   return sql<number>`${sql.ref(name)} + 1`;
 }
 
+/** A new address ends all sessions and links. */
+export function createAddressChanges(email: string) {
+  return {
+    email,
+    link_epoch: incrementColumn("link_epoch"),
+    session_epoch: incrementColumn("session_epoch"),
+  };
+}
+
 export class Accounts {
   constructor(
     private readonly database: Database,

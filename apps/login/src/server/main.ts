@@ -6,26 +6,30 @@ import { createSecrets, readConfig } from "./config.js";
 
 const USAGE = `Usage: splitpass-login COMMAND [--config FILE]
 
-  create-secrets       Write the secrets file, unless it exists
-  serve                Run the service until SIGINT or SIGTERM
-  import-users FILE    Add the users of a CSV file with the columns id and email
+  create-secrets         Write the secrets file, unless it exists
+  serve                  Run the service until SIGINT or SIGTERM
+  import-users FILE      Add the users of a CSV file with the columns id and email
+  set-address OLD NEW    Change the address of a user who has lost the mailbox
 
-  --config FILE        Default: login.json`;
+  --config FILE          Default: login.json`;
 
 async function runCommand(): Promise<number> {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
     options: { config: { type: "string", default: "login.json" }, help: { type: "boolean" } },
   });
-  const [command, path, extraArgument] = values.help ? [] : positionals;
+  const [command, ...operands] = values.help ? [] : positionals;
+  const [first = "", second = ""] = operands;
+  const isCommand = (name: string, operandCount: number) =>
+    command === name && operands.length === operandCount;
 
-  if (command === "create-secrets" && !path) {
+  if (isCommand("create-secrets", 0)) {
     const { secretsFile } = readConfig(values.config);
     createSecrets(secretsFile);
     console.log(`Wrote ${secretsFile}. Back it up, and give every instance a copy.`);
     return 0;
   }
-  if (command === "serve" && !path) {
+  if (isCommand("serve", 0)) {
     const config = readConfig(values.config);
     const stopServer = await (await import("./server.js")).startServer(config);
     console.log(`Serving ${config.origin} on ${config.host}:${config.port}`);
@@ -33,11 +37,16 @@ async function runCommand(): Promise<number> {
     await stopServer();
     return 0;
   }
-  if (command === "import-users" && path && !extraArgument) {
+  if (isCommand("import-users", 1)) {
     const { importUsers } = await import("./import-users.js");
-    const { added, existing, rejected } = await importUsers(readConfig(values.config), path);
+    const { added, existing, rejected } = await importUsers(readConfig(values.config), first);
     console.log(`${added} added, ${existing} already present, ${rejected} rejected`);
     return rejected > 0 ? 1 : 0;
+  }
+  if (isCommand("set-address", 2)) {
+    await (await import("./set-address.js")).setAddress(readConfig(values.config), first, second);
+    console.log("Changed the address, and ended the account's sessions and links.");
+    return 0;
   }
   console[values.help ? "log" : "error"](USAGE);
   return values.help ? 0 : 2;

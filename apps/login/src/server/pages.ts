@@ -55,9 +55,11 @@ export class Pages {
       router.get(path, async (request, response) => {
         const account = (await sessions.findByRequest(request))?.account;
         if (!account) return this.send(request, response, { name: "login", returnPath: path });
-        const needsLink =
-          (action === "recovery-code" || (action !== undefined && cluster.isChangeRequired)) &&
-          !(await links.hasPermit(request, account, "mail"));
+        const isGuarded =
+          action === "address" ||
+          action === "recovery-code" ||
+          (action !== undefined && cluster.isChangeRequired);
+        const needsLink = isGuarded && !(await links.hasPermit(request, account, "mail"));
         const page = { account: summarizeAccount(account), action, needsLink };
         this.send(request, response, { name: "account", ...page });
       });

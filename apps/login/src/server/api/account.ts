@@ -65,7 +65,8 @@ export function addAccountRoutes(api: ApiRouter, service: Service): void {
   api.addRoute("account/address", changeAddressSchema, async ({ email, ...proof }, request) => {
     const account = await verifyPassword(proof);
     if (!isLive(account)) throw new ApiError("invalid_credentials");
-    await authorizeChange(request, account);
+    // With the address, a thief of the password would also take away the owner's recovery.
+    await requireMailPermit(request, account);
     mailer.enqueue(async () => {
       // The link goes to a taken address too. Only its reader then learns that it is taken.
       const link = { email, accountId: account.id, epoch: account.link_epoch };

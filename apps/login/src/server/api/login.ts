@@ -2,7 +2,14 @@ import type { Request } from "express";
 import { z } from "zod";
 
 import { ApiError, type LoginContext } from "../../protocol.js";
-import { type Account, incrementColumn, isLive, isUnmoved, summarizeAccount } from "../accounts.js";
+import {
+  type Account,
+  createAddressChanges,
+  incrementColumn,
+  isLive,
+  isUnmoved,
+  summarizeAccount,
+} from "../accounts.js";
 import { finishMigration } from "../cleanup.js";
 import type { Link } from "../links.js";
 import { logError } from "../log.js";
@@ -113,8 +120,8 @@ async function applyLink(service: Service, account: Account, link: Link): Promis
   const changes = {
     is_email_verified: 1 as const,
     // A password change alone voids no link, or a thief could keep the owner from resetting it.
-    ...(link.purpose !== "login" && { link_epoch: incrementColumn("link_epoch") }),
-    ...(isNewAddress && { email: link.email, session_epoch: incrementColumn("session_epoch") }),
+    ...(link.purpose === "password" && { link_epoch: incrementColumn("link_epoch") }),
+    ...(isNewAddress && createAddressChanges(link.email)),
   };
   const expected = { link_epoch: link.epoch, generation: account.generation };
   const updated = await accounts.update(account.id, changes, expected);
