@@ -9,6 +9,7 @@ import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   createAddress,
   createCookies,
+  CONCURRENCY,
   type DatabaseName,
   DATABASES,
   Deployment,
@@ -51,7 +52,7 @@ function defineTests(database: DatabaseName): void {
     return { ...user, otherPage: await other.logIn(user.email, PASSWORD) };
   }
 
-  describe("each flow", { concurrency: 3 }, () => {
+  describe("each flow", { concurrency: CONCURRENCY }, () => {
     it("ends other sessions with a password change, and keeps the recovery code", async () => {
       await using device = await deployment.createDevice();
       await using other = await deployment.createDevice();

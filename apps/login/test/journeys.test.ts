@@ -6,7 +6,7 @@ import { after, before, describe, it } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { type DatabaseName, DATABASES, Deployment } from "./support/deployment.js";
+import { CONCURRENCY, type DatabaseName, DATABASES, Deployment } from "./support/deployment.js";
 import { type Device, fillForm, readSubject, submitForm, waitForResult } from "./support/device.js";
 import { type Journey, JOURNEYS } from "./support/journeys.js";
 import { createLegacyUser } from "./support/legacy.js";
@@ -65,7 +65,7 @@ function defineTests(database: DatabaseName, databaseIndex: number): void {
   before(() => deployment.start({ database, legacyUsers, clusterArguments: ["--sign-up=grant"] }));
   after(() => deployment.stop());
 
-  describe("with five operators", { concurrency: 5 }, () => {
+  describe("with five operators", { concurrency: CONCURRENCY }, () => {
     for (const [name, startJourney] of Object.entries(JOURNEYS)) {
       it(`${name} survives a double click`, async () => {
         await using device = await deployment.createDevice();
@@ -124,7 +124,7 @@ function defineTests(database: DatabaseName, databaseIndex: number): void {
     }
   });
 
-  describe("with an operator down", { concurrency: 5 }, () => {
+  describe("with an operator down", { concurrency: CONCURRENCY }, () => {
     before(() => deployment.stopOperator(2));
     for (const [name, startJourney] of Object.entries(JOURNEYS)) {
       it(`${name} succeeds`, async () => {

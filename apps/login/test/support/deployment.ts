@@ -3,6 +3,7 @@ import { spawn, spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { join, resolve } from "node:path";
 
 import type { Browser, BrowserContextOptions } from "playwright-core";
@@ -34,6 +35,8 @@ export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const CLIENT_SECRET = "the example's secret";
 const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
 
+/** How many browser tests of one deployment run at once. */
+export const CONCURRENCY = availableParallelism() < 8 ? 2 : 5;
 export const DATABASES = ["SQLite", "PostgreSQL"] as const;
 export type DatabaseName = (typeof DATABASES)[number];
 
