@@ -35,6 +35,8 @@ three tickets in each of 12 seeds.
 
 ## Other decisions
 
+- **The client remembers refusals of a ticket across retries.** It first looked at the operators' latest replies. Beside two liars that
+  answer first, each retry replaced them, and 6 of about 39,000 random scenarios ended in `unavailable`.
 - **A new recovery code comes with a new credential.** The device's backup of a code is encrypted under the credential's export key and
   saved before the write. With the old credential, a failed write would leave a backup that every login opens, of a code that never
   became valid. The price is a second Argon2id run and a new device key.

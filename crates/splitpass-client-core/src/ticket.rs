@@ -13,10 +13,11 @@ use splitpass_protocol::context::build_ticket_proof_input;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
-use splitpass_protocol::{AccountId, ClusterId, THRESHOLD, Timestamp};
+use splitpass_protocol::{
+    AccountId, ClusterId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp,
+};
 use zeroize::Zeroizing;
 
-use super::exchange::Exchange;
 use super::operation::Failure;
 use super::write::Authority;
 use super::{Client, ClientError, InputError, Password, Username, WriteOptions, WriteReceipt};
@@ -28,6 +29,11 @@ pub struct Ticket {
     signature: Signature,
     holder_key: SigningKey,
 }
+
+/// Each operator's refusal of an operation's ticket. It outlasts retries, because with liars and
+/// unequal round trips three refusals may never be the latest replies at one time.
+#[derive(Default)]
+pub(super) struct TicketRefusals([Option<TicketError>; OPERATOR_COUNT]);
 
 impl Ticket {
     /// The lifetime that the command line and the JavaScript SDK give a ticket by default.
@@ -155,22 +161,23 @@ impl Client {
     }
 }
 
-/// Fails if three operators, and so an honest one, have refused the ticket. The reason is the most
-/// frequent one.
-pub(super) fn check_ticket_refusals<T: crate::ThreadSafe + 'static>(
-    exchange: &Exchange<T>,
-) -> Result<(), TicketError> {
-    let errors = exchange.operation.get_operators().iter().filter_map(|operator| {
-        match exchange.get_failure(operator)? {
-            Failure::Refused(Refusal::InvalidTicket(error)) => Some(*error),
-            _ => None,
+impl TicketRefusals {
+    /// Records the refusal in `failure`, if that is one of the ticket.
+    pub(super) fn record_failure(&mut self, operator: OperatorIndex, failure: &Failure) {
+        if let Failure::Refused(Refusal::InvalidTicket(error)) = failure {
+            self.0[operator.to_offset()] = Some(*error);
         }
-    });
-    let errors: Vec<_> = errors.collect();
-    let count_equal = |error: &&TicketError| errors.iter().filter(|other| other == error).count();
-    match errors.iter().max_by_key(count_equal) {
-        Some(error) if errors.len() >= THRESHOLD => Err(*error),
-        _ => Ok(()),
+    }
+
+    /// Fails if three operators, and so an honest one, have refused the ticket. The reason is the
+    /// most frequent one.
+    pub(super) fn check_count(&self) -> Result<(), TicketError> {
+        let errors = || self.0.iter().flatten();
+        let count_equal = |error: &&TicketError| errors().filter(|other| other == error).count();
+        match errors().max_by_key(count_equal) {
+            Some(error) if errors().count() >= THRESHOLD => Err(*error),
+            _ => Ok(()),
+        }
     }
 }
 

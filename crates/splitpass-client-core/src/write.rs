@@ -20,7 +20,7 @@ use super::login::{Handshake, prove_password};
 use super::operation::Operation;
 use super::quorum::{SignatureCollector, collect_votes};
 use super::router::preconnect;
-use super::ticket::check_ticket_refusals;
+use super::ticket::TicketRefusals;
 use super::{
     Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Ticket,
     Username, WriteReceipt,
@@ -378,7 +378,7 @@ async fn authorize_by_evidence(
 ) -> Result<Certified<Authorization>, ClientError> {
     let mut exchange = Exchange::new(operation.clone());
     let mut signatures = SignatureCollector::default();
-    let mut expiry = None;
+    let (mut expiry, mut ticket_refusals) = (None, TicketRefusals::default());
     let mut event = Event::<Option<Epochs>>::Retry;
     let result = loop {
         match event {
@@ -415,6 +415,12 @@ async fn authorize_by_evidence(
                     break Ok(certified);
                 }
             }
+            Event::Reply(OperatorReply { operator, result: Err(failure), .. }) => {
+                ticket_refusals.record_failure(operator, &failure);
+                if let Err(error) = ticket_refusals.check_count() {
+                    break Err(error.into());
+                }
+            }
             Event::Reply(_) | Event::Stall => {}
             Event::Deadline => break Err(exchange.build_unavailable_error()),
         }
@@ -426,8 +432,6 @@ async fn authorize_by_evidence(
             let is_refused = |refusal| exchange.list_refused(refusal).count() >= minimum_count;
             if let Err(error) = exchange.check_permanent_failures() {
                 break Err(error);
-            } else if let Err(error) = check_ticket_refusals(&exchange) {
-                break Err(error.into());
             } else if is_refused(Refusal::UsernameTaken) {
                 break Err(ClientError::UsernameTaken);
             } else if is_refused(Refusal::InvalidProof) {

@@ -29,7 +29,7 @@ use self::state::{Context, Phase, Rejection, Reply, Stage, State};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::SignatureCollector;
-use super::ticket::check_ticket_refusals;
+use super::ticket::TicketRefusals;
 use super::{ClientError, DeviceState, Ticket};
 
 /// What three operators returned for the password.
@@ -63,6 +63,7 @@ struct Login {
     owner_keys: Vec<(SigningKey, OwnerKeyKind)>,
     /// The ticket of a write.
     ticket: Option<Box<Ticket>>,
+    ticket_refusals: TicketRefusals,
     /// The envelope and its Argon2 profile, once three operators have proved to hold it.
     opened: Option<(OpenedEnvelope, u8)>,
     expiry: Option<Timestamp>,
@@ -171,6 +172,7 @@ impl Login {
             purpose,
             owner_keys,
             ticket,
+            ticket_refusals: TicketRefusals::default(),
             opened: None,
             expiry: None,
             payloads: SignatureCollector::default(),
@@ -191,6 +193,7 @@ impl Login {
             if let Some(proof) = self.take_proof() {
                 return Ok(proof);
             }
+            self.ticket_refusals.check_count()?;
             self.update_state();
             match select_action(&self.state, self.exchange.get_time()) {
                 Action::Claim(operators) => {
@@ -236,7 +239,6 @@ impl Login {
         key_change: Option<KeyChange>,
     ) -> Result<(), ClientError> {
         self.exchange.check_permanent_failures()?;
-        check_ticket_refusals(&self.exchange)?;
         self.state.phase = Phase::Waiting;
         match key_change {
             Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
@@ -349,6 +351,7 @@ impl Login {
         failure: &Failure,
         is_outdated: bool,
     ) -> Reply {
+        self.ticket_refusals.record_failure(operator, failure);
         let state = self.state.get_operator_mut(operator);
         state.offer.take_if(|offer| matches!(offer.stage, Stage::Reserved | Stage::Claimed));
         match failure {

@@ -6,6 +6,7 @@ use splitpass_protocol::context::build_ticket_proof_input;
 use splitpass_protocol::message::{AuthorizeRequest, Evidence, WriteRequest};
 use splitpass_protocol::statement::Certified;
 use splitpass_sim::guesser::{SUBSETS, Verdict};
+use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
 
@@ -180,4 +181,17 @@ fn provider_gets_no_extra_guesses_at_a_copied_credential() {
         }
         assert_eq!(guess_count, 6, "is_erasing: {is_erasing}");
     }
+}
+
+#[test]
+fn refused_ticket_is_reported_beside_two_liars_that_answer_first() {
+    let fixture = Fixture::new(7);
+    let ticket = fixture.issue_ticket(Action::Change);
+    fixture.change_password(None).unwrap();
+    let behaviors = [ALL[0], ALL[1]].map(|operator| (operator, Behavior::IdentityElement));
+    Coalition::with_behaviors(&fixture, behaviors.into()).install();
+    for operator in &ALL[2..] {
+        fixture.network.set_client_delay(*operator, Duration::from_millis(70));
+    }
+    assert_eq!(fixture.change_password(Some(&ticket)), Err(SUPERSEDED));
 }
