@@ -137,3 +137,30 @@ fn save_file(files: &FileStorage, key: &str, bytes: &[u8]) {
         print_warning(&format!("cannot save a file in --state-dir: {error}"));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use splitpass_crypto::{SigningKey, SymmetricKey};
+    use splitpass_protocol::transport::PriorityKey;
+    use splitpass_protocol::{AccountId, AttemptId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_new_priority_token_does_not_undo_a_concurrent_password_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = FileStorage::new(directory.path().to_owned());
+        let open_device = || {
+            let (files, key) = (files.clone(), "account.device".to_owned());
+            let state = load_device(&files, &key);
+            DeviceFile { initial_state: state.clone(), state, files, key }
+        };
+        let key = PriorityKey::new(&SymmetricKey::from_bytes(&[1; 32]));
+        let token = key.issue(&AccountId([2; 32]), &AttemptId([3; 32]), Timestamp(0));
+        let mut login_device = open_device();
+        open_device().state.device_key = Some(SigningKey::from_seed(&[4; 32]));
+        login_device.state.priority_token = Some(token);
+        drop(login_device);
+        assert!(open_device().state.device_key.is_some());
+    }
+}

@@ -8,7 +8,7 @@ use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::message::Request;
 use splitpass_protocol::transport::{PriorityKey, ReplyPacket, RequestPacket};
 use splitpass_protocol::{AccountId, AttemptId, Timestamp};
-use splitpass_testkit::{TIMEOUT, TestCluster};
+use splitpass_testkit::TestCluster;
 
 use crate::raw_http::build_start;
 use crate::raw_packets::{RawChannel, RawSocket};
@@ -134,14 +134,15 @@ fn a_device_proves_a_new_token_of_its_last_login() {
     cluster.register("alice", PASSWORD).assert_result("ok");
     cluster.kill_operator(1);
     let key = load_priority_key(&cluster, 1);
+    let mock = UdpSocket::bind(cluster.read_config(1, 1).listen.client).unwrap();
+    mock.set_nonblocking(true).unwrap();
     let capture_start = || {
-        let mock = UdpSocket::bind(cluster.read_config(1, 1).listen.client).unwrap();
-        mock.set_read_timeout(Some(TIMEOUT)).unwrap();
         let arguments = ["login", "alice", "--state-dir", &cluster.build_path("device")];
         cluster.run_client(&arguments, &[PASSWORD]).assert_result("ok");
         let mut bytes = [0; 1200];
-        let length = mock.recv(&mut bytes).unwrap();
-        RequestPacket::decode(&bytes[..length]).unwrap()
+        let mut receive = || mock.recv(&mut bytes).ok().map(|length| bytes[..length].to_vec());
+        let datagrams: Vec<_> = std::iter::from_fn(&mut receive).collect();
+        RequestPacket::decode(&datagrams[0]).unwrap()
     };
     let packets = [(); 3].map(|()| capture_start());
     assert_eq!(packets[0].priority, None);
