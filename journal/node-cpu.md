@@ -1,5 +1,40 @@
 # A whole node's CPU per login
 
+## With sealed datagrams
+
+The targets are a fifth of a plain `opaque-ke` + axum + rustls server and half of `opaque-ke`'s cryptography, for a client with no
+state. Without IFMA the first is 2.5 times. `compare --whole-node --accounts 100000 --run-seconds 4` at `e33ef2f`, on an AMD EPYC
+with AVX2 whose host was busy:
+
+| Case | Logins/s | CPU per login, us | Relative to the node |
+|---|---|---|---|
+| `opaque-ke` cryptography alone | | 319 (270-337) | 1.12 |
+| `opaque-ke` server, new connections | 1,083 | 750 (693-799) | 2.64 |
+| Node | 3,202 | 285 (269-285) | |
+
+No login failed. **The targets with IFMA were not measured**: the only such machine had a load average of 60 to 190 on 32 cores.
+
+A profile of one saturated node on the AVX2 machine, with shares of the 230 us that a login cost at 4,000/s:
+
+| Component | Share | Floor, and its source |
+|---|---|---|
+| SIMD kernels: key exchange, evaluation, signature | 35%, 80 us | The same: the batches were full |
+| The worker in the kernel | 26%, 60 us | 18 us: two packets of 9 us each way in [overload-control.md](overload-control.md). The rest is shed load, and waking the client on loopback. |
+| The log thread | 9%, 21 us | 9 us: 333 commits of 110 us among 4,000 logins |
+| Copies and allocation | 8%, 20 us | |
+| Scalar hashes and AEAD | 3%, 8 us | The same |
+| Protocol logic, server, tokio and store | 11%, 24 us | 6 us: one LMDB read |
+
+The floors add up to 121 us, or 6.2 times less than that server. On the IFMA machine no symbol outside the scheduler exceeded 5%.
+Copies were 4.9%, of which spawning the request's future was 1.1% and no other caller over 0.4%, so the future was not boxed.
+
+| Change | Gain |
+|---|---|
+| One timer thread for all paddings, with deadlines rounded up to 0.5 ms, in place of a blocking thread each | Not measured alone. The thread was 0.6% of that profile. A padded reply still leaves at a time that depends only on the work's start. |
+| hyper and stock rustls in place of the custom parser, batched key shares and HMAC provider | None: HTTPS is no longer the hot path |
+
+The rest of this entry is about TLS connections, which [sealed messages](../docs/internals/transport.md) replaced.
+
 ## Problem
 
 The targets are half of `opaque-ke`'s server cryptography with reused connections, and half of a plain `opaque-ke` + axum + rustls

@@ -2,6 +2,67 @@
 
 ## Problem
 
+Goodput must be 85% of capacity at three times the load, and 60% at ten times, where 99.9% of returning devices must log in within
+300 ms. A login needs three operators, so all must serve the same logins. With refusal cost `c` relative to a login and `n` packets
+per refused login, goodput `g` at load `L` solves `g + n c (L - g) = 1`. The targets need `n c` below 0.07 and 0.043.
+
+The [first design](#the-first-design-shedding-connections) shed connections by a threshold. It had no priorities, took up to 3 s to
+recover, and its cheap refusal depended on TLS.
+
+## Design
+
+- **A queue in place of a controller.** Each worker drains its socket into a queue ordered by rank, and begins 16 packets per pass
+  through its run queue. What waits too long is shed. There is no gain to tune, the worker is never idle while work waits, and
+  priorities are only levels of the rank. A threshold with a token exemption was rejected by reasoning: it needs a second
+  controller when tokens alone exceed capacity.
+- **Rank.** SipHash of the shedding tag and a 2 s time bucket, under a key that the operators share. A client can learn that a tag
+  is good, so a tag ranks once per node, and then at random. Hashing the source address too was rejected: operators may see different
+  ones. Binding the tag to `KE1` can be checked only after the key exchange.
+- **Logins in progress** skip the queue, by their channel. Anyone can name a channel, so this holds for 32 packets, and for a start
+  only if it repeats the channel's first attempt.
+- **Priority token.** The operators derive the same token for a login, so the client keeps one that three sent. One token per
+  operator would keep an operator from minting tokens, but a login ends with three replies, and a device needs all five.
+- **Hints are rationed.** A node's CPU per packet, on a busy machine, from one source in bursts of 250, two runs of 150,000: 3.7 and
+  3.8 us to receive and drop, and 9.2 and 9.0 us when 93 to 95% got a cookie and the rest a key exchange. Against a login of 230 us
+  on AVX2, `c` is 0.016 in silence and under 0.04 with a hint. With IFMA it is about three times that, so ten times the load needs silence.
+- **Sending is not batched.** `quinn-udp` receives in batches, with timestamps and local addresses on every platform, and sends one
+  datagram per call. `sendmmsg` would save only the system call's entry, and `nix` gives all its messages one source address.
+
+## Trials
+
+Five one-worker nodes shared one core of an AMD EPYC with AVX2, so that one generator could overload them. That makes every node's
+passes several times longer. A login cost a node 230 us, which is a capacity of about 870/s. The clients retry, with a timeout of 1 s.
+One run per cell.
+
+| Version | 1,500/s | 3,000/s | What the node counted |
+|---|---|---|---|
+| `e33ef2f`: timeout 20 ms, cookies below 20% served, hints to four times the served packets | 397/s | 275/s | For 62,500 logins: 173,000 shed packets, 51,000 shed connections, and 7,651 reservations for 9,079 evaluations |
+
+**Three wrong guesses, all about clients.** The queue's own model served at full capacity, and real clients got 32 to 46%:
+
+- Silence is not cheap. A real client retransmits and then connects, and reconnects 200 ms after a reset. Each shed handshake now
+  pays for 64 hints, and a handshake waits 1 s for slack before it is reset.
+- Retries count as load. Less than twice the capacity looked like five times, which turned on cookies, which doubled the packets.
+  Cookies now begin at 3% served.
+- A reservation for every rank near the cutoff meant one for nearly every login, once cookies had changed who competes. Now only a
+  request that also had to wait gets one.
+
+An earlier version ranked TLS handshakes like packets. One stall then sent clients to HTTPS, and their handshakes kept the node
+overloaded at 6,000 logins/s. Ranking them last shed the connections of writes on separate machines, so an authorized write now moves
+its address's next connection ahead.
+
+## Limits
+
+- A token helps only after the TLS handshake. Under a flood, a returning browser needs a relay.
+- One operator can mint tokens and compute good tags, which leaves the others with the per-source limits.
+- Operators with different capacities have different cutoffs. A login between them can leave an attempt at the one or two that serve it.
+
+## The first design: shedding connections
+
+This was replaced in `a3e953d`.
+
+### Problem
+
 At three times capacity, with a new connection per login, goodput must stay above 80% and the cluster must be normal 5 s after the
 load drops. Two things make that harder than for one server:
 
@@ -10,7 +71,7 @@ load drops. Two things make that harder than for one server:
 - With refusal cost `c` relative to a login and `n` tries per refused login, goodput `g` solves `g + n c (3 - g) = 1`. 80% needs
   `n c` of at most 0.09. The TCP and TLS handshakes are most of a login's cost, so a refusal after them cannot reach that.
 
-## Design
+### Design
 
 - **Signal.** A probe task on each worker times one pass through the run queue. Timer lateness was rejected by reasoning: it also
   counts time in which an idle thread is not scheduled, which shedding cannot reduce.
@@ -20,7 +81,7 @@ load drops. Two things make that harder than for one server:
 - **Cheap refusal.** `TCP_DEFER_ACCEPT` delivers the connection with its `ClientHello`. A refusal is `accept`, `read`, a substring
   search, one MAC and `close`: no task, no `epoll` registration, no TLS parsing.
 
-## Trials
+### Trials
 
 Five nodes with one worker each and the load generator on one otherwise idle 32-core AMD EPYC machine without IFMA, loopback, one
 run per row. Capacity is about 1,625 logins/s (p99 187 ms). The load steps from 1,300/s to 4,550/s (2.8 times capacity) and back.
@@ -52,7 +113,7 @@ generators now grow it at start-up: p99 of a 3 s run at 650/s fell from 202-360 
 during, 36 ms in the interval of the resume and 77 ms in the next. A resumed node peeks at each connection in its backlog and
 discards those whose client has left, before any cryptography.
 
-## Limits
+### Limits
 
 - The 88% is on loopback, where the sender pays for the kernel's receive path, and with the portable cryptography, which makes a
   login expensive relative to a refusal. With IFMA or a costly network path, `c` is larger and goodput lower. Dropping SYNs by source
