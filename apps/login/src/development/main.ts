@@ -17,7 +17,7 @@ const { values } = parseArgs({
   options: {
     dir: { type: "string", default: join(import.meta.dirname, "../../development") },
     port: { type: "string", default: "3000" },
-    "base-port": { type: "string", default: "7600" },
+    "base-port": { type: "string", default: "7800" },
   },
 });
 const directory = resolve(values.dir);
