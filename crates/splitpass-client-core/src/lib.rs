@@ -84,6 +84,10 @@ pub struct ClientConfig {
     /// An operation is extended at most three times. The acknowledgement of a write that replaces
     /// a password is awaited for at least 4 s.
     pub timeout: Duration,
+    /// Whether a login's first Argon2id run postpones `timeout` by its duration. Default: `false`.
+    ///
+    /// It suits devices of unknown speed, on which that run alone may exceed `timeout`.
+    pub exclude_argon2_from_timeout: bool,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
@@ -99,6 +103,7 @@ impl Default for ClientConfig {
         Self {
             operators: OperatorIndex::ALL.to_vec(),
             timeout: Duration::from_secs(10),
+            exclude_argon2_from_timeout: false,
             password_policy: PasswordPolicy::default(),
             refresh_at_login: true,
             relay: None,

@@ -47,6 +47,7 @@ impl Core {
         let transport = transport.as_deref().map(parse_carrier).transpose()?;
         let mut config = ClientConfig { relay, transport, ..ClientConfig::default() };
         config.timeout = timeout_ms.map_or(config.timeout, |ms| Duration::from_millis(ms.into()));
+        config.exclude_argon2_from_timeout = true;
         if let Some(operators) = operators {
             config.operators = (operators.into_iter().map(OperatorIndex::try_from))
                 .collect::<Result<_, _>>()

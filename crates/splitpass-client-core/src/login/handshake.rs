@@ -153,8 +153,9 @@ impl Handshake {
         let task = exchange.operation.client.stretch(output.clone(), profile);
         let start_time = exchange.get_time();
         let stretched = exchange.run_concurrently(task).await?;
-        // Only waiting counts toward the timeout. Further runs are bounded, because liars cause them.
-        if self.stretched.is_empty() {
+        // Further runs always count toward the timeout, because liars cause them.
+        if exchange.operation.client.config.exclude_argon2_from_timeout && self.stretched.is_empty()
+        {
             let duration = exchange.get_time() - start_time;
             exchange.operation.deadline = exchange.operation.deadline.saturating_add(duration);
         }

@@ -156,6 +156,20 @@ fn single_argon2_run_does_not_extend_the_timeout() {
     assert_eq!(duration, SECOND);
 }
 
+#[test]
+fn excluded_argon2_run_postpones_the_timeout_by_its_duration() {
+    let fixture = Fixture::new(2);
+    let client = create_slow_client(&fixture, SECOND).with_config(ClientConfig {
+        timeout: SECOND,
+        exclude_argon2_from_timeout: true,
+        ..Simulation::build_client_config(&OperatorIndex::ALL)
+    });
+    fixture.delay_requests(|_, request| delay_if(is_finish(request), NEVER));
+    let (result, duration) = fixture.log_in_with(&client, PASSWORD, None);
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    assert_eq!(duration, SECOND + STRETCH_DURATION);
+}
+
 /// Restarts operator 5 during a slow client's Argon2id run, when it must hold `expected_count` attempts.
 async fn restart_between_rounds(fixture: &Fixture, expected_count: usize) {
     fixture.sleep(STRETCH_DURATION / 2).await;
