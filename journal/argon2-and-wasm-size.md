@@ -48,12 +48,12 @@ waiting for memory, and there is no prefetch instruction.
 **Erasure.** On this target `argon2-rust` erases its memory byte by byte: 246-255 ms against 214-221 without (the four
 fastest of eight alternating runs). One `memory.fill` takes 4 ms. So its erasure is off, the module's allocator erases
 every block that is freed, and the worker erases its stack. That is also more thorough: with the library's erasure, 2,482
-bytes of the module's memory differed after hashing two inputs. `sdk/test/stretch.test.js` now requires that none do.
+bytes of the module's memory differed after hashing two inputs. `sdk/test/argon2.test.js` checks the erasure.
 
 **Correctness.** The SIMD128 kernel reproduced RFC 9106's Argon2id vector once, in a separate module, because that vector
 has a secret and associated data that the package cannot pass. The tests compare the default profile with the reference
 implementation's output (from `argon2-cffi`), and log in to the native client's accounts.
 
-**Parallel lanes were only reasoned about.** Shared memory needs a cross-origin isolated page, which an adopter's login page
+**Parallel lanes were at first only reasoned about** (`parallel-argon2.md` has the later work). Shared memory needs a cross-origin isolated page, which an adopter's login page
 rarely is. Without it each worker needs its own 64 MiB, and the workers exchange their segments twelve times, through the
 library's internal interface.

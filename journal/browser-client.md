@@ -63,6 +63,14 @@ login of 528 and a block of 48. `docs/performance.md` has the quietest three run
 waits for the worker's start and, presumably, for the page faults of 64 MiB. A password manager that submits at once can cause it, and so
 can a login after the idle worker has ended, unless the page calls `preconnect`. Only parallel lanes would close that gap.
 
+## Sealed packets
+
+The driver used to read each request, to block a cancelled write and to call `onReply`. Sealing hides both, so `Platform` has
+`admit_write` and `report_reply`.
+
+`preconnect` first became a `<link rel="preconnect">`. Under their test drivers, neither Chromium nor Firefox opened a connection for it.
+An `OPTIONS` request needs a preflight, and does not pass the relay's proxy. So it is again a status request, now sealed.
+
 ## Cancellation
 
 Dropping the operation's future is the obvious `AbortSignal`, and wrong twice. A correct password whose second round is never sent

@@ -1,7 +1,37 @@
 # The size of the npm package
 
-A test fails if the archive exceeds 320,000 bytes. The first section describes today's build. The others describe how release 0.1.0
+A test fails if the archive exceeds 320,000 bytes. The first two sections describe today's build. The others describe how release 0.1.0
 got from 373 KB to 197 KB under a limit of 200 KB.
+
+## With sealing, tickets and import
+
+**The limit is not met: the archive has 331,000 bytes.** Each figure below is of `npm pack` or of the gzipped module, and other work
+added code between the rows.
+
+| Step | Bytes |
+|---|---|
+| With import and the parallel Argon2 kernel | 335,000 |
+| With sealing and routes | 343,900 |
+| With tickets, and the first four changes below | 334,900 |
+| With priority tokens, and the functions ordered by similarity | 329,700 |
+| With the errors' paths derived in JavaScript, and later client changes | 331,000 |
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| Panic functions replaced by their trap. The target never printed their messages. | 6.8 KB | Yes |
+| No `serde_path_to_error`. JavaScript derives the path from the error's line in indented JSON. | 5.6 KB of attributed code | Yes |
+| Order statistics of five values by counting, in place of five sorts | 3.7 KB of attributed code, with part of the panic code | Yes |
+| `wasm-opt --flatten --rereloop` | 2.2 KB | Yes |
+| Functions ordered by shared 6-byte substrings; 8 bytes gave 7.7 KB | 8.5 KB | Yes |
+| The most often called functions first, for one-byte indices | 1.9 KB larger | No |
+| No SIMD in the main module; no bulk memory | 6.8 KB larger; 2.5 KB larger | No |
+| v0 symbols and no vectorizers; `--gufa --converge` | 0.4 KB larger; none | No |
+
+The expectation that these would suffice was wrong by 11 KB. A separate module for browsers, without the verifier, would shorten their
+download and enlarge the archive. The largest parts are now Serde's derived parsers (27 KB), the common passwords (14 KB), Unicode tables
+(about 13 KB), the Argon2 kernel (9 KB), and JavaScript, types and licences (28 KB). Four estimated gains were not built, because together
+they would still miss the limit: zeroing dead panic locations (4 KB), front-coded passwords (2.2 KB), no `parking_lot` (1.8 KB) and a smaller
+BLAKE2b (1.5 KB). LLVM's options, described below, would probably reach it.
 
 ## Back to stable Rust
 
