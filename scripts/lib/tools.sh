@@ -65,7 +65,7 @@ download_node() {
 require_chromium() {
     CHROMIUM=${CHROMIUM:-$(type -P chromium chromium-browser google-chrome | head -n 1 || true)}
     if [[ -z "$CHROMIUM" ]] && grep -qsx ID=debian /etc/os-release; then
-        install_once chromium-shell unpack_debian_program lib/chromium/chromium-headless-shell chromium-headless-shell
+        install_once chromium-shell unpack_debian_program lib/chromium/chromium-headless-shell chromium-{headless-shell,common}
         CHROMIUM=$(type -P chromium-headless-shell)
     elif [[ -z "$CHROMIUM" ]]; then
         sdk/node_modules/.bin/playwright-core install --no-shell chromium
@@ -104,21 +104,21 @@ require_firefox() {
     export FIREFOX
 }
 
-# Usage: unpack_debian_program PATH_BELOW_USR PACKAGE DIRECTORY
+# Usage: unpack_debian_program PATH_BELOW_USR PACKAGE [DEPENDENCY...] DIRECTORY
 # Writes DIRECTORY/bin/PACKAGE, which runs the program with the unpacked libraries and fonts.
 unpack_debian_program() {
-    local triplet
+    local root=${*: -1} triplet
     triplet=$(uname -m)-linux-gnu
-    unpack_debian_packages "$3" "$2" fonts-dejavu-core
-    echo "<fontconfig><dir>$3/usr/share/fonts</dir><cachedir>$3/cache</cachedir></fontconfig>" >"$3/fonts.conf"
-    mkdir -p "$3/bin"
-    cat >"$3/bin/$2" <<SCRIPT
+    unpack_debian_packages "$root" "${@:2:$#-2}" fonts-dejavu-core
+    echo "<fontconfig><dir>$root/usr/share/fonts</dir><cachedir>$root/cache</cachedir></fontconfig>" >"$root/fonts.conf"
+    mkdir -p "$root/bin"
+    cat >"$root/bin/$2" <<SCRIPT
 #!/bin/sh
-export FONTCONFIG_FILE="$3/fonts.conf"
-export LD_LIBRARY_PATH="$3/lib/$triplet:$3/usr/lib/$triplet:$3/usr/lib/$triplet/pulseaudio"
-exec "$3/usr/$1" "\$@"
+export FONTCONFIG_FILE="$root/fonts.conf"
+export LD_LIBRARY_PATH="$root/lib/$triplet:$root/usr/lib/$triplet:$root/usr/lib/$triplet/pulseaudio"
+exec "$root/usr/$1" "\$@"
 SCRIPT
-    chmod +x "$3/bin/$2"
+    chmod +x "$root/bin/$2"
 }
 
 # Usage: unpack_debian_packages DIRECTORY PACKAGE...
