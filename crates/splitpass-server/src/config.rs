@@ -320,7 +320,7 @@ impl Default for LimitConfig {
             max_connections: const { NonZeroUsize::new(100_000).expect("not zero") },
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
-            target_queueing_delay_ms: require_nonzero::<100>(),
+            target_queueing_delay_ms: require_nonzero::<60>(),
             busy_poll_interval_us: 1000,
             shutdown_grace_period_ms: 1_000,
         }

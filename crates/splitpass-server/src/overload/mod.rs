@@ -25,8 +25,9 @@ use self::meter::Meter;
 use self::queue::{Queue, Timeout};
 pub(crate) use self::recent::RecentHashes;
 
-/// The cost of the jobs that begin in one pass. Sixteen packets fill eight SIMD lanes twice.
-const PASS_BUDGET: u32 = 16;
+/// The cost of the jobs that begin in one pass. Eight packets fill the SIMD lanes. More would
+/// lengthen each of the passes that a login in progress takes.
+const PASS_BUDGET: u32 = 8;
 /// A TLS handshake's cost, where a packet's is 1.
 const HANDSHAKE_COST: u32 = 8;
 /// How long the rank of a tag or an address holds.
@@ -34,6 +35,9 @@ const TIME_BUCKET_MS: u64 = 2000;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A rank above this multiple of the served fraction that had to wait may be shed by other operators.
 const MARGINAL_FACTOR: f32 = 0.8;
+/// A rank above this multiple of the served fraction is shed without waiting. Its client then learns
+/// that datagrams work before it turns to HTTPS.
+const CUTOFF_FACTOR: f32 = 2.0;
 /// The hints that each served packet pays for. Sending costs more than receiving, so hints to all
 /// of a flood would take most of the node's time.
 const HINTS_PER_SERVED_PACKET: f32 = 4.0;
@@ -188,6 +192,9 @@ impl OverloadControl {
             if !std::mem::replace(&mut state.has_dispatcher, true) {
                 tokio::spawn(Arc::clone(self).dispatch_jobs(Arc::clone(worker)));
             }
+            if state.queue.is_overloaded() && self.is_far_beyond_cutoff(&job) {
+                return Some(job);
+            }
             state.queue.push(job.rank, job.timeout, job, Instant::now())
         });
         if let Some(job) = last_job {
@@ -256,6 +263,12 @@ impl OverloadControl {
 
     fn get_served_fraction(&self) -> f32 {
         self.packets.get_served_fraction()
+    }
+
+    fn is_far_beyond_cutoff(&self, job: &Job) -> bool {
+        let last_level = if self.is_flooded() { Level::Unvalidated } else { Level::Ordinary };
+        (job.rank.level, job.cost) == (last_level, 1)
+            && job.rank.get_fraction() > CUTOFF_FACTOR * self.get_served_fraction()
     }
 
     fn hash_writer(&self, address: IpAddr) -> u64 {
@@ -415,6 +428,28 @@ mod tests {
             })
         };
         assert_eq!((can_hint(0), can_hint(100)), ([true, false], [true, true]));
+    }
+
+    #[tokio::test]
+    async fn an_overloaded_worker_sheds_a_high_rank_at_once() {
+        let (control, shed_ranks) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
+        control.packets.record_served(100, Duration::ZERO);
+        control.packets.record_shed(900);
+        control.end_interval(&mut 0.0);
+        let enqueue = |rank| {
+            let shed_ranks = Arc::clone(&shed_ranks);
+            control.enqueue(Job::for_packet(rank, move |_| shed_ranks.lock().push(rank)));
+        };
+        let high_rank = Rank::from_hash(Level::Ordinary, u64::MAX / 2);
+        enqueue(high_rank);
+        for index in 0..10 {
+            let time = Instant::now() + index * Duration::from_millis(30);
+            WORKER.with(|worker| worker.lock().queue.end_pass(time, Duration::from_secs(3600)));
+        }
+        enqueue(Rank::from_hash(Level::Ordinary, u64::MAX / 10));
+        enqueue(Rank::from_hash(Level::Token, u64::MAX));
+        enqueue(high_rank);
+        assert_eq!(*shed_ranks.lock(), [high_rank]);
     }
 
     #[test]

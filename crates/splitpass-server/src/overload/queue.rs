@@ -55,6 +55,10 @@ impl<T> Queue<T> {
         self.jobs.len()
     }
 
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.backlog_duration >= ONSET_DURATION
+    }
+
     /// Adds `job`. Returns the last job if the queue is full.
     pub(super) fn push(&mut self, rank: Rank, timeout: Timeout, job: T, now: Instant) -> Option<T> {
         self.arrival_count += 1;
@@ -77,8 +81,7 @@ impl<T> Queue<T> {
             (self.pass_time, self.backlog_duration) = (None, Duration::ZERO);
             self.arrivals.iter_mut().for_each(VecDeque::clear);
         }
-        let is_overload = self.backlog_duration >= ONSET_DURATION;
-        let timeout = if is_overload { overload_timeout } else { BURST_TIMEOUT };
+        let timeout = if self.is_overloaded() { overload_timeout } else { BURST_TIMEOUT };
         let keys = self.arrivals.iter_mut().zip([timeout, BURST_TIMEOUT]).flat_map(
             |(arrivals, timeout)| {
                 arrivals.drain(..arrivals.partition_point(|(time, _)| *time + timeout <= now))
