@@ -1,0 +1,51 @@
+# Test results of release 0.1.0
+
+These runs predate leases, the sealed transport and tickets. [testing.md](../docs/internals/testing.md) has the methods and the
+current results.
+
+## Simulator
+
+At commit `f83f20e`, seeds 0 to 99,999 all pass, with 8,511,330 operations that had to be served. They took 45 minutes on 18 to 32 cores.
+
+At the same commit, each of the eight faults that `scripts/check-injected-faults` then had showed in all 12 seeds of its attack.
+
+## Real processes under random faults
+
+At commit `f83f20e`, `TMPDIR=/dev/shm splitpass-bench chaos --operations 1000000 --rate 2500 --seed 22` took eleven minutes on
+14 cores of an AMD EPYC, with the data directories in memory:
+
+| Result | |
+|---|---|
+| Violations | 0 |
+| Faults | 258: 21 or 22 of each of the twelve kinds |
+| Operations | 1,000,000 under faults and 387,334 final logins, on 40,000 accounts |
+| Operations whose refusal nothing would have permitted | 1,100,267 |
+| Most wrong guesses on one account in one window | 37; the bound is 50 |
+
+A run on separate machines, at commit `f83f20e`, used five machines and one generator, with `--operations 150000 --rate 700`. It had five power losses that
+dropped unsynced writes (two of all five machines, one with a wiped disk) and two partitions, one of them one-way. Its 207,471 operations, of
+which 113,076 had to be served, showed no violation.
+
+## Breach audit
+
+At commit `106b6b0`, each pair of operators gave about 800 candidate keys per guess, and none confirmed the password.
+
+## Fuzzing
+
+A run of 60 s per target, on a busy machine, found nothing:
+
+| Target | Input | Runs |
+|---|---|---|
+| `client-request`, `peer-request` | Requests, served by a simulated node | 417,931; 204,445 |
+| `stored-row` | An account's rows, read by a simulated node | 15,371 |
+| `messages` | Replies, peer responses, administration messages and device files | 200,874 |
+| `peer-frames` | The framing between nodes | 160,178 |
+| `cluster-json`, `token` | JSON files | 207,098; 390,320 |
+| `keys-and-inputs` | Key files, grants, tickets, recovery codes, usernames and passwords | 127,844 |
+| `log-recovery` | Arbitrary and damaged log segments | 220,809 |
+| `crypto-backends` | Equal results of the SIMD back ends and the portable one | 3,859 |
+
+## Dependencies
+
+`cargo audit` 0.23 with the RustSec database of 2027-01-01 reported nothing in the `splitpass` program or the libraries. The
+benchmarks and tests had two entries: RUSTSEC-2026-0387 (`crypto-bigint`, through the `opaque-ke` oracle) and the unmaintained `paste`.
