@@ -1,0 +1,66 @@
+# Importing password hashes
+
+## Problem
+
+An example moved users from bcrypt at their next login. Dormant users' hashes stayed crackable for good. The import puts each hash
+into a legacy account at once; [the guide](../docs/guide/import.md) has the design. These were the open choices.
+
+## A light key stretching function
+
+The default Argon2 profile takes about 80 ms, which is 37 core-days for 40 million rows. It protects nothing here, because the
+account's password is a 256-bit MAC. These options were compared by reasoning.
+
+| Option | Cost |
+|---|---|
+| Append a minimal profile to `cluster.json` | Three operators must sign in every existing cluster. Clients accept any pinned profile, so operators could name it to them. |
+| The same, flagged so that ordinary clients refuse it | A new settings format. Released clients do not know the flag. Operators can list legacy accounts by their profile. |
+| **The provider's client uses the identity, whatever the credential names** | None in the cluster. The choice is local, so nobody can impose it on another client. |
+
+## The table
+
+It needs lookups among 40 million rows from Rust and Node.js, writes from both, and crash safety. Append-only bucket files would need
+no library, but a lookup reads 650 KB and torn lines need a repair step. SQLite has all of that. Node.js 20 has no built-in driver and
+the usual one compiles at installation, so the caller passes a connection. Only Rust parses hashes; the table holds the parsed
+parameters, and the npm package's part is a dispatch to three libraries and five HMACs. It adds about 4 KB to the archive.
+
+The table may not hold even a few bits of a digest, because each bit halves an offline search. So it cannot tell a repeated row from
+one with the same salt and another digest. It records each row's file and line instead. The same pair is skipped, which makes a
+resumption fast: 237,120 rows took under 20 s on a loaded machine. Any other row is compared by a login.
+
+A row enters the table after its registration is acknowledged, so a crash leaves at most an account without a row, which the next run
+finds by that login. Two things keep a moved user's password dead: the table's `moved` row, and the client's refusal to register over
+a tombstone, which also covers a lost table.
+
+Deleting a legacy account needs its password, which is an offline test if the provider stores it. The user's page carries it from the
+check to the deletion. If it is lost, erasing the salt ends the account.
+
+## Input
+
+On samples with about 140 variations, as spreadsheets and scripts save them, four kinds changed an id silently. Decomposed accents
+now match, and `1001.0` is rejected. A no-break space or a curly apostrophe inside an id remains another id, because a legacy system
+can have both. A first plan recovered from an unclosed quotation mark by reading the absorbed lines as rows. A user could then add a
+row through a display name, so the whole range is rejected and named.
+
+## Concurrency
+
+All on one 32-core machine with five nodes, shared with other jobs, and 30,000 rows unless stated. The load makes the rates
+comparable only roughly.
+
+| Rows in progress | Load average | Rows a second |
+|---|---|---|
+| 128, 512 and 1,024, over TLS, with one operator down | 35 to 38 | 2,260, 4,170 and 3,370 |
+| 128, 512 and 1,024, over the sealed transport | 68 to 91 | 540, 1,890 and 1,160 |
+| 512, for 235,000 rows | 75 to 129 | 500 |
+| 1,900 | 126 | Fell to about 30 |
+| Fitted to the latency, for a million rows | 65 to 195 | 913 |
+
+A fixed number was a wrong guess. Once a write waits 120 ms a second operator proposes it too, and after 3 s its authorization
+expires, so more rows in progress gave fewer completed ones. Distant operators need over a thousand, however. The window now grows by
+an eighth while the median latency is within 100 ms of its lowest value, and otherwise shrinks by a quarter.
+
+The target of 5,000 rows a second was not met. The million rows got 6.6 of the 32 cores on average, at 7.2 ms of CPU per row, so the whole
+machine would give about 4,400 at that cost. The cost was 5.1 ms over TLS with four nodes at a load of 36; an idle machine was not
+available. A third of the importer's profile is the kernel, and no function has over 4%.
+
+Every early run used a development cluster, whose per-source limits are off. With the defaults an import would have run at 20 rows a
+second, and first logins too. Hence `rate_limit.providers`, under which the process tests now run.
