@@ -47,7 +47,7 @@ disappear, but that is not measured.
 
 ## The peak on a smaller cluster
 
-The peak was repeated at `f83f20e`, after [the commit and wake-up limits](node-cpu.md), on 576 vCPUs because the budget allowed no more.
+The peak was repeated at `f83f20e`, after [the commit and wake-up limits](node-cpu.md), on 576 vCPUs because no more were available.
 Size, code and build profile (`production`) all changed, so the difference cannot be assigned to one of them.
 
 | Commit | Nodes per operator; generators | Logins/s per node | p50 | p99 | p99.9 | Worst 5 s p99 | Change p99 |
