@@ -21,6 +21,7 @@ mod datagrams;
 mod file_storage;
 mod https;
 mod platform;
+mod state_directory;
 
 use std::sync::Arc;
 
@@ -43,6 +44,7 @@ pub use splitpass_protocol::session::{Challenge, Token};
 pub use splitpass_protocol::statement::{Certified, SessionClaims};
 pub use splitpass_protocol::ticket::{Action, TicketError};
 pub use splitpass_protocol::{AccountId, ClusterId, Nonce, OperatorIndex, Timestamp};
+pub use state_directory::{DeviceFile, StateDirectory};
 
 /// Returns a client with the default [`NativeOptions`]. Its operations need a Tokio runtime.
 pub fn create_client(cluster: Arc<Cluster>, config: ClientConfig) -> Client {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use splitpass_client::{Carrier, Client, ClientConfig, create_client};
+use splitpass_client::{Carrier, Client, ClientConfig, FileStorage, create_client};
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use self::account::{AccountArguments, LoginArguments, RegisterArguments};
@@ -82,9 +82,10 @@ pub fn run(command: ClientCommand) -> ExitCode {
     let output = Arc::new(Output::new(options.json));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let prepared = runtime.context("cannot start the runtime").and_then(|runtime| {
-        let state = StateDirectory::locate(options.state_dir.clone(), options.cluster.load()?);
+        let files = options.state_dir.clone().map(FileStorage::new).unwrap_or_default();
+        let state = StateDirectory::open(files, options.cluster.load()?, output::print_warning);
         let client = create_client(state.get_cluster(), options.build_config()?);
-        let storage = state.create_code_storage(Arc::clone(&output));
+        let storage = state::create_code_storage(&state, Arc::clone(&output));
         Ok((runtime, client.with_storage(Some(storage)), state))
     });
     let (runtime, client, state) = match prepared {

@@ -65,7 +65,7 @@ pub(super) async fn verify_login(
     let config = VerifierConfig {
         audience: arguments.audience.clone(),
         application_key: Some(key),
-        store: Some(Arc::new(state.open_used_tokens()?)),
+        store: Some(Arc::new(super::state::open_used_tokens(state)?)),
         ..VerifierConfig::default()
     };
     let mut request = LoginRequest::new(token, proof);

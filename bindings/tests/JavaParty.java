@@ -1,0 +1,30 @@
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import splitpass.Client;
+import splitpass.ClientOptions;
+import splitpass.Session;
+import splitpass.SplitpassException;
+import splitpass.Verifier;
+import splitpass.VerifierOptions;
+
+/** A device and a back end in Java. test_bindings.py describes the commands. */
+final class JavaParty {
+  public static void main(String[] arguments) throws Exception {
+    String cluster = Files.readString(Path.of("cluster/cluster.json"));
+    String key = Files.readString(Path.of("cluster/application.key"));
+    try (Client client = new Client(cluster, new ClientOptions("default", null, null, 60_000));
+        Verifier verifier = new Verifier(cluster, new VerifierOptions("default", key, null, 60_000), null)) {
+      switch (arguments[0]) {
+        case "register" -> client.register(arguments[1], arguments[2], null);
+        case "login" -> {
+          Session session = client.login(arguments[1], arguments[2], null, null, null);
+          System.out.println(HexFormat.of().formatHex(session.getSessionKey()) + " " + session.getLogin());
+        }
+        default -> System.out.println(HexFormat.of().formatHex(verifier.verify(arguments[1], null).getSessionKey()));
+      }
+    } catch (SplitpassException.InvalidCredentials exception) {
+      System.out.println("invalid_credentials");
+    }
+  }
+}

@@ -1,0 +1,27 @@
+// A device and a back end in Kotlin. test_bindings.py describes the commands.
+
+import java.io.File
+import splitpass.Client
+import splitpass.ClientOptions
+import splitpass.SplitpassException
+import splitpass.Verifier
+import splitpass.VerifierOptions
+
+fun main(arguments: Array<String>) {
+    val cluster = File("cluster/cluster.json").readText()
+    val key = File("cluster/application.key").readText()
+    val client = Client(cluster, ClientOptions(timeoutMs = 60_000))
+    val verifier = Verifier(cluster, VerifierOptions(applicationKey = key, timeoutMs = 60_000))
+    try {
+        when (arguments[0]) {
+            "register" -> client.register(arguments[1], arguments[2])
+            "login" -> {
+                val session = client.login(arguments[1], arguments[2])
+                println("${session.sessionKey.toHexString()} ${session.login}")
+            }
+            else -> println(verifier.verify(arguments[1]).sessionKey.toHexString())
+        }
+    } catch (_: SplitpassException.InvalidCredentials) {
+        println("invalid_credentials")
+    }
+}

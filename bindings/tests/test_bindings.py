@@ -1,0 +1,207 @@
+"""The installed wheel against a real cluster, and against the other installed packages.
+
+A party is a function that runs one command and returns its output, or "invalid_credentials":
+
+    register USERNAME PASSWORD
+    login USERNAME PASSWORD      the session key in hexadecimal, a space, and the login's JSON
+    verify LOGIN                 the session key in hexadecimal
+"""
+
+import json
+import os
+import random
+import socket
+import subprocess
+import tempfile
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from splitpass import Client, ClientOptions, ExpiringStore, SplitpassError, Verifier, VerifierOptions
+
+PASSWORD = "tulip anchor nin\u00e9"
+NEW_PASSWORD = "granite violin seven"
+TIMEOUT_MS = 60_000
+
+Party = Callable[..., str]
+
+
+def reserve_ports() -> int:
+    """Returns the first of 63 ports that the repository's other tests do not use meanwhile."""
+    while True:
+        port = 20_000 + 64 * random.randrange(192)
+        try:
+            unittest.addModuleCleanup(socket.create_server(("127.0.0.1", port)).close)
+        except OSError:
+            continue
+        return port + 1
+
+
+def setUpModule() -> None:
+    command = ["./splitpass", "dev", "--dir=cluster", "--argon2=minimal", f"--base-port={reserve_ports()}"]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    unittest.addModuleCleanup(process.communicate)
+    unittest.addModuleCleanup(process.terminate)
+    if not any("are ready" in line for line in process.stdout or []):
+        raise RuntimeError("splitpass dev exited before its nodes were ready")
+
+
+def read_file(name: str) -> str:
+    return Path("cluster", name).read_text()
+
+
+def create_client(audience: str = "default") -> Client:
+    """Returns a new device."""
+    directory = tempfile.mkdtemp(dir=".")
+    options = ClientOptions(audience=audience, state_directory=directory, timeout_ms=TIMEOUT_MS)
+    return Client(read_file("cluster.json"), options)
+
+
+def create_verifier(store: ExpiringStore | None = None) -> Verifier:
+    options = VerifierOptions(application_key=read_file("application.key"), timeout_ms=TIMEOUT_MS)
+    return Verifier(read_file("cluster.json"), options, store)
+
+
+def run_python(command: str, *values: str) -> str:
+    try:
+        if command == "verify":
+            return create_verifier().verify(values[0]).session_key.hex()
+        if command == "login":
+            session = create_client().login(*values)
+            return f"{session.session_key.hex()} {session.login}"
+        create_client().register(*values)
+        return ""
+    except SplitpassError.InvalidCredentials:
+        return "invalid_credentials"
+
+
+def run_program(command: str, *values: str) -> str:
+    if command == "verify":
+        options = ["--application-key=cluster/application.key"]
+    else:
+        options = [values[0], "--password-stdin"]
+    options += ["--cluster=cluster/cluster.json", "--json", "--timeout=60"]
+    process = subprocess.run(
+        ["./splitpass", command, *options], input=values[-1], capture_output=True, text=True, check=False
+    )
+    output: dict[str, str] = json.loads(process.stdout)
+    if output["result"] != "ok":
+        return output["result"]
+    return (
+        f"{output['session_key']} {process.stdout}" if command == "login" else output.get("session_key", "")
+    )
+
+
+def build_party(*program: str) -> Party:
+    # The JVM decodes its arguments by the locale.
+    environment = os.environ | {"LC_ALL": "C.UTF-8"}
+    return lambda *arguments: subprocess.check_output(
+        [*program, *arguments], env=environment, text=True
+    ).strip()
+
+
+def issue_ticket(username: str, action: str) -> str:
+    files = ["--registrar-key=cluster/registrar.key", "--cluster=cluster/cluster.json"]
+    return build_party("./splitpass")("ticket", username, f"--action={action}", *files)
+
+
+class DictionaryStore(ExpiringStore):
+    def __init__(self) -> None:
+        self.values: dict[str, str] = {}
+
+    def add(self, key: str, value: str, lifetime_ms: int) -> bool:
+        is_new = key not in self.values
+        self.values.setdefault(key, value)
+        return is_new
+
+    def get(self, key: str) -> str | None:
+        return self.values.get(key)
+
+    def delete(self, key: str) -> bool:
+        return self.values.pop(key, None) is not None
+
+
+class BindingsTest(unittest.TestCase):
+    def test_each_package_logs_in_to_anothers_account_and_all_verify_it(self) -> None:
+        parties: list[Party] = [
+            run_python,
+            run_program,
+            build_party("node", "node-party.mjs"),
+            build_party("java", "JavaParty"),
+            build_party("java", "KotlinPartyKt"),
+        ]
+        for index, party in enumerate(parties):
+            with self.subTest(index=index):
+                username = f"party-{index}"
+                self.assertEqual(parties[index - 1]("register", username, PASSWORD), "")
+                self.assertEqual(party("login", username, NEW_PASSWORD), "invalid_credentials")
+                session_key, login = party("login", username, PASSWORD).split(" ", 1)
+                forged = json.dumps(json.loads(login) | {"proof": "00" * 32})
+                self.assertEqual(party("verify", forged), "invalid_credentials")
+                self.assertEqual([it("verify", login) for it in parties], [session_key] * len(parties))
+
+    def test_change_ends_the_session_and_reset_keeps_the_subject(self) -> None:
+        client, verifier = create_client(), create_verifier()
+        code = client.register("alice", PASSWORD).recovery_code or ""
+        client.confirm_recovery_code("alice")
+        first = verifier.verify(client.login("alice", PASSWORD, verifier.create_challenge()).login, "alice")
+        self.assertTrue(verifier.is_current(first.token))
+        client.change_password("alice", PASSWORD, NEW_PASSWORD)
+        self.assertFalse(verifier.is_current(first.token))
+        self.assertNotIn(client.reset("alice", code, PASSWORD).recovery_code, [None, code])
+        self.assertEqual(verifier.verify(client.login("alice", PASSWORD).login).subject, first.subject)
+        client.delete("alice", PASSWORD)
+        self.assertRaises(SplitpassError.InvalidCredentials, client.login, "alice", PASSWORD)
+
+    def test_tickets_replace_the_code_the_password_and_the_account(self) -> None:
+        client = create_client()
+        client.register("bob", PASSWORD, issue_ticket("bob", "register"))
+        self.assertTrue(
+            client.replace_recovery_code("bob", PASSWORD, issue_ticket("bob", "recovery-code")).recovery_code
+        )
+        client.reset_with_ticket("bob", NEW_PASSWORD, issue_ticket("bob", "reset"))
+        client.login("bob", NEW_PASSWORD, ticket=issue_ticket("bob", "admit"))
+        client.erase("bob", issue_ticket("bob", "erase"))
+        self.assertRaises(SplitpassError.InvalidCredentials, client.login, "bob", NEW_PASSWORD)
+
+    def test_verifiers_that_share_a_store_accept_a_login_once(self) -> None:
+        client, store = create_client(), DictionaryStore()
+        client.register("carol", PASSWORD)
+        first, second = create_verifier(store), create_verifier(store)
+        session = client.login("carol", PASSWORD, first.create_challenge())
+        self.assertEqual(second.verify(session.login).session_key, session.session_key)
+        self.assertRaises(SplitpassError.InvalidCredentials, first.verify, session.login)
+
+    def test_saved_device_key_admits_the_owner_to_a_throttled_account(self) -> None:
+        owner, guesser = create_client(), create_client()
+        owner.register("dave", PASSWORD)
+        # The part of the default limit that is open to devices without a key or a ticket.
+        for _ in range(6):
+            self.assertRaises(SplitpassError.InvalidCredentials, guesser.login, "dave", NEW_PASSWORD)
+        with self.assertRaises(SplitpassError.Throttled) as context:
+            guesser.login("dave", PASSWORD)
+        self.assertGreater(context.exception.retry_after_seconds, 3000)
+        with ThreadPoolExecutor(2) as threads:
+            sessions = list(threads.map(lambda _: owner.login("dave", PASSWORD), range(2)))
+        self.assertEqual(len({session.session_key for session in sessions}), 2)
+
+    def test_errors_name_their_cause(self) -> None:
+        client = create_client("shop")
+        client.register("erin", PASSWORD)
+        self.assertRaises(SplitpassError.Conflict, create_client().register, "erin", NEW_PASSWORD)
+        challenge = create_verifier().create_challenge()
+        self.assertRaisesRegex(SplitpassError.InvalidInput, "shop", client.login, "erin", PASSWORD, challenge)
+        self.assertRaisesRegex(SplitpassError.InvalidInput, "cluster_json", Client, "{}", ClientOptions())
+        self.assertRaisesRegex(SplitpassError.InvalidCredentials, "JSON", create_verifier().verify, "{")
+
+    def test_forked_process_refuses_its_parents_verifier(self) -> None:
+        verifier = create_verifier()
+        if (process_id := os.fork()) == 0:
+            try:
+                verifier.create_challenge()
+            except SplitpassError.InvalidInput as error:
+                os._exit(0 if "fork" in error.reason else 1)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(process_id, 0)[1], 0)

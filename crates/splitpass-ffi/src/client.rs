@@ -1,0 +1,261 @@
+//! A user's device.
+
+use std::sync::Arc;
+
+use splitpass_client::{
+    Challenge, ClientError, DeviceState, FileStorage, LoginOptions, RecoveryCode, RegisterOptions,
+    SessionRequest, StateDirectory, Ticket, WriteOptions, WriteReceipt, Zeroizing, create_client,
+};
+
+use crate::SplitpassError;
+use crate::runtime::{BlockingRuntime, build_config, parse_cluster};
+
+/// Registers, logs in and changes passwords. The password never leaves the process.
+#[derive(uniffi::Object)]
+pub struct Client {
+    client: splitpass_client::Client,
+    audience: String,
+    state: StateDirectory,
+    runtime: BlockingRuntime,
+}
+
+/// The options of a client.
+#[derive(uniffi::Record)]
+pub struct ClientOptions {
+    /// The application that logins are for. Never take it from the back end.
+    #[uniffi(default = "default")]
+    pub audience: String,
+    /// Holds device keys, unconfirmed recovery codes and updates of `cluster.json`. The default is
+    /// the command line's, in the home directory; on a phone, pass the app's private directory.
+    #[uniffi(default = None)]
+    pub state_directory: Option<String>,
+    /// The URL of a relay to try first.
+    #[uniffi(default = None)]
+    pub relay: Option<String>,
+    /// The longest that one call waits for operators.
+    #[uniffi(default = 10000)]
+    pub timeout_ms: i32,
+}
+
+/// A completed login.
+#[derive(uniffi::Record)]
+pub struct Session {
+    /// A JSON object with `token` and `proof`, for the back end's verifier.
+    pub login: String,
+    /// The key that the back end also derives.
+    pub session_key: Vec<u8>,
+    /// A code that the user may not have yet. Show it, and then call `confirm_recovery_code`.
+    pub recovery_code: Option<String>,
+}
+
+/// An acknowledged write.
+#[derive(uniffi::Record)]
+pub struct WriteResult {
+    /// The new code, if the write made one. Show it, and then call `confirm_recovery_code`.
+    pub recovery_code: Option<String>,
+}
+
+#[uniffi::export]
+impl Client {
+    /// Creates a client that trusts the text of `cluster.json`. It contacts no operator.
+    #[uniffi::constructor]
+    pub fn new(cluster_json: &str, options: ClientOptions) -> Result<Self, SplitpassError> {
+        let ClientOptions { audience, state_directory, relay, timeout_ms } = options;
+        let files = state_directory.map(FileStorage::new).unwrap_or_default();
+        let report_warning = |text: &str| tracing::warn!("{text}");
+        let state =
+            StateDirectory::open(files.clone(), parse_cluster(cluster_json)?, report_warning);
+        let client = create_client(state.get_cluster(), build_config(relay, timeout_ms)?);
+        Ok(Self {
+            client: client.with_storage(Some(Arc::new(files))),
+            audience,
+            state,
+            runtime: BlockingRuntime::start()?,
+        })
+    }
+
+    /// Registers a free username. Unless sign-up is open, it needs a `register` ticket.
+    #[uniffi::method(default(ticket = None))]
+    pub fn register(
+        &self,
+        username: &str,
+        password: String,
+        ticket: Option<String>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        self.run_write(username, ticket, async |WriteOptions { device, ticket }| {
+            self.client
+                .register(username, &password, RegisterOptions { grant: None, ticket, device })
+                .await
+        })
+    }
+
+    /// Logs in, in answer to the JSON of a back end's `challenge`, or without one to the
+    /// application's static key. A `recovery_code` or an `admit` ticket admits a new device to a
+    /// throttled account.
+    #[uniffi::method(default(challenge = None, recovery_code = None, ticket = None))]
+    pub fn login(
+        &self,
+        username: &str,
+        password: String,
+        challenge: Option<String>,
+        recovery_code: Option<String>,
+        ticket: Option<String>,
+    ) -> Result<Session, SplitpassError> {
+        let password = Zeroizing::new(password);
+        let request = match challenge {
+            Some(json) => {
+                let challenge: Challenge = serde_json::from_str(&json)
+                    .map_err(SplitpassError::blame_argument("challenge"))?;
+                SessionRequest::from_challenge(&self.audience, &challenge)?
+            }
+            None => SessionRequest { audience: self.audience.clone(), ..SessionRequest::default() },
+        };
+        let recovery_code = recovery_code.map(parse_code).transpose()?;
+        let ticket = parse_ticket(ticket)?;
+        let session = self.run_operation(username, async |device| {
+            device.recovery_code = recovery_code;
+            self.client
+                .login(
+                    username,
+                    &password,
+                    &request,
+                    LoginOptions { device: Some(device), ticket: ticket.as_ref() },
+                )
+                .await
+        })?;
+        let login = serde_json::json!({ "token": session.encode_token(), "proof": session.compute_proof() });
+        Ok(Session {
+            login: login.to_string(),
+            session_key: session.session_key.expose_secret().to_vec(),
+            recovery_code: session.recovery_code.map(|code| code.expose_text().to_string()),
+        })
+    }
+
+    /// Replaces the password. The recovery code stays valid.
+    #[uniffi::method(default(ticket = None))]
+    pub fn change_password(
+        &self,
+        username: &str,
+        old_password: String,
+        new_password: String,
+        ticket: Option<String>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let [old_password, new_password] = [old_password, new_password].map(Zeroizing::new);
+        self.run_write(username, ticket, async |options| {
+            self.client.change_password(username, &old_password, &new_password, options).await
+        })
+    }
+
+    /// Sets a new password and a new recovery code.
+    #[uniffi::method(default(ticket = None))]
+    pub fn reset(
+        &self,
+        username: &str,
+        recovery_code: String,
+        new_password: String,
+        ticket: Option<String>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let (code, new_password) = (parse_code(recovery_code)?, Zeroizing::new(new_password));
+        self.run_write(username, ticket, async |options| {
+            self.client.reset(username, &code, &new_password, options).await
+        })
+    }
+
+    /// As `reset`, with a `reset` ticket in place of the recovery code.
+    pub fn reset_with_ticket(
+        &self,
+        username: &str,
+        new_password: String,
+        ticket: String,
+    ) -> Result<WriteResult, SplitpassError> {
+        let new_password = Zeroizing::new(new_password);
+        self.run_write(username, Some(ticket), async |options| {
+            self.client.reset_with_ticket(username, &new_password, options).await
+        })
+    }
+
+    /// Sets a new recovery code, with the password and a `recovery-code` ticket.
+    pub fn replace_recovery_code(
+        &self,
+        username: &str,
+        password: String,
+        ticket: String,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        self.run_write(username, Some(ticket), async |options| {
+            self.client.replace_recovery_code(username, &password, options).await
+        })
+    }
+
+    /// Deletes the account.
+    #[uniffi::method(default(ticket = None))]
+    pub fn delete(
+        &self,
+        username: &str,
+        password: String,
+        ticket: Option<String>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        self.run_write(username, ticket, async |options| {
+            self.client.delete(username, &password, options).await
+        })
+    }
+
+    /// As `delete`, with an `erase` ticket in place of the password.
+    pub fn erase(&self, username: &str, ticket: String) -> Result<WriteResult, SplitpassError> {
+        self.run_write(username, Some(ticket), async |options| {
+            self.client.erase(username, options).await
+        })
+    }
+
+    /// Removes the device's copy of the recovery code, which the user now has.
+    pub fn confirm_recovery_code(&self, username: &str) -> Result<(), SplitpassError> {
+        self.runtime.block_on(self.client.confirm_recovery_code(username))
+    }
+
+    /// Waits for the background work of earlier calls. Call it before a short-lived process exits.
+    pub fn wait_until_idle(&self) -> Result<(), SplitpassError> {
+        self.runtime.block_on(async {
+            self.client.wait_until_idle().await;
+            Ok::<_, SplitpassError>(())
+        })
+    }
+}
+
+impl Client {
+    /// Runs `operation` with the saved state of `username`, and saves the state whatever the result.
+    fn run_operation<T>(
+        &self,
+        username: &str,
+        operation: impl AsyncFnOnce(&mut DeviceState) -> Result<T, ClientError>,
+    ) -> Result<T, SplitpassError> {
+        let mut device = self.state.open_device(username)?;
+        let result = self.runtime.block_on(operation(&mut device.state));
+        self.state.save_cluster(&self.client.get_cluster());
+        result
+    }
+
+    fn run_write(
+        &self,
+        username: &str,
+        ticket: Option<String>,
+        write: impl AsyncFnOnce(WriteOptions<'_>) -> Result<WriteReceipt, ClientError>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let ticket = parse_ticket(ticket)?;
+        let receipt = self.run_operation(username, async |device| {
+            write(WriteOptions { device: Some(device), ticket: ticket.as_ref() }).await
+        })?;
+        Ok(WriteResult {
+            recovery_code: receipt.recovery_code.map(|code| code.expose_text().to_string()),
+        })
+    }
+}
+
+fn parse_code(text: String) -> Result<RecoveryCode, SplitpassError> {
+    Ok(RecoveryCode::parse(&Zeroizing::new(text))?)
+}
+
+fn parse_ticket(text: Option<String>) -> Result<Option<Ticket>, SplitpassError> {
+    Ok(text.map(|text| Ticket::parse(&Zeroizing::new(text))).transpose()?)
+}

@@ -1,0 +1,100 @@
+//! One exception per `result` of the command line.
+
+use std::fmt::Display;
+
+use splitpass_client::{ClientError, InputError};
+use splitpass_verifier::VerifyError;
+
+/// Why a call failed. Only after `OutcomeUnknown` may the account have changed.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum SplitpassError {
+    /// The password, recovery code, ticket or token is wrong, or the username is not registered.
+    #[error("{reason}")]
+    InvalidCredentials {
+        /// The cause, for a log.
+        reason: String,
+    },
+    /// An argument was rejected.
+    #[error("{reason}")]
+    InvalidInput {
+        /// The argument and the rule.
+        reason: String,
+    },
+    /// The account is at its guess limit.
+    #[error("the account is at its guess limit; retry after {retry_after_seconds} s")]
+    Throttled {
+        /// When three operators admit another attempt.
+        retry_after_seconds: i64,
+    },
+    /// Nothing changed, and the call may be repeated.
+    #[error("{reason}")]
+    Unavailable {
+        /// Each operator's last reply.
+        reason: String,
+    },
+    /// The write may or may not take effect.
+    #[error("{reason}")]
+    OutcomeUnknown {
+        /// Each operator's last reply.
+        reason: String,
+        /// The account's recovery code if the write takes effect.
+        recovery_code: Option<String>,
+    },
+    /// The username is taken, or another write won.
+    #[error("{reason}")]
+    Conflict {
+        /// Which of the two happened.
+        reason: String,
+    },
+}
+
+impl SplitpassError {
+    /// Returns a function that reports an error as one of the argument `name`.
+    pub(crate) fn blame_argument<E: Display>(name: &str) -> impl FnOnce(E) -> Self {
+        move |error| Self::InvalidInput { reason: format!("{name}: {error}") }
+    }
+
+    fn from_code(code: &str, reason: String) -> Self {
+        match code {
+            "invalid_credentials" => Self::InvalidCredentials { reason },
+            "invalid_input" => Self::InvalidInput { reason },
+            "conflict" => Self::Conflict { reason },
+            _ => Self::Unavailable { reason },
+        }
+    }
+}
+
+impl From<ClientError> for SplitpassError {
+    fn from(error: ClientError) -> Self {
+        let reason = error.to_string();
+        match error {
+            ClientError::Throttled { retry_after_s } => {
+                Self::Throttled { retry_after_seconds: retry_after_s.into() }
+            }
+            ClientError::OutcomeUnknown { recovery_code, .. } => Self::OutcomeUnknown {
+                reason,
+                recovery_code: recovery_code.map(|code| code.expose_text().to_string()),
+            },
+            _ => Self::from_code(error.get_code(), reason),
+        }
+    }
+}
+
+impl From<InputError> for SplitpassError {
+    fn from(error: InputError) -> Self {
+        ClientError::from(error).into()
+    }
+}
+
+impl From<VerifyError> for SplitpassError {
+    fn from(error: VerifyError) -> Self {
+        Self::from_code(error.get_code(), error.to_string())
+    }
+}
+
+/// An exception in a caller's [`crate::ExpiringStore`].
+impl From<uniffi::UnexpectedUniFFICallbackError> for SplitpassError {
+    fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
+        Self::Unavailable { reason: error.reason }
+    }
+}
