@@ -12,7 +12,7 @@ use futures::{StreamExt as _, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use rand::{random_bool, random_range};
-use splitpass_client_core::{Client, ClientConfig, Platform};
+use splitpass_client_core::{Carrier, Client, ClientConfig, Platform};
 use splitpass_history::History;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::parse_application_key;
@@ -57,6 +57,7 @@ pub(super) struct Clients {
     updater: Client,
     pooled_platform: Arc<dyn Platform>,
     fresh_platform: Arc<dyn Platform>,
+    relay_url: Option<String>,
     subset_permits: Semaphore,
     operation_count: u64,
     rate: f64,
@@ -74,6 +75,7 @@ impl Clients {
     pub(super) fn new(
         cluster_path: &Path,
         application_key_path: &Path,
+        relay_url: Option<String>,
         arguments: &Arguments,
     ) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX)?;
@@ -101,6 +103,7 @@ impl Clients {
             cluster_versions: Mutex::new(ClusterVersions::new(&cluster)),
             pooled_platform,
             fresh_platform: create_platform(Connections::Fresh, MAX_FRESH_CONNECTION_COUNT),
+            relay_url,
             subset_permits: Semaphore::new(MAX_SUBSET_OPERATION_COUNT),
             operation_count,
             rate: f64::from(arguments.rate.get()) / f64::from(shard.count),
@@ -194,6 +197,11 @@ impl Clients {
         let mut caller = self.build_caller(subset.map_or(&OperatorIndex::ALL[..], |it| it));
         if random_bool(0.1) {
             caller.platform = Arc::clone(&self.fresh_platform);
+        }
+        match random_range(0..10) {
+            0..3 => caller.relay.clone_from(&self.relay_url),
+            3..5 => caller.transport = Some(Carrier::Https),
+            _ => {}
         }
         if random_bool(0.02)
             && let Some(version) = self.cluster_versions.lock().sample_version()

@@ -44,6 +44,9 @@ pub struct Arguments {
     /// The result then leaves out availability: give `check` the histories and the outages.
     #[arg(long, value_name = "FILE", requires = "history")]
     cluster: Option<PathBuf>,
+    /// A relay of the --cluster. Without --cluster, the run starts its own.
+    #[arg(long, value_name = "URL", requires = "cluster")]
+    relay: Option<String>,
     /// Run only this part of the operations and of the rate, counting from 0.
     #[arg(long, value_name = "INDEX/COUNT", default_value_t = Shard::WHOLE, requires = "cluster")]
     shard: Shard,
@@ -74,7 +77,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .or(injector.as_ref().map(|injector| injector.cluster.get_directory().get_cluster_path()))
         .unwrap_or_default();
     let directory = DevelopmentDirectory(cluster_path.with_file_name(""));
-    let clients = Clients::new(&cluster_path, &directory.get_application_key_path(), &arguments)?;
+    let relay = injector.as_ref().map(|it| it.cluster.start_relay(&["--no-rate-limit"]));
+    let relay_url = relay.as_ref().map(|relay| relay.url.clone()).or(arguments.relay.clone());
+    let key_path = directory.get_application_key_path();
+    let clients = Clients::new(&cluster_path, &key_path, relay_url, &arguments)?;
     let clients = Arc::new(clients);
     let mut history = run_phases(&runtime, &clients, injector.as_ref(), seed);
     if let Some(path) = &arguments.history {

@@ -113,7 +113,7 @@ impl Network {
         operator: u8,
         node_address: SocketAddr,
     ) -> Result<()> {
-        // The clients of recent channels, in two generations.
+        // The clients of recent channels, in two generations. The relay's batches have no channel.
         let mut clients = [HashMap::new(), HashMap::new()];
         let [mut request, mut reply] = [[0; MAX_DATAGRAM_BYTES]; 2];
         loop {
@@ -123,12 +123,13 @@ impl Network {
                     if clients[0].len() == MAX_CHANNEL_COUNT {
                         clients = [HashMap::new(), std::mem::take(&mut clients[0])];
                     }
-                    clients[0].insert(RequestPacket::decode(&request[..length])?.get_id().channel, client);
+                    let channel = RequestPacket::decode(&request[..length]).ok().map(|it| it.get_id().channel);
+                    clients[0].insert(channel, client);
                     (&private, &request[..length], node_address, (Host::Client, Host::Operator(operator)))
                 }
                 result = private.recv(&mut reply) => {
                     let bytes = &reply[..result?];
-                    let channel = ReplyPacket::decode(bytes)?.id.channel;
+                    let channel = ReplyPacket::decode(bytes).ok().map(|it| it.id.channel);
                     let Some(&client) = clients.iter().find_map(|it| it.get(&channel)) else { continue };
                     (&public, bytes, client, (Host::Operator(operator), Host::Client))
                 }
