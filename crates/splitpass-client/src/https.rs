@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
+use hyper_util::client::proxy::matcher::Matcher;
 use parking_lot::Mutex;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -46,7 +47,7 @@ impl Pool {
         body: Vec<u8>,
         max_bytes: usize,
     ) -> Result<Vec<u8>, CarrierError> {
-        let request = self.get_client()?.post(url).body(body);
+        let request = self.get_client(url)?.post(url).body(body);
         let mut response = request.send().await.map_err(describe_error)?;
         let mut bytes = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
@@ -60,14 +61,16 @@ impl Pool {
 
     /// Leaves a connection to the server of `url` in the pool, if one can be made.
     pub async fn connect(&self, url: &str) {
-        if let Ok(client) = self.get_client() {
+        if let Ok(client) = self.get_client(url) {
             let request = client.request(reqwest::Method::OPTIONS, url).timeout(KEEP_ALIVE_TIMEOUT);
             request.send().await.ok();
         }
     }
 
-    fn get_client(&self) -> Result<&reqwest::Client, CarrierError> {
+    fn get_client(&self, url: &str) -> Result<&reqwest::Client, CarrierError> {
         static TLS_CONFIG: LazyLock<rustls::ClientConfig> = LazyLock::new(build_tls_config);
+        static PROXIES: LazyLock<Matcher> = LazyLock::new(Matcher::from_env);
+        check_proxy(&PROXIES, url)?;
         let build_client = || {
             reqwest::Client::builder()
                 .tls_backend_preconfigured(TLS_CONFIG.clone())
@@ -98,6 +101,16 @@ impl RequestLimits {
         (semaphore.try_acquire_owned())
             .map_err(|_| CarrierError(format!("{} requests to it are in progress", self.max_count)))
     }
+}
+
+/// Refuses a proxy that is reached over TLS, whose credentials would go to an unverified server.
+fn check_proxy(proxies: &Matcher, url: &str) -> Result<(), CarrierError> {
+    let proxy = url.parse().ok().and_then(|uri| proxies.intercept(&uri));
+    if proxy.is_some_and(|proxy| proxy.uri().scheme_str() == Some("https")) {
+        let reason = "the proxy's URL begins with https://; only http:// proxies are supported";
+        return Err(CarrierError(reason.to_owned()));
+    }
+    Ok(())
 }
 
 fn build_tls_config() -> rustls::ClientConfig {
@@ -154,5 +167,23 @@ impl ServerCertVerifier for UnauthenticatedServer {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         aws_lc_rs::default_provider().signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_proxy_that_needs_tls_is_refused() {
+        let check = |proxy: &str, url| {
+            check_proxy(&Matcher::builder().https(proxy).no("direct.test").build(), url)
+        };
+        assert!(check("https://user:secret@proxy.test", "https://node.test/v2/packet").is_err());
+        assert_eq!(
+            check("https://user:secret@proxy.test", "https://direct.test/v2/packet"),
+            Ok(())
+        );
+        assert_eq!(check("http://proxy.test", "https://node.test/v2/packet"), Ok(()));
     }
 }
