@@ -177,7 +177,7 @@ mod tests {
     #[test]
     fn only_a_proxy_that_needs_tls_is_refused() {
         let check = |proxy: &str, url| {
-            check_proxy(&Matcher::builder().https(proxy).no("direct.test").build(), url)
+            check_proxy(&Matcher::builder().https(proxy).no("direct.test").build_lossy(), url)
         };
         assert!(check("https://user:secret@proxy.test", "https://node.test/v2/packet").is_err());
         assert_eq!(
