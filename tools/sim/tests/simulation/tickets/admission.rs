@@ -3,6 +3,7 @@
 use splitpass_client_core::{Carrier, SessionRequest};
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, OwnerProof};
 use splitpass_sim::guesser::{Guess, SUBSETS};
+use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
 
@@ -168,4 +169,17 @@ fn start_with_a_ticket_and_the_longest_audience_fits_a_datagram() {
         (fixture.client.with_config(config), fixture.issue_ticket(Action::Admit));
     let options = LoginOptions { ticket: Some(&ticket), ..Default::default() };
     fixture.block_on(client.login(USERNAME, PASSWORD, &request, options)).unwrap();
+}
+
+#[test]
+fn ticket_that_is_ahead_of_the_third_honest_operator_does_not_reject_the_password() {
+    let fixture = Fixture::new(9);
+    fill_part(&fixture, |_| {});
+    Coalition::new(&fixture, &ALL[..2], Behavior::ForeignEnvelope).install();
+    // Only operator 5 gets the start before the ticket's issue time.
+    for operator in &ALL[..4] {
+        fixture.network.set_client_delay(*operator, SECOND / 40);
+    }
+    let ticket = fixture.issue_ticket_at(USERNAME, Action::Admit, fixture.get_time() + SECOND / 50);
+    fixture.log_in(PASSWORD, Some(&ticket)).unwrap();
 }
