@@ -17,7 +17,7 @@ const MAX_PERIOD_ACCOUNT_COUNT: usize = 3584;
 
 /// The recent session signatures of one node. Times are monotonic.
 ///
-/// Call both methods under the account's lock, with the generation that was read under it.
+/// Call both methods under the account's lock, and record the generation that was read under it.
 pub(super) struct Leases([Mutex<Shard>; SHARD_COUNT]);
 
 /// Holds the accounts of two periods. No method iterates over them.
@@ -54,19 +54,15 @@ impl Leases {
         {
             shard.start_period(now);
         }
-        let earlier_expiry = shard.get_ended_expiry(account, Some(generation));
+        let earlier_expiry = shard.get_ended_expiry(account, generation);
         let expiry = now + LEASE_DURATION;
         shard.current_expiry = shard.current_expiry.max(expiry);
         shard.current.insert(*account, AccountLeases { generation, expiry, earlier_expiry });
     }
 
-    /// Returns when the last lease on a generation other than `live_generation` expires.
-    pub(super) fn get_ended_expiry(
-        &self,
-        account: &AccountId,
-        live_generation: Option<u64>,
-    ) -> Duration {
-        self.lock_shard(account).get_ended_expiry(account, live_generation)
+    /// Returns a time by which every lease on a generation below `version` has expired.
+    pub(super) fn get_ended_expiry(&self, account: &AccountId, version: u64) -> Duration {
+        self.lock_shard(account).get_ended_expiry(account, version)
     }
 
     fn lock_shard(&self, account: &AccountId) -> MutexGuard<'_, Shard> {
@@ -83,9 +79,9 @@ impl Shard {
         self.period_start = now;
     }
 
-    fn get_ended_expiry(&self, account: &AccountId, live_generation: Option<u64>) -> Duration {
+    fn get_ended_expiry(&self, account: &AccountId, version: u64) -> Duration {
         match self.current.get(account).or_else(|| self.previous.get(account)) {
-            Some(leases) if Some(leases.generation) == live_generation => leases.earlier_expiry,
+            Some(leases) if leases.generation >= version => leases.earlier_expiry,
             Some(leases) => leases.expiry,
             None => self.evicted_expiry,
         }
@@ -109,13 +105,13 @@ mod tests {
     fn only_sessions_of_ended_generations_delay_an_acknowledgement() {
         let (leases, account) = (Leases::new(), build_account(0));
         leases.record_session(&account, 1, 10 * SECOND);
-        assert_eq!(leases.get_ended_expiry(&account, Some(1)), Duration::ZERO);
-        assert_eq!(leases.get_ended_expiry(&build_account(1), None), Duration::ZERO);
+        assert_eq!(leases.get_ended_expiry(&account, 1), Duration::ZERO);
+        assert_eq!(leases.get_ended_expiry(&build_account(1), u64::MAX), Duration::ZERO);
         for time in [11, 12, 13] {
-            assert_eq!(leases.get_ended_expiry(&account, Some(2)), 10 * SECOND + LEASE_DURATION);
+            assert_eq!(leases.get_ended_expiry(&account, 2), 10 * SECOND + LEASE_DURATION);
             leases.record_session(&account, 2, time * SECOND);
         }
-        assert_eq!(leases.get_ended_expiry(&account, None), 13 * SECOND + LEASE_DURATION);
+        assert_eq!(leases.get_ended_expiry(&account, u64::MAX), 13 * SECOND + LEASE_DURATION);
     }
 
     #[test]
@@ -128,7 +124,7 @@ mod tests {
         // A session of the next generation must not hide the evicted one.
         leases.record_session(&build_account(0), 2, get_time(account_count));
         for index in 0..account_count {
-            let expiry = leases.get_ended_expiry(&build_account(index), Some(2));
+            let expiry = leases.get_ended_expiry(&build_account(index), 2);
             assert!(expiry >= get_time(index) + LEASE_DURATION, "account {index}");
         }
         let shard = leases.lock_shard(&build_account(0));
@@ -141,7 +137,7 @@ mod tests {
         let interval = SECOND * SHARD_COUNT as u32 / 30_000;
         for index in 1..20_000 {
             leases.record_session(&build_account(index as usize), 1, index * interval);
-            assert!(leases.get_ended_expiry(&build_account(0), None) <= index * interval);
+            assert!(leases.get_ended_expiry(&build_account(0), u64::MAX) <= index * interval);
         }
     }
 }

@@ -8,13 +8,12 @@ use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::message::{Refusal, Response, WriteOutcome, WriteRequest};
 use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::Authorization;
-use splitpass_protocol::store::Table;
 use splitpass_protocol::{AccountId, Epochs};
 
 use super::driver::drive_instance;
 use super::proposal::verify_authorization;
 use super::proposer::Candidate;
-use crate::records::{LoginRecord, Record};
+use crate::records::Record;
 use crate::{Node, records, repair};
 
 /// How long a request waits for the decision. It exceeds the lifetime of an authorization by the time
@@ -64,26 +63,24 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
     let outcome = record.find_outcome(&instance, &intent).ok_or(Refusal::Undecided)?;
     node.store.flush().await?;
     if outcome == WriteOutcome::Committed && !intent.kind.keeps_password() {
-        wait_for_leases(node, &instance.account).await?;
+        wait_for_leases(node, &instance.account, instance.version).await?;
     }
     Ok(Response::Write { outcome, epochs })
 }
 
 /// Waits until no application can accept, without asking, a session that this operator signed for
-/// an ended generation of `account`. That takes at most [`LEASE_DURATION`].
-async fn wait_for_leases(node: &Node, account: &AccountId) -> Result<(), Refusal> {
+/// a generation of `account` below `version`. That takes at most [`LEASE_DURATION`].
+async fn wait_for_leases(node: &Node, account: &AccountId, version: u64) -> Result<(), Refusal> {
     let expiry = {
         let guard = node.lock_account(account);
         guard.check_serving()?;
-        let record: LoginRecord = node.store.read(Table::Logins, &account.0)?.unwrap_or_default();
-        let generation = record.account.map(|credential| credential.generation);
         // The first generation has no predecessor.
-        if generation == Some(1) {
+        if version == 1 {
             return Ok(());
         }
         // An earlier process or owner may have signed until this one began to serve.
         let inherited_expiry = guard.get_serving_start() + LEASE_DURATION;
-        node.leases.get_ended_expiry(account, generation).max(inherited_expiry)
+        node.leases.get_ended_expiry(account, version).max(inherited_expiry)
     };
     let remaining = expiry.saturating_sub(node.environment.get_monotonic_time());
     if !remaining.is_zero() {

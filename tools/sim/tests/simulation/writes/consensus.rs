@@ -225,3 +225,18 @@ fn uncontended_write_takes_one_ballot_and_a_paused_operator_one_short_timeout() 
         }
     }
 }
+
+#[test]
+fn repeated_write_does_not_wait_for_the_leases_on_its_own_password() {
+    let fixture = Fixture::new(0);
+    let request = fixture.authorize_change(NEW_PASSWORD);
+    fixture.submit(&ALL_OPERATORS, &request);
+    fixture.log_in(&ALL_OPERATORS, NEW_PASSWORD).unwrap();
+    let successor = fixture.authorize_change(OTHER_PASSWORD);
+    let record = fixture.certify(&fixture.read_record(1), Some(&successor.value), [1, 2, 3]);
+    for operator in ALL_OPERATORS {
+        assert_eq!(fixture.offer(operator, std::slice::from_ref(&record)), Ok(1));
+    }
+    assert!(measure_acknowledgement(&fixture, &request) < Duration::from_millis(100));
+    assert!(measure_acknowledgement(&fixture, &successor) > Duration::from_secs(2));
+}
