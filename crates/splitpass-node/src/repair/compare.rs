@@ -22,6 +22,8 @@ use crate::{Node, PeerError};
 pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request for a page, which a peer may have to read from disk.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A fetch of at most this many records from a feed has [`SHORT_TIMEOUT`].
+const MAX_SMALL_FETCH_COUNT: usize = 16;
 /// The number of parts into which one request divides a differing range.
 const FANOUT: usize = 64;
 /// A differing range with at most this many records is listed and not divided.
@@ -135,8 +137,10 @@ impl Peer {
                 yield_to_scheduler().await;
                 continue;
             }
-            let request = PeerRequest::GetRecords(accounts.clone());
-            match self.call(request, PAGE_TIMEOUT).await? {
+            // A follower waits for the whole timeout if its request is lost.
+            let is_small = source == Source::Live && accounts.len() <= MAX_SMALL_FETCH_COUNT;
+            let timeout = if is_small { SHORT_TIMEOUT } else { PAGE_TIMEOUT };
+            match self.call(PeerRequest::GetRecords(accounts.clone()), timeout).await? {
                 PeerResponse::Records { records, .. }
                     if records.iter().map(|record| record.account).eq(accounts) =>
                 {

@@ -183,3 +183,19 @@ fn stale_acceptors_fetch_the_predecessor_from_the_proposer() {
     fixture.network.heal();
     fixture.change_password(&[3], NEW_PASSWORD);
 }
+
+#[test]
+fn lost_fetch_of_one_record_is_repeated_within_seconds() {
+    let fixture = Fixture::new(0);
+    let records = build_records(&fixture, 1);
+    preload(&fixture, &ALL_OPERATORS, &records);
+    fixture.advance_time(Duration::from_secs(5));
+    fixture.drop_peer_requests(|_, request| {
+        matches!(request, PeerRequest::Repair(repair::PeerRequest::GetRecords(_)))
+    });
+    announce_deletions(&fixture, &[1, 2, 3, 4], &records);
+    fixture.advance_time(Duration::from_secs(3));
+    assert_ne!(get_summaries(&fixture, 5), get_summaries(&fixture, 1));
+    fixture.network.clear_interceptor();
+    wait_until_equal(&fixture, 4);
+}
