@@ -69,6 +69,14 @@ handshakes per login. Ignoring it for good would let a forged hint block a clien
 - A sweep of 39,000 seeds found three more causes. A distant operator's refusal always arrived during the backoff, and the retry replaced it
   before it was counted. A login did not ask the operators that had evaluated again, so a new key never got three confirmations.
   And a scenario took a resharding for finished before the nodes had its shard map, and so exceeded its own fault model.
+- A sweep of 64,000 seeds had five failures, with four causes:
+
+  | Seed | Cause | Fix |
+  |---|---|---|
+  | 16724 | The third honest operator's clock was behind an `admit` ticket's issue time. The client took its `ClockSkew` as final, and two liars made a correct password look wrong. | The start gets `Busy` |
+  | 15211, 17035 | A relay's false hints raised the backoff to 1 s, and it stayed there for a later key rotation or change of epochs | The backoff restarts once three operators have replied and none sheds |
+  | 8915 | The repetition of a committed reset waited for the leases that the next write had ended | A write waits only for older generations |
+  | 54802 | A partition lost an operator's fetch of one record from each peer, and each follower waited 15 s | A fetch of up to 16 records times out after 2 s |
 
 ## The simulator
 

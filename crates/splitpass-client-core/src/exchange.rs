@@ -43,6 +43,8 @@ pub(super) struct Exchange<T> {
     settled_since: Option<Duration>,
     retry_time: Option<Duration>,
     backoff: Duration,
+    /// Whether `backoff` was raised because no three operators had capacity.
+    has_overload_backoff: bool,
     /// How often nodes other than the account's owners were asked for `cluster.json`.
     discovery_count: usize,
 }
@@ -110,6 +112,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             settled_since: None,
             retry_time: None,
             backoff: MIN_BACKOFF,
+            has_overload_backoff: false,
             discovery_count: 0,
         }
     }
@@ -493,6 +496,13 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         });
         if !self.operation.has_quorum_without(unavailable) {
             self.backoff = self.backoff.max(MIN_OVERLOAD_BACKOFF);
+            self.has_overload_backoff = true;
+        } else if self.has_overload_backoff
+            && unavailable.is_empty()
+            && self.settled_since.is_some()
+        {
+            // The overload has ended, or a relay's hints were false.
+            (self.backoff, self.has_overload_backoff) = (MIN_BACKOFF, false);
         }
         let [random] = self.operation.client.shared.platform.generate_bytes();
         let delay = self.backoff * (256 + u32::from(random)) / 512;

@@ -192,3 +192,19 @@ fn relay_that_operators_rate_limit_is_left_for_a_direct_route() {
         assert!(fixture.measure_login(&client) < SECOND);
     }
 }
+
+#[test]
+fn false_overload_does_not_lengthen_the_backoff_once_three_operators_have_replied() {
+    let fixture = Fixture::new(8);
+    let refusal_count = AtomicUsize::new(0);
+    fixture.edit_replies(move |_, reply| {
+        let is_finish = matches!(reply.result, Ok(Response::Finish(_)));
+        if is_finish && refusal_count.fetch_add(1, Ordering::Relaxed) < 20 {
+            reply.result = Err(Refusal::UnknownHandshake);
+        }
+    });
+    let relay = Some(RelayBehavior::FalseHint(Hint::Overloaded));
+    let duration = fixture.measure_login(&fixture.create_routed_client(Udp::Absent, relay));
+    // The client leaves the relay after 2 s, and a backoff of up to 1 s may be in progress.
+    assert!(duration < 3500 * MILLISECOND, "{duration:?}");
+}
