@@ -12,7 +12,16 @@ with AVX2 whose host was busy:
 | `opaque-ke` server, new connections | 1,083 | 750 (693-799) | 2.64 |
 | Node | 3,202 | 285 (269-285) | |
 
-No login failed. **The targets with IFMA were not measured**: the only such machine had a load average of 60 to 190 on 32 cores.
+With IFMA, 50,000 accounts, at `264fe3f` and a load average of about 25 on 32 cores, **both targets are narrowly missed**:
+
+| Case | Logins/s | CPU per login, us | Relative to the node |
+|---|---|---|---|
+| `opaque-ke` cryptography alone | | 292 (265-294) | 1.99 |
+| `opaque-ke` server, new connections | 1,132 | 720 (716-755) | 4.91 |
+| Node | 5,464 | 147 (146-149) | |
+
+No login failed in either. The ratio needs a busy node: at 40% of a core, 961 logins/s, on a much busier machine, a login cost 339 us
+and the ratio was 2.67. The profile `production` was not compared.
 
 A profile of one saturated node on the AVX2 machine, with shares of the 230 us that a login cost at 4,000/s:
 
@@ -27,6 +36,15 @@ A profile of one saturated node on the AVX2 machine, with shares of the 230 us t
 
 The floors add up to 121 us, or 6.2 times less than that server. On the IFMA machine no symbol outside the scheduler exceeded 5%.
 Copies were 4.9%, of which spawning the request's future was 1.1% and no other caller over 0.4%, so the future was not boxed.
+
+The intervals were kept. One run of 4 s each at 3,000 logins/s on the AVX2 machine, at `a2627d1`:
+
+| Commit interval | Poll interval | CPU per login, us | p50, p99 (ms) |
+|---|---|---|---|
+| 1 ms | None | 336 | 7.7, 19.6 |
+| 3 ms | None | 304 | 6.6, 14.3 |
+| **3 ms** | **1 ms** | 277 | 8.7, 14.3 |
+| 5 ms | 2 ms | 275 | 14.3, 22.0 |
 
 | Change | Gain |
 |---|---|

@@ -11,7 +11,7 @@ recover, and its cheap refusal depended on TLS.
 
 ## Design
 
-- **A queue in place of a controller.** Each worker drains its socket into a queue ordered by rank, and begins 16 packets per pass
+- **A queue in place of a controller.** Each worker drains its socket into a queue ordered by rank, and begins 8 packets per pass
   through its run queue. What waits too long is shed. There is no gain to tune, the worker is never idle while work waits, and
   priorities are only levels of the rank. A threshold with a token exemption was rejected by reasoning: it needs a second
   controller when tokens alone exceed capacity.
@@ -30,15 +30,32 @@ recover, and its cheap refusal depended on TLS.
 
 ## Trials
 
-Five one-worker nodes shared one core of an AMD EPYC with AVX2, so that one generator could overload them. That makes every node's
-passes several times longer. A login cost a node 230 us, which is a capacity of about 870/s. The clients retry, with a timeout of 1 s.
-One run per cell.
+Five one-worker nodes shared one core, so that one generator could overload them. That makes every pass five times longer, against
+unchanged client timers. One run per cell, so the changes within a version were not separated. **The goodput targets are missed with
+clients that retry.**
 
-| Version | 1,500/s | 3,000/s | What the node counted |
-|---|---|---|---|
-| `e33ef2f`: timeout 20 ms, cookies below 20% served, hints to four times the served packets | 397/s | 275/s | For 62,500 logins: 173,000 shed packets, 51,000 shed connections, and 7,651 reservations for 9,079 evaluations |
+| Version | Machine, capacity | Client timeout | Goodput | Shed connections per login |
+|---|---|---|---|---|
+| `e33ef2f`: timeout 20 ms, cookies below 20% served | AVX2, about 750/s | 1 s | 397/s at 1,500/s; 275/s at 3,000/s | 0.8 |
+| `a2627d1`: the three corrections below, timeout 100 ms | The same | 1 s | 338/s at 1,500/s; 208 to 293/s at 3,000/s | 0.5 to 1.0 |
+| `264fe3f`: immediate hints, 8 packets per pass, timeout 60 ms | IFMA, about 1,150/s | 1 s | 477/s at 1,500/s; 238 to 390/s at 3,600/s | 0.5 to 0.9 |
+| The same | The same | 10 s | 231 to 512/s at 3,600/s. Logins still failed over 2 s after it. | 3.4 |
 
-**Three wrong guesses, all about clients.** The queue's own model served at full capacity, and real clients got 32 to 46%:
+No version improved goodput measurably. What they share is the connections: a shed client turns to HTTPS after 2 s, or a third of
+its timeout, even while hints arrive, and reconnects after each reset. Their cost was not profiled. The next things to try are a
+client that connects once, late, while it gets hints, and a node that stops accepting.
+
+Stuffing attempts do not retry. These runs add 100 returning devices a second, and count one node's evaluations:
+
+| Version | Stuffing | Evaluations, of capacity | Three replies within 200 ms | Returning devices: succeeded, p99 |
+|---|---|---|---|---|
+| `a2627d1` | 2 times capacity | 96% | 546/s | All 1,900, 284 ms |
+| `a2627d1` | 5 times | 67% | 258/s | All, 346 ms |
+| `a2627d1` | 16 times | 53% | 39/s | All, 567 ms |
+| `264fe3f` | 10 times | 45% | 403/s | All 1,800, 421 ms |
+
+**Three wrong guesses, all about clients.** The queue's own model served at full capacity. For 62,500 logins,
+`e33ef2f` counted 173,000 shed packets, 51,000 shed connections, and 7,651 reservations for 9,079 evaluations:
 
 - Silence is not cheap. A real client retransmits and then connects, and reconnects 200 ms after a reset. Each shed handshake now
   pays for 64 hints, and a handshake waits 1 s for slack before it is reset.
