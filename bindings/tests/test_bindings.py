@@ -17,12 +17,16 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from splitpass import Client, ClientOptions, ExpiringStore, SplitpassError, Verifier, VerifierOptions
 
 PASSWORD = "tulip anchor nin\u00e9"
 NEW_PASSWORD = "granite violin seven"
 TIMEOUT_MS = 60_000
+
+# UniFFI attaches the subclasses at run time, where a type checker cannot see them.
+ERRORS: Any = SplitpassError
 
 Party = Callable[..., str]
 
@@ -72,7 +76,7 @@ def run_python(command: str, *values: str) -> str:
             return f"{session.session_key.hex()} {session.login}"
         create_client().register(*values)
         return ""
-    except SplitpassError.InvalidCredentials:
+    except ERRORS.InvalidCredentials:
         return "invalid_credentials"
 
 
@@ -152,7 +156,7 @@ class BindingsTest(unittest.TestCase):
         self.assertNotIn(client.reset("alice", code, PASSWORD).recovery_code, [None, code])
         self.assertEqual(verifier.verify(client.login("alice", PASSWORD).login).subject, first.subject)
         client.delete("alice", PASSWORD)
-        self.assertRaises(SplitpassError.InvalidCredentials, client.login, "alice", PASSWORD)
+        self.assertRaises(ERRORS.InvalidCredentials, client.login, "alice", PASSWORD)
 
     def test_tickets_replace_the_code_the_password_and_the_account(self) -> None:
         client = create_client()
@@ -163,7 +167,7 @@ class BindingsTest(unittest.TestCase):
         client.reset_with_ticket("bob", NEW_PASSWORD, issue_ticket("bob", "reset"))
         client.login("bob", NEW_PASSWORD, ticket=issue_ticket("bob", "admit"))
         client.erase("bob", issue_ticket("bob", "erase"))
-        self.assertRaises(SplitpassError.InvalidCredentials, client.login, "bob", NEW_PASSWORD)
+        self.assertRaises(ERRORS.InvalidCredentials, client.login, "bob", NEW_PASSWORD)
 
     def test_verifiers_that_share_a_store_accept_a_login_once(self) -> None:
         client, store = create_client(), DictionaryStore()
@@ -171,15 +175,15 @@ class BindingsTest(unittest.TestCase):
         first, second = create_verifier(store), create_verifier(store)
         session = client.login("carol", PASSWORD, first.create_challenge())
         self.assertEqual(second.verify(session.login).session_key, session.session_key)
-        self.assertRaises(SplitpassError.InvalidCredentials, first.verify, session.login)
+        self.assertRaises(ERRORS.InvalidCredentials, first.verify, session.login)
 
     def test_saved_device_key_admits_the_owner_to_a_throttled_account(self) -> None:
         owner, guesser = create_client(), create_client()
         owner.register("dave", PASSWORD)
         # The part of the default limit that is open to devices without a key or a ticket.
         for _ in range(6):
-            self.assertRaises(SplitpassError.InvalidCredentials, guesser.login, "dave", NEW_PASSWORD)
-        with self.assertRaises(SplitpassError.Throttled) as context:
+            self.assertRaises(ERRORS.InvalidCredentials, guesser.login, "dave", NEW_PASSWORD)
+        with self.assertRaises(ERRORS.Throttled) as context:
             guesser.login("dave", PASSWORD)
         self.assertGreater(context.exception.retry_after_seconds, 3000)
         with ThreadPoolExecutor(2) as threads:
@@ -189,18 +193,18 @@ class BindingsTest(unittest.TestCase):
     def test_errors_name_their_cause(self) -> None:
         client = create_client("shop")
         client.register("erin", PASSWORD)
-        self.assertRaises(SplitpassError.Conflict, create_client().register, "erin", NEW_PASSWORD)
+        self.assertRaises(ERRORS.Conflict, create_client().register, "erin", NEW_PASSWORD)
         challenge = create_verifier().create_challenge()
-        self.assertRaisesRegex(SplitpassError.InvalidInput, "shop", client.login, "erin", PASSWORD, challenge)
-        self.assertRaisesRegex(SplitpassError.InvalidInput, "cluster_json", Client, "{}", ClientOptions())
-        self.assertRaisesRegex(SplitpassError.InvalidCredentials, "JSON", create_verifier().verify, "{")
+        self.assertRaisesRegex(ERRORS.InvalidInput, "shop", client.login, "erin", PASSWORD, challenge)
+        self.assertRaisesRegex(ERRORS.InvalidInput, "cluster_json", Client, "{}", ClientOptions())
+        self.assertRaisesRegex(ERRORS.InvalidCredentials, "JSON", create_verifier().verify, "{")
 
     def test_forked_process_refuses_its_parents_verifier(self) -> None:
         verifier = create_verifier()
         if (process_id := os.fork()) == 0:
             try:
                 verifier.create_challenge()
-            except SplitpassError.InvalidInput as error:
+            except ERRORS.InvalidInput as error:
                 os._exit(0 if "fork" in error.reason else 1)
             finally:
                 os._exit(1)
