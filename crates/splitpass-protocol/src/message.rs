@@ -15,8 +15,6 @@ use crate::ticket::{TicketError, TicketProof};
 use crate::transport::PriorityToken;
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
-/// The HTTP path to which a client posts every [`Request`].
-pub const REQUEST_PATH: &str = "/v1/request";
 /// The largest encoded [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 4096;
 /// The largest encoded [`Reply`]. Only [`Response::Cluster`] exceeds 1 KiB.
