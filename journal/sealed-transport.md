@@ -56,6 +56,21 @@ reset is as easy to forge as a hint, and with two liars the early verdict reject
 **Shed requests keep away from HTTPS for 2 s.** Treating an `Overloaded` hint like silence would answer an overload with five
 handshakes per login. Ignoring it for good would let a forged hint block a client.
 
+**A shed login connects to each operator at most every 4 s.** The 2 s rule alone left an overload metastable. On separate machines, a node
+that began to shed at 10,000 logins/s received 55,000 packets/s and 3.4 shed connections per login, and goodput fell to 20-45% of capacity.
+After 2 s every retry also used HTTPS, a reset caused reconnections, and an operator that dropped datagrams got a connection after 600 ms.
+Now only a sealed reply makes HTTPS the route, and one operator's hint delays connections and retransmissions to all. The backoff
+doubles up to 2 s instead of 1 s. The simulator counts, for one login that is shed for its whole 10 s:
+
+| The nodes | Datagrams before, after | HTTPS requests before, after | First connection before, after |
+|---|---|---|---|
+| Send hints on both carriers | 70, 45 | 55, 10 | 2 s, 2 s |
+| Send hints, and reset connections | 35, 45 | 70, 10 | 2 s, 2 s |
+| The same, but two drop every datagram | 74, 30 | 101, 10 | 0.6 s, 2 s |
+
+The changes were measured together, and not on separate machines. A client that gets no hint still connects after 250 or 600 ms,
+because it cannot tell a full socket buffer from blocked UDP. A slow relay still makes a client send datagrams too.
+
 ## Wrong guesses
 
 - "A sealed reply proves that the route works." A review showed that a relay can provoke sealed refusals: it passes a finish

@@ -28,6 +28,8 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(320);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Replaces [`MAX_BACKOFF`] while the datagrams to too many operators are shed.
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
 /// How long late replies are awaited in the background, once the result is known.
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 
@@ -504,9 +506,13 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             // The overload has ended, or a relay's hints were false.
             (self.backoff, self.has_overload_backoff) = (MIN_BACKOFF, false);
         }
+        let shedding = OperatorSet::from_fn(|it| self.router.is_shedding(it));
+        let has_capacity = shedding.is_empty() || self.operation.has_quorum_without(shedding);
+        self.backoff =
+            self.backoff.min(if has_capacity { MAX_BACKOFF } else { MAX_OVERLOAD_BACKOFF });
         let [random] = self.operation.client.shared.platform.generate_bytes();
         let delay = self.backoff * (256 + u32::from(random)) / 512;
         self.retry_time = Some(now + delay);
-        self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+        self.backoff *= 2;
     }
 }

@@ -102,6 +102,10 @@ struct OperatorState {
     /// Whether its last reply came through the relay, and whether later requests avoid the relay.
     is_relayed: bool,
     avoids_relay: bool,
+    /// Whether a datagram has had a shedding hint since its last reply.
+    is_shedding: bool,
+    /// The earliest time of another connection for a request that fits a datagram.
+    next_connection_time: Duration,
 }
 
 /// One request until its reply opens. All times are monotonic.
@@ -277,6 +281,11 @@ impl Router {
     /// Returns the latest error since the last reply of `operator`.
     pub fn get_error(&self, operator: OperatorIndex) -> Option<&RouteError> {
         self.states[operator.to_offset()].error.as_ref()
+    }
+
+    /// Returns whether a datagram to `operator` has had a shedding hint since its last reply.
+    pub fn is_shedding(&self, operator: OperatorIndex) -> bool {
+        self.states[operator.to_offset()].is_shedding
     }
 
     /// Returns the status of an operator that has not replied.

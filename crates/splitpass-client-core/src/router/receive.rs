@@ -157,6 +157,12 @@ impl Router {
         let state = &mut self.states[operator.to_offset()];
         (state.error, state.has_replied, state.is_relayed) =
             (None, true, carrier == Carrier::Relay);
+        if carrier == Carrier::Https && !state.next_connection_time.is_zero() && !delivery.is_large
+        {
+            // The hints may be forged, so later requests use HTTPS from the start.
+            state.carrier = Some(Carrier::Https);
+        }
+        (state.is_shedding, state.next_connection_time) = (false, Duration::ZERO);
         if carrier == Carrier::Relay {
             operation.channels.lock().has_working_relay = true;
         }
@@ -177,6 +183,8 @@ impl Router {
         let (operator, node) = (delivery.packet.operator, delivery.packet.node);
         let (state, now) = (&mut self.states[operator.to_offset()], operation.get_monotonic_time());
         let is_last_carrier = delivery.carrier == carrier;
+        state.is_shedding |=
+            carrier == Carrier::Datagram && matches!(hint, Hint::Overloaded | Hint::RateLimited);
         match (hint, carrier) {
             (Hint::Cookie(cookie), Carrier::Datagram) => {
                 operation.client.routes.lock().set_cookie(operator, node, cookie);

@@ -21,6 +21,10 @@ const BLOCKED_TIMEOUT: Duration = Duration::from_millis(250);
 const CONNECTION_TIMEOUT: Duration = Duration::from_millis(600);
 /// As [`CONNECTION_TIMEOUT`], while operators seem to shed load, to which a connection would add.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two connections to an operator that seems to shed load, unless it replies.
+const OVERLOAD_CONNECTION_INTERVAL: Duration = Duration::from_secs(4);
+/// The least retransmission timeout of a datagram while the operation seems to be shed.
+const OVERLOAD_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first wait after a failed connection.
 const RECONNECTION_DELAY: Duration = Duration::from_millis(200);
 /// A lingering phase stops asking the relay for a reply after this many requests with its packet.
@@ -77,6 +81,8 @@ impl Router {
         now: Duration,
     ) -> Duration {
         let mut next_time = self.post_to_relay(operation, urgency, now);
+        let min_timeout =
+            if self.is_overloaded() { OVERLOAD_RETRANSMISSION_TIMEOUT } else { Duration::ZERO };
         for index in 0..self.deliveries.len() {
             if self.deliveries[index].is_superseded {
                 continue;
@@ -92,7 +98,9 @@ impl Router {
                 let timeout = routes.datagram_round_trips[operator.to_offset()].get_timeout();
                 delivery.packet.cookie = routes.get_cookie(operator, node);
                 drop(routes);
-                delivery.get_schedule(Carrier::Datagram).record_transmission(now, timeout);
+                delivery
+                    .get_schedule(Carrier::Datagram)
+                    .record_transmission(now, timeout.max(min_timeout));
                 let socket = self.socket.get_or_insert_with(|| {
                     operation.channels.lock().open_socket(operation.get_platform())
                 });
@@ -105,12 +113,13 @@ impl Router {
             next_time = next_time.min(delivery.get_schedule(Carrier::Datagram).next_time);
 
             let sequence = delivery.sequence;
+            let may_reconnect = urgency == Urgency::Waiting
+                && (delivery.is_large
+                    || self.states[operator.to_offset()].next_connection_time.is_zero());
             let schedule = delivery.get_schedule(Carrier::Https);
             let is_in_flight =
                 |post: &Post| post.carrier == Carrier::Https && post.sequences == [sequence];
-            if schedule.count > 0
-                && (urgency != Urgency::Waiting || self.posts.iter().any(is_in_flight))
-            {
+            if schedule.count > 0 && (!may_reconnect || self.posts.iter().any(is_in_flight)) {
                 continue;
             }
             if schedule.next_time > now {
@@ -139,15 +148,38 @@ impl Router {
             return Duration::MAX;
         };
         let time = delivery.carrier_time + self.get_silence_timeout(operation, delivery, carrier);
-        if time > now && !delivery.has_failed {
+        let mut time = if delivery.has_failed { now } else { time };
+        let offset = delivery.packet.operator.to_offset();
+        let is_fallback = carrier == Carrier::Https && !delivery.is_large;
+        if is_fallback {
+            time = time.max(self.states[offset].next_connection_time);
+        }
+        if time > now {
             return time;
         }
+        // One connection shows whether the hints are forged. More would add to a real overload.
+        let is_probe = is_fallback && (self.states[offset].is_shedding || self.is_overloaded());
         let delivery = &mut self.deliveries[index];
         (delivery.carrier, delivery.carrier_time, delivery.has_failed) = (carrier, now, false);
         delivery.get_schedule(carrier).next_time = now;
-        let state = &mut self.states[delivery.packet.operator.to_offset()];
-        state.carrier = state.carrier.max(Some(successor));
+        let state = &mut self.states[offset];
+        if is_probe {
+            state.next_connection_time = now + OVERLOAD_CONNECTION_INTERVAL;
+        } else {
+            state.carrier = state.carrier.max(Some(successor));
+        }
         self.reroute(operation, index, now)
+    }
+
+    /// Returns whether a datagram was shed and fewer than three operators have replied.
+    ///
+    /// Silence then more likely means a full socket buffer than blocked UDP.
+    fn is_overloaded(&self) -> bool {
+        self.states.iter().any(|state| state.is_shedding) && !self.has_three_replies()
+    }
+
+    fn has_three_replies(&self) -> bool {
+        self.states.iter().filter(|state| state.has_replied).count() >= THRESHOLD
     }
 
     /// Returns how long `delivery` may go unanswered before it also uses `next_carrier`.
@@ -169,9 +201,9 @@ impl Router {
         let is_shed = matches!(
             self.states[offset].error,
             Some(RouteError::Hint(Hint::Overloaded | Hint::RateLimited))
-        ) && self.states.iter().filter(|state| state.has_replied).count() < THRESHOLD;
+        ) && !self.has_three_replies();
         let timeout = match next_carrier {
-            Carrier::Https if is_shed => OVERLOAD_TIMEOUT,
+            Carrier::Https if is_shed || self.is_overloaded() => OVERLOAD_TIMEOUT,
             Carrier::Https if is_working => timeout.max(CONNECTION_TIMEOUT),
             _ => timeout,
         };

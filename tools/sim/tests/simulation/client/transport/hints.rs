@@ -74,6 +74,33 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
 }
 
 #[test]
+fn sustained_shedding_causes_few_datagrams_and_connections() {
+    // A saturated node also resets connections, and drops datagrams from its socket buffer.
+    let cases = [(false, 0), (true, 0), (true, 2)];
+    let counts = cases.map(|(resets_connections, silent_count)| {
+        let fixture = Fixture::new(9);
+        let capture = fixture.intercept_packets(move |_, it| match it.carrier {
+            Carrier::Https if resets_connections => {
+                ready(Err(CarrierError("connection reset".to_owned()))).boxed()
+            }
+            Carrier::Datagram if it.destination.operator.get() <= silent_count => drop_packet(),
+            _ => answer_with_hint(&it, Hint::Overloaded),
+        });
+        fixture.log_in(PASSWORD).0.unwrap_err();
+        let packets = capture.0.lock().clone();
+        let (connection_time, _) =
+            packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
+        let [datagram_count, connection_count] =
+            [Carrier::Datagram, Carrier::Https].map(|it| capture.list_receivers(it).len());
+        (datagram_count, connection_count, *connection_time - packets[0].0)
+    });
+    for (datagram_count, connection_count, connection_delay) in counts {
+        assert!(datagram_count <= 50 && connection_count <= 10, "{counts:?}");
+        assert!(connection_delay >= 2 * SECOND, "{counts:?}");
+    }
+}
+
+#[test]
 fn forged_hints_and_resets_do_not_let_two_liars_reject_the_password() {
     for hint in HINTS.map(Some).into_iter().chain([None]) {
         let fixture = Fixture::new(3);
