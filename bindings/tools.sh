@@ -22,7 +22,8 @@ require_binding_tools() {
         install_once jna unpack_jna
         JNA_JAR=$tools_directory/jna/usr/share/java/jna.jar
         # Debian keeps JNA's native part outside the archive.
-        JAVA_TOOL_OPTIONS=-Djna.boot.library.path=$tools_directory/jna/usr/lib/$(uname -m)-linux-gnu/jni
+        JAVA_TOOL_OPTIONS="-Djna.nosys=false -Djna.boot.library.name=jnidispatch.system"
+        JAVA_TOOL_OPTIONS+=" -Djava.library.path=$tools_directory/jna/usr/lib/$(uname -m)-linux-gnu/jni"
         export JAVA_TOOL_OPTIONS
     fi
     export JNA_JAR KOTLIN_JAR
