@@ -132,7 +132,7 @@ pub fn finish_setup(
     let (operator, epoch_keys) = (pending.keys.get_operator(), pending.get_epoch_keys()?);
     let own_path = get_contribution_path(directory, operator);
     let mut contributions = Vec::new();
-    for path in contribution_paths.iter().chain([&own_path]) {
+    for path in contribution_paths.iter().chain(own_path.exists().then_some(&own_path)) {
         let contribution = read_json::<ContributionFile>(path)?.contribution;
         if !contributions.contains(&contribution) {
             contributions.push(contribution);

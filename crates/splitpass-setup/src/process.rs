@@ -8,7 +8,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use splitpass_server::NodeConfig;
 
 /// A running node. Dropping it kills the process, and so does the death of its parent.
@@ -76,7 +76,13 @@ impl NodeProcess {
     /// Sends `signal`, unless the process has exited.
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         if self.child.try_wait()?.is_none() {
-            kill_process(Pid::from_child(&self.child), signal)?;
+            let process_id = Pid::from_child(&self.child);
+            kill_process(process_id, signal)?;
+            if signal == Signal::STOP {
+                // The threads run on until each of them has taken the signal.
+                let events = WaitIdOptions::STOPPED | WaitIdOptions::EXITED;
+                waitid(WaitId::Pid(process_id), events | WaitIdOptions::NOWAIT)?;
+            }
         }
         Ok(())
     }

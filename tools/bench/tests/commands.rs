@@ -158,7 +158,7 @@ fn bad_arguments_are_refused_before_any_request() {
     for (arguments, expected) in [
         ("--accounts 0 --rate 1 --duration 1", "account_count is 0"),
         ("--accounts 9 --rate inf --duration 1", "login_rate is inf"),
-        ("--accounts 9 --rate 1,2,3 --duration 1,2", "2 durations for 3 rates"),
+        ("--accounts 9 --rate 1,2,3 --duration 1,2", "2 values of --duration for 3 rates"),
         ("--accounts 9 --rate 1 --duration 1 --shard 2/2", "INDEX < COUNT"),
         ("--accounts 9 --rate 1 --duration 1 --start-at 1", "after --start-at"),
         ("--accounts 9 --rate 1 --duration 1 --output none/file", "cannot create none/file"),
