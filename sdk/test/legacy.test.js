@@ -18,14 +18,8 @@ import {
   TIMEOUT_MS,
 } from "./support/processes.js";
 
-const VECTORS_PATH = join(
-  SDK_DIRECTORY,
-  "../crates/splitpass-import/tests/data/hashes.jsonl",
-);
-const VECTORS = readFileSync(VECTORS_PATH, "utf8")
-  .trim()
-  .split("\n")
-  .map(JSON.parse);
+const VECTORS_PATH = join(SDK_DIRECTORY, "../crates/splitpass-import/tests/data/hashes.jsonl");
+const VECTORS = readFileSync(VECTORS_PATH, "utf8").trim().split("\n").map(JSON.parse);
 const INVALID_CREDENTIALS = { code: "invalid_credentials" };
 
 let cluster, options, legacy, importRows;
@@ -38,16 +32,8 @@ before(async () => {
     "--require-change-ticket=true",
   );
   const directory = createTemporaryDirectory();
-  const [keyPath, tablePath] = ["migration.key", "table"].map((name) =>
-    join(directory, name),
-  );
-  const args = [
-    "import",
-    VECTORS_PATH,
-    "--json",
-    "--cluster",
-    cluster.clusterPath,
-  ];
+  const [keyPath, tablePath] = ["migration.key", "table"].map((name) => join(directory, name));
+  const args = ["import", VECTORS_PATH, "--json", "--cluster", cluster.clusterPath];
   args.push("--migration-key", keyPath, "--table", tablePath);
   args.push("--registrar-key", join(cluster.directory, "registrar.key"));
   importRows = () => JSON.parse(runCommand(BINARY, args));
@@ -57,10 +43,7 @@ before(async () => {
     timeoutMs: TIMEOUT_MS,
     migrationKey: readFileSync(keyPath, "utf8"),
     table: new DatabaseSync(tablePath),
-    registrarKey: readFileSync(
-      join(cluster.directory, "registrar.key"),
-      "utf8",
-    ),
+    registrarKey: readFileSync(join(cluster.directory, "registrar.key"), "utf8"),
   };
   legacy = await LegacyAccounts.open(options);
 });
@@ -70,75 +53,45 @@ test("the hashes of other implementations accept their password and no other", a
   for (const { id, password } of VECTORS) {
     assert.equal(await legacy.isPending(id), true, id);
     await assert.doesNotReject(legacy.checkPassword(id, password), id);
-    await assert.rejects(
-      legacy.checkPassword(id, `!${password}`),
-      INVALID_CREDENTIALS,
-      id,
-    );
+    await assert.rejects(legacy.checkPassword(id, `!${password}`), INVALID_CREDENTIALS, id);
   }
 });
 
 test("bcrypt reads exactly 72 bytes, and an id may be padded", async () => {
   const { id, password } = VECTORS.find(({ id }) => id.endsWith("300 bytes"));
-  await legacy.checkPassword(
-    `\u0085 ${id}\t`,
-    Buffer.from(password).subarray(0, 72),
-  );
-  await assert.rejects(
-    legacy.checkPassword(id, password.slice(0, 71)),
-    INVALID_CREDENTIALS,
-  );
+  await legacy.checkPassword(`\u0085 ${id}\t`, Buffer.from(password).subarray(0, 72));
+  await assert.rejects(legacy.checkPassword(id, password.slice(0, 71)), INVALID_CREDENTIALS);
 });
 
 test("a user who has moved stays so, with or without the deletion key", async () => {
   const [deleted, interrupted] = VECTORS;
-  const savedRows = options.table
-    .prepare("SELECT key, parameters FROM pending")
-    .all();
-  const { deletionKey } = await legacy.checkPassword(
-    deleted.id,
-    deleted.password,
-  );
+  const savedRows = options.table.prepare("SELECT key, parameters FROM pending").all();
+  const { deletionKey } = await legacy.checkPassword(deleted.id, deleted.password);
   const withoutKey = await LegacyAccounts.open({
     ...options,
     registrarKey: undefined,
   });
-  await assert.rejects(
-    withoutKey.deleteAccount(deleted.id, deletionKey),
-    /registrarKey/,
-  );
+  await assert.rejects(withoutKey.deleteAccount(deleted.id, deletionKey), /registrarKey/);
   await legacy.deleteAccount(deleted.id, deletionKey);
   await legacy.deleteAccount(deleted.id, deletionKey);
   await legacy.deleteAccount(interrupted.id);
   assert.equal(importRows().moved_count, 2);
   for (const { id, password } of [deleted, interrupted]) {
     assert.equal(await legacy.isPending(id), false);
-    await assert.rejects(
-      legacy.checkPassword(id, password),
-      INVALID_CREDENTIALS,
-    );
+    await assert.rejects(legacy.checkPassword(id, password), INVALID_CREDENTIALS);
   }
 
   // With the salts of a backup, only the account that the cluster still has is usable.
-  const insert = options.table.prepare(
-    "INSERT OR IGNORE INTO pending VALUES (?, ?, 0, 0)",
-  );
+  const insert = options.table.prepare("INSERT OR IGNORE INTO pending VALUES (?, ?, 0, 0)");
   for (const { key, parameters } of savedRows) insert.run(key, parameters);
-  await assert.rejects(
-    legacy.checkPassword(deleted.id, deleted.password),
-    INVALID_CREDENTIALS,
-  );
+  await assert.rejects(legacy.checkPassword(deleted.id, deleted.password), INVALID_CREDENTIALS);
   await legacy.checkPassword(interrupted.id, interrupted.password);
 });
 
 test("an unknown id has a stable report, and is throttled as a known one is", async () => {
   const listReports = async () => {
     const accounts = await LegacyAccounts.open(options);
-    return Promise.all(
-      Array.from({ length: 2000 }, (_, index) =>
-        accounts.isPending(`${index}`),
-      ),
-    );
+    return Promise.all(Array.from({ length: 2000 }, (_, index) => accounts.isPending(`${index}`)));
   };
   const reports = await listReports();
   assert.deepEqual(await listReports(), reports);
@@ -146,11 +99,7 @@ test("an unknown id has a stable report, and is throttled as a known one is", as
 
   const codes = [];
   while (codes.at(-1) !== "throttled" && codes.length <= 20) {
-    codes.push(
-      await legacy
-        .checkPassword("nobody", VECTORS[0].password)
-        .catch(({ code }) => code),
-    );
+    codes.push(await legacy.checkPassword("nobody", VECTORS[0].password).catch(({ code }) => code));
   }
   assert.deepEqual([...new Set(codes)], ["invalid_credentials", "throttled"]);
 });
@@ -165,10 +114,7 @@ test("wrong files and arguments are invalid input", async () => {
     [{ decoyFraction: 50 }, /decoyFraction/],
   ]) {
     const expected = { code: "invalid_input", message };
-    await assert.rejects(
-      LegacyAccounts.open({ ...options, ...change }),
-      expected,
-    );
+    await assert.rejects(LegacyAccounts.open({ ...options, ...change }), expected);
   }
   await assert.rejects(legacy.isPending(7), { code: "invalid_input" });
   await assert.rejects(legacy.checkPassword("a", "x".repeat(65537)), {

@@ -7,7 +7,7 @@
 //! # Safety
 //!
 //! In every function, `blocks` is aligned to 64 bytes and valid for `memory_kib` KiB, and the three
-//! cost parameters are those given to [`start_hash`]. Invalid cost parameters trap.
+//! cost parameters are those given to `start_hash`. Invalid cost parameters trap.
 
 #![cfg(target_arch = "wasm32")]
 #![no_std]

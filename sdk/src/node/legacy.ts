@@ -46,8 +46,7 @@ const MAX_PASSWORD_BYTES = 64 << 10;
 /** No application has this audience, so none accepts the token of a legacy account. */
 const AUDIENCE = "splitpass/legacy";
 /** The generator of ristretto255. Nothing uses the session key of a legacy login. */
-const APPLICATION_KEY =
-  "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
+const APPLICATION_KEY = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
 
 /** A client whose passwords are random keys. It runs no Argon2 and keeps no device key. */
 class LegacyClient extends BaseClient {
@@ -82,8 +81,7 @@ export class LegacyAccounts {
     this.#client = client;
     this.#key = parseMigrationKey(options.migrationKey);
     this.#table = options.table;
-    this.#registrarKey =
-      options.registrarKey && checkText("registrarKey", options.registrarKey);
+    this.#registrarKey = options.registrarKey && checkText("registrarKey", options.registrarKey);
     this.#decoyFraction = options.decoyFraction ?? 0.5;
     if (!(this.#decoyFraction >= 0 && this.#decoyFraction <= 1)) {
       throw createInputError("decoyFraction must be a number from 0 to 1");
@@ -92,10 +90,7 @@ export class LegacyAccounts {
 
   /** Checks that the table belongs to the key and the cluster. It contacts no operator. */
   static async open(options: LegacyAccountsOptions): Promise<LegacyAccounts> {
-    const accounts = new LegacyAccounts(
-      await LegacyClient.create(options),
-      options,
-    );
+    const accounts = new LegacyAccounts(await LegacyClient.create(options), options);
     accounts.#checkTable();
     options.table.exec(
       "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA busy_timeout = 5000",
@@ -110,9 +105,7 @@ export class LegacyAccounts {
   // eslint-disable-next-line @typescript-eslint/require-await -- every failure is a rejection
   async isPending(id: string): Promise<boolean> {
     const rowKey = this.#deriveRowKey(id);
-    const isDecoy =
-      this.#computeMac("decoy", rowKey).readUint16BE() / 65536 <
-      this.#decoyFraction;
+    const isDecoy = this.#computeMac("decoy", rowKey).readUint16BE() / 65536 < this.#decoyFraction;
     const query = `SELECT 1 AS isPending FROM pending WHERE key = ?
       UNION ALL SELECT 0 FROM moved WHERE key = ?`;
     const row = this.#readRow<{ isPending: number }>(query, rowKey, rowKey);
@@ -124,41 +117,22 @@ export class LegacyAccounts {
    * login does, and a wrong password counts against the guess limit. An unknown or moved id costs
    * the same work, and gives `invalid_credentials`.
    */
-  async checkPassword(
-    id: string,
-    password: string | Uint8Array,
-  ): Promise<LegacyLogin> {
+  async checkPassword(id: string, password: string | Uint8Array): Promise<LegacyLogin> {
     const rowKey = this.#deriveRowKey(id);
     const bytes = Buffer.from(
-      password instanceof Uint8Array
-        ? password
-        : checkText("password", password),
+      password instanceof Uint8Array ? password : checkText("password", password),
     );
     if (bytes.length > MAX_PASSWORD_BYTES) {
-      throw createInputError(
-        `the password has more than ${MAX_PASSWORD_BYTES} bytes`,
-      );
+      throw createInputError(`the password has more than ${MAX_PASSWORD_BYTES} bytes`);
     }
     type Row = { key: Uint8Array; parameters: string };
-    const query =
-      "SELECT key, parameters FROM pending WHERE key >= ? ORDER BY key LIMIT 1";
-    const row =
-      this.#readRow<Row>(query, rowKey) ??
-      this.#readRow<Row>(query, Buffer.alloc(1));
+    const query = "SELECT key, parameters FROM pending WHERE key >= ? ORDER BY key LIMIT 1";
+    const row = this.#readRow<Row>(query, rowKey) ?? this.#readRow<Row>(query, Buffer.alloc(1));
     const digest =
-      row &&
-      (await computeDigest(
-        JSON.parse(row.parameters) as HashParameters,
-        bytes,
-      ));
+      row && (await computeDigest(JSON.parse(row.parameters) as HashParameters, bytes));
     // No imported digest is empty.
-    const ownDigest =
-      digest && rowKey.equals(row.key) ? digest : Buffer.alloc(0);
-    const deletionKey = this.#computeMac(
-      "password",
-      rowKey,
-      ownDigest,
-    ).toString("hex");
+    const ownDigest = digest && rowKey.equals(row.key) ? digest : Buffer.alloc(0);
+    const deletionKey = this.#computeMac("password", rowKey, ownDigest).toString("hex");
     const nonce = randomBytes(32).toString("hex");
     await this.#client.login(this.#deriveUsername(rowKey), deletionKey, {
       audience: AUDIENCE,
@@ -190,20 +164,13 @@ export class LegacyAccounts {
     const username = this.#deriveUsername(rowKey);
     const ticket =
       this.#registrarKey && issuer.isChangeRequired()
-        ? (issuer.issueTicket(
-            this.#registrarKey,
-            username,
-            "change",
-            undefined,
-          ) as string)
+        ? (issuer.issueTicket(this.#registrarKey, username, "change", undefined) as string)
         : undefined;
     try {
       await this.#client.delete(username, deletionKey, { ticket });
     } catch (error) {
       if (!ticket && issuer.isChangeRequired()) {
-        throw createInputError(
-          "the cluster requires change tickets, which need registrarKey",
-        );
+        throw createInputError("the cluster requires change tickets, which need registrarKey");
       }
       // Another call has deleted the account.
       const code = error instanceof SplitpassError && error.code;
@@ -214,24 +181,17 @@ export class LegacyAccounts {
   #checkTable(): void {
     let row;
     try {
-      const query =
-        "SELECT format_version AS version, fingerprint FROM migration";
+      const query = "SELECT format_version AS version, fingerprint FROM migration";
       row = this.#readRow<{ version: number; fingerprint: Uint8Array }>(query);
     } catch (error) {
-      throw createInputError(
-        `table must be a connection to an import's table: ${String(error)}`,
-      );
+      throw createInputError(`table must be a connection to an import's table: ${String(error)}`);
     }
     if (row?.version !== FORMAT_VERSION) {
-      throw createInputError(
-        `the table's format_version is ${row?.version}; expected 1`,
-      );
+      throw createInputError(`the table's format_version is ${row?.version}; expected 1`);
     }
     const clusterId = Buffer.from(this.#client.clusterId, "hex");
     if (!this.#computeMac("table", clusterId).equals(row.fingerprint)) {
-      throw createInputError(
-        "the table belongs to another migration key or cluster",
-      );
+      throw createInputError("the table belongs to another migration key or cluster");
     }
   }
 
@@ -241,14 +201,8 @@ export class LegacyAccounts {
 
   /** `String.trim` has another definition of white space than Unicode and the import have. */
   #deriveRowKey(id: string): Buffer {
-    const text =
-      /\P{White_Space}(?:.*\P{White_Space})?/su.exec(
-        checkText("id", id),
-      )?.[0] ?? "";
-    return this.#computeMac("row", Buffer.from(text.normalize())).subarray(
-      0,
-      16,
-    );
+    const text = /\P{White_Space}(?:.*\P{White_Space})?/su.exec(checkText("id", id))?.[0] ?? "";
+    return this.#computeMac("row", Buffer.from(text.normalize())).subarray(0, 16);
   }
 
   #deriveUsername(rowKey: Buffer): string {
@@ -256,22 +210,15 @@ export class LegacyAccounts {
   }
 
   #computeMac(name: string, ...parts: Buffer[]): Buffer {
-    const hmac = createHmac("sha512", this.#key).update(
-      `splitpass/1/legacy-${name}\0`,
-    );
+    const hmac = createHmac("sha512", this.#key).update(`splitpass/1/legacy-${name}\0`);
     return hmac.update(Buffer.concat(parts)).digest().subarray(0, 32);
   }
 }
 
 /** An error of `JSON.parse` would quote the key. */
 function parseMigrationKey(text: string): Buffer {
-  const hex = /"migration_key"\s*:\s*"([0-9a-f]{64})"/i.exec(
-    checkText("migrationKey", text),
-  )?.[1];
-  if (!hex)
-    throw createInputError(
-      "migrationKey must be the text of a migration key file",
-    );
+  const hex = /"migration_key"\s*:\s*"([0-9a-f]{64})"/i.exec(checkText("migrationKey", text))?.[1];
+  if (!hex) throw createInputError("migrationKey must be the text of a migration key file");
   return Buffer.from(hex, "hex");
 }
 
