@@ -60,7 +60,7 @@ pub enum PeerResponse {
         /// The ownership epochs that the acceptor has recorded.
         recorded_epochs: Epochs,
     },
-    /// The accept is durable. Holds the signature over the [`Vote`].
+    /// The accept is durable. Holds the signature over the `Vote`.
     Accepted(OperatorSignature),
     /// The acceptor promised a higher ballot, or the ballot is outside its proposer's time slots.
     Preempted,
