@@ -1,5 +1,87 @@
 # Promise checks
 
+## Third check, at `c059505`
+
+This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It wrote a new driver
+and a new checker in Python, which share no code with `splitpass-history` and are not in the repository. Every run is reported. All
+used release builds, loopback, L = 12, the minimal Argon2 profile and data directories in memory. Other jobs held the load average of
+the 32 cores between 28 and 150.
+
+No run had a wrong result. Floods showed [three weaknesses](#floods).
+
+### Faults
+
+The driver ran the `splitpass` program to register, log in, verify, change, reset, replace recovery codes and delete, with and without
+tickets, on up to 600 accounts. Each command chose datagrams, HTTPS, the relay alone, the relay first or the default, and up to a fifth
+named only three operators. A login was held across each write and then passed to `verify`; other logins and changes raced the write.
+Four guessers ran throughout, with a window of 120 s. `splitpass-bench load` added 200 logins and 5 changes a second.
+
+There were eleven kinds of fault: two nodes killed, two paused, one of each, two wiped, two with an old data directory, a dead relay and
+a dead node, a paused relay and two paused nodes, rolling kills, all five killed, and the first check's [steps 2 and 3](#method).
+Finally all five were killed again, and each account logged in on three subsets.
+
+| Build | Faults | Command line | Background | Findings |
+|---|---|---|---|---|
+| A trial, on an unidentified earlier build | 11 | 6,698 | 29,725 | One `throttled`, see below |
+| `a2627d1` | 22 | 11,890 | 57,400 | 0 |
+| `c059505` | 22 | 11,853 | 57,400 | 0 |
+
+In the trial, a revoked password got `throttled` for 1 s while all five nodes were killed, after three rejections on that account.
+That fits the stated limit that a wrong password is reported so if an absent operator is full. The nodes' entries were not read.
+
+| Promise | Evidence from the command line at `c059505` |
+|---|---|
+| Durability | 1,210 acknowledged writes. None of 5,224 uses of a current password, 575 current sessions or 120 current recovery codes was rejected. |
+| Revocation | `verify` accepted none of 638 logins held across a write. None of 607 uses of a revoked password succeeded, nor of 11 revoked codes. |
+| Availability | None of 8,191 operations with three operators up was refused; 2,263 of them overlapped a fault. All 57,400 background operations succeeded, and all 426 logins of attacked owners. |
+| Guess limit | At most 9 of 10 for an outsider and for an unknown name, 10 of 13 with an `admit` ticket, and 14 of 18 with a stolen device key. The floods reached 13 of 13 and 15 of 18. |
+| Sessions and tickets | None of 81 replayed logins or 74 used or misdirected tickets was accepted. Session keys agreed, and no subject was reused. |
+| Secrecy | 433 MiB of data, debug logs and client state held none of 4,725 passwords, 823 codes or 4,937 session keys as text. The same search found 19,979 in the record. |
+
+**Controls.** Each edit was applied to 50 operations of that record, one at a time. Each of the 12 that the checker accepted overlaps
+a write or follows one with an unknown outcome, and may be legal.
+
+| Edit | Detected of 50 |
+|---|---|
+| A login's success to rejection, and the reverse | 49 and 41 |
+| A held login's rejection by `verify` to success | 48 |
+| A replay accepted; a different session key; a rejected reset accepted | 50 each |
+| A login's success to `unavailable` or `throttled`; an acknowledged change to `unavailable` | 50 each |
+
+It also reported the first guess over the bound on each of the four attacked accounts.
+
+### Floods
+
+Five nodes with one worker each shared two cores, with a window of an hour. One generator sent 9,000 unknown usernames a second for
+60 s and was then killed. Another sent 100 logins, 30 logins of returning devices, 6 of attacked owners, 3 changes and 10 guesses a
+second, and the command line ran beside it. Runs 3 and 5 paused one node for 6 s. In run 1 a single generator sent everything, with
+15,000 usernames a second for 30 s, and was saturated. In run 2 the flood's generator was not killed, and lagged by 4 s.
+
+| Run | Build | Logins' carrier | Logins served in the flood | p50 in ms: before, 1 to 2 s after, 2 to 4 s after | Accounts of 10 that lost attempts |
+|---|---|---|---|---|---|
+| 1 | `a2627d1` | Default | 1,974 of 3,013 | 4, 285, 16 | 7 |
+| 2 | `a2627d1` | Default | 6,480 of 8,198 | 4, 1,359, 538 | 10 |
+| 3 | `a2627d1` | Default | 6,948 of 8,181 | 3, 703, 132 | 9 |
+| 4 | `a2627d1` | Relay | 7,749 of 8,160 | 10, 6, 5 | 5 |
+| 5 | `c059505` | Default | 7,744 of 8,157 | 19, 69, 15 | 6 |
+| 6 | `c059505` | Relay | 7,288 of 8,160 | 85, 1,352, 1,229 | 7 |
+
+The guess bounds held, and every correct login that began after a flood succeeded. In runs 2 to 6, all 2,550 logins of returning devices
+succeeded. Of 255 changes, 83 had an unknown outcome in run 3, and none in runs 5 and 6.
+
+- **Correct logins used attempts.** Ten accounts got only correct passwords from new devices, and wrong ones afterwards until
+  they were throttled. They had 3 to 6 of their 6 open attempts left at `a2627d1`, and 4 to 6 at `c059505`. None was locked. The
+  documents had denied this, and now state it as a [limit](../docs/internals/guess-limit.md#limits).
+- **Four correct logins got `throttled` during a flood**, one of them in run 6. Three had a device key for an attacked account. The
+  fourth, in run 2, was to a busy account that no one had guessed. Later logins succeeded. **Open.**
+- **Latency was back within 2 s in runs 4 and 5, nearly so in run 1, and not in the others.** Run 6 needed 5 s. In runs 2, 3 and 6 the
+  logins' generator lagged by 0.2 to 0.6 s at p99, and in runs 4 and 5 by 12 ms at most. The runs therefore cannot tell the nodes' recovery from
+  contention for the machine. **Open.**
+
+**Not checked:** power loss, partitions, clock steps, resharding, rotation, malicious operators or relays, per-source rate limits,
+imports, the npm package and browsers, the login service, a verifier's acceptance within the lease without a request, augmentation,
+latency at scale, and the guess bound over a full hour. The checker searches for no linearization, and the flood itself never used the relay.
+
 ## Second check, at `f83f20e`
 
 This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It reused the
