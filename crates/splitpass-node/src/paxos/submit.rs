@@ -28,7 +28,12 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
     if value.compute_intent() != intent {
         return Err(Refusal::InvalidProof);
     }
-    verify_authorization(node, &authorization, node.get_time())?;
+    // A signer may retire its key while a client repeats a committed write during a lease. That client
+    // learns the outcome, as it would after the expiry, but nothing is proposed for it.
+    let verification = verify_authorization(node, &authorization, node.get_time());
+    if verification.is_err() {
+        verify_authorization(node, &authorization, authorization.statement.expiry)?;
+    }
     let read_position = || -> Result<(Record, Epochs), Refusal> {
         let guard = node.lock_account(&instance.account);
         let epochs = guard.check_serving()?;
@@ -41,6 +46,7 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         (record, epochs) = read_position()?;
     }
     if record.get_next_instance() <= instance {
+        verification?;
         validate_value(node, &value)?;
         // After the expiry the node proposes an abort, which tells the client to deal again.
         if node.get_time() < authorization.statement.expiry {

@@ -59,6 +59,20 @@ fn login_that_is_held_open_across_a_change_is_refused() {
     }
 }
 
+#[test]
+fn change_is_acknowledged_if_its_signers_retire_their_keys_during_the_lease() {
+    let fixture = Fixture::new(3);
+    log_in_for(&fixture, &create_verifier(&fixture));
+    let mut change = fixture
+        .client
+        .change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default())
+        .boxed();
+    let delay = fixture.scheduler.sleep(SECOND / 2);
+    drop(fixture.block_on(futures::future::select(&mut change, delay)));
+    fixture.rotate_keys();
+    assert_eq!(fixture.block_on(change).unwrap().version, 2);
+}
+
 /// The repetition learns of the commit by a login, which no operator delays.
 #[test]
 fn held_token_is_refused_after_the_repetition_of_an_interrupted_reset() {
