@@ -4,7 +4,7 @@
 
 The peak needs a p99 of 30 ms on virtual machines whose traffic passes a user-space tunnel. The round trip between idle
 machines is 2 to 3 ms, and a login on new connections takes four. Every trial below is a single run with new connections;
-`docs/performance.md` has the commands and the final runs.
+[measurements-over-tls.md](measurements-over-tls.md) has the commands and the final runs.
 
 ## Trials without a profile
 

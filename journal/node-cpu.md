@@ -61,7 +61,7 @@ server with new ones. [connection-cost.md](connection-cost.md) covers the handsh
 ## Result
 
 With IFMA, new connections meet the target (2.67x) and reused ones reach it without a margin (2.03x).
-[performance.md](../docs/performance.md) has the runs. The [third round](#third-round-of-changes) made the difference. The roofline
+[measurements-over-tls.md](measurements-over-tls.md) has the runs. The [third round](#third-round-of-changes) made the difference. The roofline
 below was drawn after the second, at `106b6b0`.
 
 ## Result of the second round
@@ -250,6 +250,6 @@ and 0.62 ms, with 0.62 to 0.66 ms per commit.
 
 ## Other paths
 
-[performance.md](../docs/performance.md) has the figures. A password change is the most expensive, at 1.6 to 2.0 ms per node,
+[measurements-over-tls.md](measurements-over-tls.md) has the figures. A password change is the most expensive, at 1.6 to 2.0 ms per node,
 but 500 a second take one core per operator, and its profile is as flat as a login's: context switches 14%, SHA-512 5%. It was left
 alone. The one fix was memory: the overlay kept each row in its encoder's buffer of 512 bytes, and now keeps only the row.
