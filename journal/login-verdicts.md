@@ -47,3 +47,16 @@ A fifth of the logins now have a timeout of 3 s, and a full limit excuses `unava
 | The new rules, first version | 3,000 | 3. It had kept an old fault: it released reservations 100 ms after the third reply, even a refusal, so they never coincided with a distant operator's. |
 | Reservations stay while an operator that has answered before could complete their group | 1,300 | 0 |
 | With short timeouts, and no excuse at all for `unavailable` | 400 | 3. In one, a crashed operator's earlier answer counted as capacity at the timeout, which is fixed. In two, three operators had capacity but one lied or disagreed, so the check was too strict. |
+
+## Open failures
+
+With malicious relays in the scenarios, five of 140,000 seeds still report a correct password as wrong. Each has one or two lying operators.
+
+| Seed | What was seen |
+|---|---|
+| 5025789 | Four evaluations include two foreign envelopes. The third honest operator refused a timestamp that the client held to be fresh, and was not awaited. |
+| 5021911 | The timeout of 3 s came while two operators that had replied were being asked again. The verdict used the three evaluations that it had. |
+| 5067908, 5085505, 6039893 | Not traced. The last two end at their timeouts. |
+
+Two guesses were tried and reverted, because neither made any of the first four seeds pass: waiting for an operator that has replied and
+then become unreachable, and giving no verdict at a timeout within 1.75 s of the third evaluation.

@@ -1,6 +1,20 @@
-# Test results of release 0.1.0
+# Earlier test results
 
-These runs predate leases, the sealed transport and tickets. [testing.md](../docs/internals/testing.md) has the methods and the
+## Before release 0.2.0
+
+| Commit | Run | Result |
+|---|---|---|
+| `45fed29` | About 39,000 seeds | 36 failed |
+| `338aad4` | 64,000 seeds | 5 failed, one with a false rejection |
+| `25d4f2c` | Ten runs of `chaos --operations 110000 --rate 700`, seeds 30 to 39 | Eight finished, with 29 refusals that nothing permitted and no other violation. Seed 30 was stopped at 85%. Seed 37 hung, because `add-node` at one operator reached no node; the cause is unknown. |
+
+Many of those 29 were writes that met `rotate retire --immediately`. The likely cause was the lease: it makes a client repeat a committed write, and
+nodes refused the repetition once a signer of its authorization had retired its key. They now report the outcome. Two of 32 later refusals still
+name an invalid signature.
+
+## Release 0.1.0
+
+The runs in the following sections predate leases, the sealed transport and tickets. [testing.md](../docs/internals/testing.md) has the methods and the
 current results.
 
 ## Simulator
