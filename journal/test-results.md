@@ -9,8 +9,8 @@
 | `25d4f2c` | Ten runs of `chaos --operations 110000 --rate 700`, seeds 30 to 39 | Eight finished, with 29 refusals that nothing permitted and no other violation. Seed 30 was stopped at 85%. Seed 37 hung, because `add-node` at one operator reached no node; the cause is unknown. |
 
 Many of those 29 were writes that met `rotate retire --immediately`. The likely cause was the lease: it makes a client repeat a committed write, and
-nodes refused the repetition once a signer of its authorization had retired its key. They now report the outcome. Two of 32 later refusals still
-name an invalid signature.
+nodes refused the repetition once a signer of its authorization had retired its key. A simulator test reproduces that, and nodes now report the outcome. Before, 15 of the 29 named an invalid signature. Two of 32 later refusals still
+do.
 
 ## Release 0.1.0
 
