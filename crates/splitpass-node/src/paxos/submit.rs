@@ -28,10 +28,10 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
     if value.compute_intent() != intent {
         return Err(Refusal::InvalidProof);
     }
-    // A signer may retire its key while a client repeats a committed write during a lease. That client
-    // learns the outcome, as it would after the expiry, but nothing is proposed for it.
-    let verification = verify_authorization(node, &authorization, node.get_time());
-    if verification.is_err() {
+    // A signer may retire its key while the write is under way. The client then learns an outcome that
+    // exists, and otherwise repeats the request until the expiry, from which an abort is proposed.
+    let has_retired_signer = verify_authorization(node, &authorization, node.get_time()).is_err();
+    if has_retired_signer {
         verify_authorization(node, &authorization, authorization.statement.expiry)?;
     }
     let read_position = || -> Result<(Record, Epochs), Refusal> {
@@ -46,7 +46,9 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         (record, epochs) = read_position()?;
     }
     if record.get_next_instance() <= instance {
-        verification?;
+        if has_retired_signer {
+            return Err(Refusal::NotReady("a signer of the write has retired its key".to_owned()));
+        }
         validate_value(node, &value)?;
         // After the expiry the node proposes an abort, which tells the client to deal again.
         if node.get_time() < authorization.statement.expiry {

@@ -118,6 +118,21 @@ fn aborted_write_is_authorized_again() {
 }
 
 #[test]
+fn write_is_authorized_again_if_its_signers_retire_their_keys_before_the_proposal() {
+    let fixture = Fixture::new(11);
+    fixture.delay_requests(|_, request| delay_if(is_write(request), SECOND / 4));
+    let rotate_keys = async {
+        assert!(fixture.wait_until(SECOND, || !fixture.list_receivers(is_write).is_empty()).await);
+        fixture.rotate_keys();
+    };
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let (result, ()) = fixture.block_on(futures::future::join(change, rotate_keys));
+    assert_eq!(result.unwrap().version, 2);
+    fixture.log_in(NEW_PASSWORD).0.unwrap();
+}
+
+#[test]
 fn refused_connections_do_not_show_that_a_write_reached_nobody() {
     let fixture = Fixture::new(6);
     let signature_count = Arc::new(AtomicUsize::new(0));

@@ -334,7 +334,8 @@ fn record_from_before_a_key_rotation_is_rebuilt_counted_and_refreshed() {
     let fixture = Fixture::new(0);
     let stale_request = fixture.authorize_change(OTHER_PASSWORD);
     fixture.rotate_keys();
-    assert_eq!(fixture.submit(&ALL_OPERATORS, &stale_request), vec![Err(Refusal::InvalidProof); 5]);
+    let refusal = Refusal::NotReady("a signer of the write has retired its key".to_owned());
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &stale_request), vec![Err(refusal); 5]);
     fixture.wipe(get_name(5));
     fixture.start(get_name(5));
     fixture.block_on(fixture.wait_until_ready());
