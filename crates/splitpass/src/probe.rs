@@ -114,7 +114,11 @@ impl DocumentSource {
         cluster: &Cluster,
     ) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
         let views = self.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
-        ensure!(!views.is_empty(), "no node of any operator is reachable");
+        ensure!(
+            !views.is_empty(),
+            "no node of any operator is reachable; if the nodes in cluster.json have been replaced, \
+             get a newer copy from an operator and pass it as --cluster"
+        );
         let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
         for (operator, view) in &views {
             match merged.merge(view.get_document()) {

@@ -14,6 +14,7 @@ use splitpass_client::Username;
 use splitpass_crypto::PublicSigningKey;
 use splitpass_protocol::THRESHOLD;
 use splitpass_server::AdminRequest;
+use splitpass_setup::files::read_cluster;
 use splitpass_setup::{OperatorDirectory, Proposal};
 
 use self::session::{AdminSession, open_directory};
@@ -25,6 +26,9 @@ pub struct OperatorArguments {
     /// The operator's private directory
     #[arg(long, env = "SPLITPASS_OPERATOR_DIR", default_value = ".", global = true)]
     dir: PathBuf,
+    /// First merge this newer cluster.json into the operator's copy, to find the current nodes
+    #[arg(long, value_name = "FILE", global = true)]
+    cluster: Option<PathBuf>,
     #[command(subcommand)]
     command: OperatorCommand,
 }
@@ -103,6 +107,10 @@ enum OperatorCommand {
 
 /// Runs the command in `arguments`, and prints its result.
 pub async fn run(arguments: OperatorArguments) -> Result<()> {
+    if let Some(path) = &arguments.cluster {
+        let newer = read_cluster(path)?;
+        OperatorDirectory::open(&arguments.dir)?.merge_document(newer.get_document())?;
+    }
     let open_session = || AdminSession::open(&arguments.dir);
     match arguments.command {
         OperatorCommand::Status { json } => print_status(&open_session().await?, json).await,

@@ -95,6 +95,27 @@ fn a_replaced_node_that_comes_back_does_not_answer() {
 }
 
 #[test]
+fn an_administrator_that_knows_only_replaced_nodes_continues_with_a_newer_cluster_json() {
+    let cluster = TestCluster::start();
+    for operator in 1..=4 {
+        cluster.kill_operator(operator);
+        administer(&cluster, operator, &["add-node", &cluster.reserve_address()]);
+        cluster.start_node(operator, 2);
+        administer(&cluster, operator, &["reshard", "--replace", "1=2"]);
+    }
+    cluster.kill_operator(5);
+    let address = cluster.reserve_address();
+    let output = cluster.run_operator(5, &["add-node", &address]);
+    assert!(output.code != Some(0) && output.stderr.contains("--cluster"), "{output:?}");
+
+    let path = cluster.get_operator_path(4).join("cluster.json").display().to_string();
+    administer(&cluster, 5, &["add-node", &address, "--cluster", &path]);
+    cluster.start_node(5, 2);
+    administer(&cluster, 5, &["reshard", "--replace", "1=2"]);
+    assert_eq!(list_served_counts(&cluster, 5), [16]);
+}
+
+#[test]
 fn a_client_that_knows_only_removed_owners_asks_the_other_nodes() {
     let node_counts = [2; 5];
     let cluster = TestCluster::start_with(ClusterOptions { node_counts, ..Default::default() });

@@ -265,10 +265,22 @@ impl FaultInjector {
         }
     }
 
-    /// Repeats an operator's command until it succeeds, as an administrator does in an outage.
+    /// Repeats an operator's command until it succeeds, as an administrator does in an outage. If an
+    /// error asks for a newer `cluster.json`, the administrator gets the other operators' newest.
     fn administer(&self, operator: u8, arguments: &[&str]) {
+        let mut cluster_path = None;
         wait_until(&format!("{arguments:?} succeeds at operator {operator}"), || {
-            let output = self.cluster.run_operator(operator, arguments);
+            let mut command = self.cluster.build_operator_command(operator, arguments);
+            if let Some(path) = cluster_path.take() {
+                command.arg("--cluster").arg(path);
+            }
+            let output = run_command(&mut command, "");
+            if output.stderr.contains("--cluster") {
+                let get_revision =
+                    |it: &u8| self.cluster.open_operator(*it).get_cluster().get_revision();
+                cluster_path = (OPERATORS.into_iter().max_by_key(get_revision))
+                    .map(|newest| self.cluster.get_operator_path(newest).join("cluster.json"));
+            }
             if output.code != Some(0) {
                 eprintln!("{arguments:?} at operator {operator}: {}", output.stderr.trim_end());
                 sleep(Duration::from_secs(1));
