@@ -17,6 +17,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The time after which a silent HTTP/2 connection is probed, and then the time until it is closed.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Includes the TLS handshake. A connection attempt outlasts a request that another connection has
+/// served, so [`RequestLimits`] does not bound the attempts to a server that has stopped accepting.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
@@ -76,6 +79,7 @@ impl Pool {
                 .tls_backend_preconfigured(TLS_CONFIG.clone())
                 .local_address(self.source_address)
                 .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
                 .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
                 .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
                 .build()
@@ -173,6 +177,15 @@ impl ServerCertVerifier for UnauthenticatedServer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_attempt_ends_if_the_server_never_accepts() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (pool, url) = (Pool::new(None), format!("https://{}", listener.local_addr().unwrap()));
+        let result =
+            tokio::time::timeout(2 * CONNECT_TIMEOUT, pool.post(&url, Vec::new(), 0)).await;
+        assert!(matches!(result, Ok(Err(_))), "{result:?}");
+    }
 
     #[test]
     fn only_a_proxy_that_needs_tls_is_refused() {
