@@ -3,7 +3,7 @@
 //! A node listens on its own ports of 127.0.0.2, and its proxies on those of 127.0.0.1, which
 //! `cluster.json` names. Blocked bytes wait, as they do in TCP's retransmission queue.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -17,13 +17,14 @@ use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use super::clients::{MAX_FRESH_CONNECTION_COUNT, MAX_POOLED_CONNECTION_COUNT};
 
 const NODE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-/// The bound on clients' connections to one operator. Those that a client abandons during a fault
-/// stay open until its end, and would use up the process's descriptors.
+/// The bound on clients' connections to one operator. Idle ones, and those that a client abandons
+/// during a fault, would use up the process's descriptors.
 const MAX_CLIENT_CONNECTION_COUNT: usize = MAX_POOLED_CONNECTION_COUNT + MAX_FRESH_CONNECTION_COUNT;
 /// The channels in one generation of a UDP proxy's table.
 const MAX_CHANNEL_COUNT: usize = 1 << 15;
@@ -47,7 +48,8 @@ pub(super) struct Network {
     runtime: Handle,
     /// The blocked links, by the operator whose fault they are.
     blocked_links: watch::Sender<BTreeMap<u8, BTreeSet<Link>>>,
-    client_permits: [Arc<Semaphore>; OPERATOR_COUNT],
+    /// By operator, the tasks that forward clients' connections, the oldest first.
+    client_connections: [Mutex<VecDeque<JoinHandle<Result<()>>>>; OPERATOR_COUNT],
     /// The process of each node, by operator and node.
     pub(super) process_ids: Mutex<BTreeMap<(u8, u16), u32>>,
 }
@@ -56,9 +58,7 @@ impl Network {
     pub(super) fn new(runtime: Handle) -> Self {
         Self {
             runtime,
-            client_permits: std::array::from_fn(|_| {
-                Arc::new(Semaphore::new(MAX_CLIENT_CONNECTION_COUNT))
-            }),
+            client_connections: Default::default(),
             blocked_links: watch::Sender::default(),
             process_ids: Mutex::default(),
         }
@@ -85,15 +85,12 @@ impl Network {
             self.runtime.spawn(async move {
                 loop {
                     let (stream, _) = listener.accept().await.expect("the proxy can accept");
-                    let permits = Arc::clone(&network.client_permits[usize::from(operator) - 1]);
-                    let permit =
-                        if is_for_peers { None } else { Some(permits.acquire_owned().await) };
                     let copy =
                         Arc::clone(&network).forward(stream, is_for_peers, operator, address);
-                    tokio::spawn(async move {
-                        copy.await.ok();
-                        drop(permit);
-                    });
+                    let task = tokio::spawn(copy);
+                    if !is_for_peers {
+                        network.add_client_connection(operator, task);
+                    }
                 }
             });
         }
@@ -103,6 +100,17 @@ impl Network {
     /// Replaces the links that are blocked as a fault of `operator`.
     pub(super) fn set_blocked_links(&self, operator: u8, links: BTreeSet<Link>) {
         self.blocked_links.send_modify(|blocked_links| drop(blocked_links.insert(operator, links)));
+    }
+
+    /// Closes the oldest connection at the bound. To stop accepting would be an outage that no history
+    /// records, for as long as the clients' pools keep their idle connections.
+    fn add_client_connection(&self, operator: u8, task: JoinHandle<Result<()>>) {
+        let mut tasks = self.client_connections[usize::from(operator) - 1].lock();
+        tasks.retain(|task| !task.is_finished());
+        tasks.push_back(task);
+        if tasks.len() > MAX_CLIENT_CONNECTION_COUNT {
+            tasks.pop_front().inspect(JoinHandle::abort);
+        }
     }
 
     /// Passes datagrams between clients and one node. It drops those of a blocked link, and drops or
@@ -257,4 +265,39 @@ fn find_socket_inode([local_port, remote_port]: [u16; 2]) -> Result<u32> {
 #[cfg(not(target_os = "linux"))]
 fn find_socket_inode(_: [u16; 2]) -> Result<u32> {
     anyhow::bail!("finding the process of a connection needs Linux")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read as _, Write as _};
+    use std::net::{TcpListener, TcpStream};
+
+    use splitpass_testkit::{PortRange, TIMEOUT};
+
+    use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn idle_connections_do_not_keep_a_new_one_from_the_node() {
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
+        let (runtime, ports) =
+            (tokio::runtime::Runtime::new().unwrap(), PortRange::reserve().unwrap());
+        let get_address = |offset| (Ipv4Addr::LOCALHOST, ports.get_first_port() + offset).into();
+        let mut listen =
+            ListenConfig { client: get_address(0), peer: get_address(1), metrics: None };
+        Arc::new(Network::new(runtime.handle().clone())).add_proxies(1, &mut listen).unwrap();
+        let node = TcpListener::bind(listen.client).unwrap();
+        std::thread::spawn(move || {
+            let greet = |mut stream: TcpStream| stream.write_all(&[1]).map(|()| stream);
+            node.incoming().flatten().map(greet).collect::<Vec<_>>()
+        });
+        let connect = |_| {
+            let mut stream = TcpStream::connect::<SocketAddr>(get_address(0)).unwrap();
+            stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+            stream.read_exact(&mut [0]).unwrap();
+            stream
+        };
+        let mut streams: Vec<_> = (0..=MAX_CLIENT_CONNECTION_COUNT).map(connect).collect();
+        assert_eq!(streams[0].read(&mut [0]).unwrap(), 0, "the oldest connection is closed");
+    }
 }
