@@ -2,12 +2,12 @@
 
 use std::cell::OnceCell;
 
-use splitpass_protocol::{OperatorIndex, THRESHOLD};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::entries::{Entries, EntryKind, EntryModel};
 use crate::outages::Outages;
 use crate::writes::Writes;
-use crate::{Action, Operation, OperatorSet, OutageKind, Outcome, Parameters};
+use crate::{Action, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters};
 
 /// How long after an outage a client may need to retry and finish. An earlier outage permits no refusal.
 pub(crate) const RETRY_DELAY_US: u64 = 6_000_000;
@@ -56,10 +56,12 @@ impl<'a> Obligations<'a> {
             && self.list_working(operation).iter().filter(can_serve).count() >= THRESHOLD
     }
 
-    /// Returns whether `operation` is throttled although three operators had to evaluate it,
-    /// because another may have throttled it. That is right only if its password is wrong.
-    pub(crate) fn is_throttled_rejection(&self, operation: &Operation) -> bool {
-        if operation.outcome != Outcome::Throttled
+    /// Returns whether `operation` is refused although three operators had to evaluate it, because
+    /// another may have withheld the evaluation that proves its password wrong. The password must
+    /// then have been wrong.
+    pub(crate) fn is_unproven_rejection(&self, operation: &Operation) -> bool {
+        if !matches!(operation.outcome, Outcome::Throttled | Outcome::Unavailable)
+            || !operation.action.is_attempt()
             || operation.operators.count() == THRESHOLD
             || !self.must_serve(operation)
         {
@@ -73,7 +75,11 @@ impl<'a> Obligations<'a> {
                 || !self.has_capacity(operator, operation, operation.has_device_key && !is_stale)
         };
         let password = writes.find_password(operation, self.parameters.initial_password);
-        password != operation.action.get_password() && operation.operators.iter().any(may_throttle)
+        password != operation.action.get_password()
+            && match operation.outcome {
+                Outcome::Throttled => operation.operators.iter().any(may_throttle),
+                _ => self.outages.may_withhold_evaluation(operation),
+            }
     }
 
     /// Returns whether a malicious operator may have made a correct password look wrong, because
@@ -145,7 +151,13 @@ impl<'a> Obligations<'a> {
         let count_entries = |kind| count_where(&|it| it.kind == kind);
         let guess_limit = self.parameters.guess_limit as usize;
         let (open_limit, ticket_limit) = self.parameters.compute_parts();
-        let unreserved_limit = (guess_limit / 4).max(1);
+        let is_takeover = |outage: &&Outage| outage.kind == OutageKind::Takeover;
+        let iter_takeovers =
+            || self.outages.iter_overlapping(0, operation.end_us).filter(is_takeover);
+        // A takeover imports the unreserved entries of every peer.
+        let has_imports = iter_takeovers().any(|it| it.operator == operator);
+        let log_count = if has_imports { OPERATOR_COUNT } else { 1 };
+        let unreserved_limit = log_count * (guess_limit / 4).max(1);
         let unreserved_count = count_entries(EntryKind::Unreserved).min(unreserved_limit);
         let open_count = (count_entries(EntryKind::Guess) + unreserved_count).min(open_limit);
         let entry_count = open_count + count_entries(EntryKind::Owner);
@@ -156,8 +168,7 @@ impl<'a> Obligations<'a> {
                 .ticket
                 .is_some_and(|ticket| ticket.is_authentic && !operation.action.is_write())
                 && count_where(&|it| it.attempt.ticket.is_some()) < ticket_limit
-                && (self.outages.iter_overlapping(0, operation.end_us))
-                    .all(|it| it.kind != OutageKind::Takeover)
+                && iter_takeovers().next().is_none()
         };
         match has_device_key {
             true => {

@@ -104,7 +104,7 @@ pub fn check(history: &mut History) -> Report {
             let is_refused = matches!(
                 operation.outcome,
                 Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
-            ) && !obligations.is_throttled_rejection(operation);
+            ) && !obligations.is_unproven_rejection(operation);
             let must_serve = obligations.must_serve(operation);
             let is_false_conflict = || {
                 operation.outcome == Outcome::Conflict
@@ -130,7 +130,7 @@ pub fn check(history: &mut History) -> Report {
         }
         let operations: Vec<_> = (operations.iter())
             .filter(|operation| !obligations.may_be_false_rejection(operation))
-            .map(|operation| match obligations.is_throttled_rejection(operation) {
+            .map(|operation| match obligations.is_unproven_rejection(operation) {
                 true => Operation { outcome: Outcome::Rejected, ..*operation },
                 false => *operation,
             })

@@ -114,16 +114,21 @@ impl<'a> EntryModel<'a> {
 
     /// Returns whether `attempt` may have claimed its reservations and then proved no password.
     fn may_have_failed(&self, attempt: &Operation) -> bool {
+        // Three operators may have evaluated a wrong password, or one of them lied.
+        let may_be_rejected = || {
+            attempt.operators.count() > THRESHOLD
+                && (attempt.operators & self.outages.list_permanent() != OperatorSet::EMPTY
+                    || self.writes.find_password(attempt, self.initial_password)
+                        != attempt.action.get_password())
+        };
         match attempt.outcome {
             _ if attempt.action == Action::Guess => true,
             Outcome::Rejected | Outcome::Abandoned => true,
-            Outcome::Unavailable => self.outages.list_participants(attempt).count() < THRESHOLD,
-            // Three operators may have evaluated a wrong password, or one of them lied.
-            Outcome::Throttled if attempt.operators.count() > THRESHOLD => {
-                attempt.operators & self.outages.list_permanent() != OperatorSet::EMPTY
-                    || self.writes.find_password(attempt, self.initial_password)
-                        != attempt.action.get_password()
+            Outcome::Unavailable => {
+                self.outages.list_participants(attempt).count() < THRESHOLD
+                    || self.outages.may_withhold_evaluation(attempt) && may_be_rejected()
             }
+            Outcome::Throttled => may_be_rejected(),
             _ => false,
         }
     }

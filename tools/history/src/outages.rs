@@ -2,6 +2,7 @@
 
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
+use crate::availability::RETRY_DELAY_US;
 use crate::{Operation, OperatorSet, Outage, OutageKind};
 
 /// The outages of all operators, in ascending order of their end.
@@ -40,6 +41,15 @@ impl Outages {
         let stopped = (self.iter_overlapping(call_us, call_us))
             .filter(|it| it.kind == OutageKind::Stopped && it.end_us > operation.end_us);
         operation.operators & !stopped.map(|it| it.operator).collect::<OperatorSet>()
+    }
+
+    /// Returns whether, at the operation's timeout, one of its operators may have neither evaluated
+    /// it nor proved to be out of service. A stopped one proves that unless the timeout is short.
+    pub(crate) fn may_withhold_evaluation(&self, operation: &Operation) -> bool {
+        let is_short = operation.end_us - operation.get_call_time() < RETRY_DELAY_US;
+        let candidates =
+            if is_short { operation.operators } else { self.list_responsive(operation) };
+        candidates & !self.list_participants(operation) != OperatorSet::EMPTY
     }
 
     /// Returns the operators whose outage never ends, which include the malicious ones.

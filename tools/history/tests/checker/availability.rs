@@ -237,3 +237,31 @@ fn full_guess_limit_permits_throttled_but_not_unavailable() {
         assert_broken(&rows, &expected);
     }
 }
+
+#[test]
+fn only_a_wrong_password_may_be_unavailable_beside_an_operator_that_is_not_provably_down() {
+    for (password, faulty, kind, end_s, is_permitted) in [
+        (9, &[5][..], Unreachable, 20, true),
+        (9, &[5], Stopped, 13, true),
+        (9, &[5], Stopped, 20, false),
+        (9, &[], Unreachable, 13, false),
+        (0, &[5], Unreachable, 20, false),
+        (0, &[5], Stopped, 13, false),
+    ] {
+        let mut history = build_history(&[(Login { password }, Unavailable, 10, end_s)]);
+        add_outages(&mut history, faulty, kind, 0, 30);
+        let expected = if is_permitted { vec![] } else { vec![Availability] };
+        assert_eq!(list_broken_promises(history), expected, "{password}, {kind:?}, {end_s}");
+    }
+}
+
+#[test]
+fn takeover_may_import_more_unreserved_entries_than_one_operator_admits() {
+    for (kind, expected) in [(Takeover, true), (Restart, false)] {
+        // Each login reaches two operators, so it claims no reservation.
+        let mut history = build_history(&[(OLD_LOGIN, Abandoned, 10, 11); 8]);
+        add_outages(&mut history, &[3, 4, 5], Stopped, 0, 20);
+        add_outages(&mut history, &[1], kind, 30, 31);
+        assert_eq!(is_permitted(&history, &[1, 2, 3], 100, false), expected, "{kind:?}");
+    }
+}
