@@ -69,9 +69,11 @@ pub(super) struct OperatorReply<T> {
 /// What the transport knows about the latest request to one operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum RequestStatus {
-    /// No request is pending. One that seems to be shed is like one whose reply was lost.
+    /// No request lacks a reply.
     #[default]
     Idle,
+    /// Anyone may have claimed that the request is shed. It may be repeated at once.
+    Shed,
     /// The request may be repeated from `due_time` on.
     Pending { due_time: Duration },
     /// See [`Router::is_unreachable`].
@@ -82,7 +84,7 @@ impl RequestStatus {
     pub fn get_due_time(self) -> Option<Duration> {
         match self {
             Self::Pending { due_time } => Some(due_time),
-            Self::Idle | Self::Unreachable => None,
+            Self::Idle | Self::Shed | Self::Unreachable => None,
         }
     }
 }
@@ -304,8 +306,14 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
                 RequestStatus::Unreachable
             }
             &Status::Outstanding { due_time, .. } => RequestStatus::Pending { due_time },
+            Status::Shed(..) => RequestStatus::Shed,
             _ => RequestStatus::Idle,
         }
+    }
+
+    /// See [`Router::get_last_carrier_time`].
+    pub fn get_last_carrier_time(&self, operator: OperatorIndex) -> Option<Duration> {
+        self.router.get_last_carrier_time(operator)
     }
 
     /// Returns the failure of the latest request to `operator`.

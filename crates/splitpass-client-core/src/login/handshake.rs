@@ -18,9 +18,9 @@ use crate::{ClientError, PlatformRng};
 
 /// The most Argon2id results that one login keeps: one per subset of three operators.
 const MAX_STRETCHED_COUNT: usize = 10;
-/// The least time that an operation has left after a search with several Argon2id runs succeeds. It
+/// The least time that an operation has left after a search with several Argon2id runs. It
 /// covers one retry, because the handshakes may have expired during the search, and a commit.
-const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
+pub(super) const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
 
 /// One blinded element, which every retry of the login reuses, and so does its refresh.
 #[derive(Clone)]
@@ -63,7 +63,17 @@ impl Handshake {
         self.login.get_ke1()
     }
 
-    /// Checks the evaluated element, and that `cluster` pins the profile and the 3DH key.
+    /// Fails if no share produces the evaluated element.
+    pub fn check_element(&self, evaluation: &Evaluation) -> Result<(), &'static str> {
+        let element = Element(std::array::from_fn(|offset| evaluation.ke2.0[offset]));
+        if element == self.get_ke1().get_blinded_element() {
+            return Err("echoes the blinded element");
+        }
+        validate_element(&element, "evaluation")
+            .map_err(|_| "holds the identity or a non-canonical element")
+    }
+
+    /// Checks that `cluster` pins the profile and the 3DH key.
     pub fn prepare(
         &mut self,
         cluster: &Cluster,
@@ -71,12 +81,6 @@ impl Handshake {
         evaluation: &Evaluation,
     ) -> Result<(), &'static str> {
         const UNKNOWN_KEY: &str = "names a key epoch that is not active in cluster.json";
-        let element = Element(std::array::from_fn(|offset| evaluation.ke2.0[offset]));
-        if element == self.get_ke1().get_blinded_element() {
-            return Err("echoes the blinded element");
-        }
-        validate_element(&element, "evaluation")
-            .map_err(|_| "holds the identity or a non-canonical element")?;
         (cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
             .ok_or("names an Argon2 profile that cluster.json does not pin")?;
         let keys =

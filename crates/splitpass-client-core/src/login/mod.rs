@@ -24,7 +24,7 @@ use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Ti
 
 use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_action};
 pub(super) use self::handshake::Handshake;
-use self::handshake::{Candidate, SearchResult};
+use self::handshake::{Candidate, MIN_TIME_AFTER_SEARCH, SearchResult};
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
@@ -225,7 +225,9 @@ impl Login {
     /// Copies into `state` what the exchange and the clock determine.
     fn update_state(&mut self) {
         for operator in self.state.contacted.iter() {
-            self.state.get_operator_mut(operator).request = self.exchange.get_status(operator);
+            let state = self.state.get_operator_mut(operator);
+            state.request = self.exchange.get_status(operator);
+            state.last_carrier_time = self.exchange.get_last_carrier_time(operator);
         }
         let operation = &self.exchange.operation;
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
@@ -336,8 +338,9 @@ impl Login {
             });
             let was_full = is_limit_full(&self.state);
             // A reply under an earlier context replaces none, but shows that the operator is there.
-            let latest = &mut self.state.get_operator_mut(operator).reply;
-            *latest = latest.filter(|_| is_outdated).or(Some(reply));
+            let state = self.state.get_operator_mut(operator);
+            state.reply = state.reply.filter(|_| is_outdated).or(Some(reply));
+            state.has_lacked_capacity |= reply.lacks_capacity();
             if was_full || is_limit_full(&self.state) {
                 self.state.full_limit_time = Some(self.exchange.get_time());
             }
@@ -389,6 +392,10 @@ impl Login {
         self.state.record_version_tag(operator, version_tag);
         let operation = &self.exchange.operation;
         if let Some(evaluation) = &evaluation {
+            let state = self.state.get_operator_mut(operator);
+            state.profile = Some((version_tag, evaluation.argon2_profile));
+            (self.handshake.check_element(evaluation))
+                .inspect_err(|_| state.has_sent_invalid_element = true)?;
             self.handshake.prepare(&operation.cluster, operator, evaluation)?;
         }
         let candidate = evaluation.map(|evaluation| {
@@ -458,15 +465,19 @@ impl Login {
                 self.send_finish(members, sessions);
             }
             SearchResult::Rejected { is_consistent } => {
+                let previous = self.state.rejection;
+                let was_consistent = previous.is_none_or(|it| it.is_consistent);
+                if was_consistent && !is_consistent {
+                    // The absent operators may need a retry, which had to wait for the search.
+                    self.exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
+                }
                 self.state.rejection = Some(Rejection {
                     context: self.state.context,
                     version_tag,
+                    profile_index,
                     members,
-                    is_consistent,
-                    first_start_time: self
-                        .state
-                        .rejection
-                        .map_or(start_time, |it| it.first_start_time),
+                    is_consistent: was_consistent && is_consistent,
+                    first_start_time: previous.map_or(start_time, |it| it.first_start_time),
                     end_time: self.exchange.get_time(),
                 });
             }

@@ -59,10 +59,18 @@ pub(crate) struct Context {
 #[derive(Default)]
 pub(super) struct OperatorState {
     pub request: RequestStatus,
+    /// Since when the operator is silent on every carrier.
+    pub last_carrier_time: Option<Duration>,
     /// The latest reply. It stays while the request is repeated.
     pub reply: Option<Reply>,
     /// The latest version tag and its context. It outlasts the release of a reservation.
     pub version_tag: Option<(Context, Digest)>,
+    /// The version tag and the Argon2 profile of the latest evaluation, even an unusable one.
+    pub profile: Option<(Digest, u8)>,
+    /// Whether the operator has sent an element that no share produces.
+    pub has_sent_invalid_element: bool,
+    /// Whether the operator has throttled the login or been busy.
+    pub has_lacked_capacity: bool,
     /// The latest answer under the current context.
     pub offer: Option<Offer>,
     /// Whether the operator may hold an attempt or a reservation that no `KE3` has removed.
@@ -110,8 +118,9 @@ pub(super) enum Stage {
 pub(super) struct Rejection {
     pub context: Context,
     pub version_tag: Digest,
+    pub profile_index: u8,
     pub members: OperatorSet,
-    /// Whether the members' evaluations are on one polynomial.
+    /// Whether the evaluations of this search and of each earlier one are on one polynomial.
     pub is_consistent: bool,
     /// When the login's first such search began, and when this one ended.
     pub first_start_time: Duration,
@@ -213,8 +222,15 @@ impl State {
     }
 }
 
+impl Reply {
+    /// Returns whether the guess limit is full.
+    pub fn lacks_capacity(self) -> bool {
+        matches!(self, Self::Busy | Self::Throttled { .. })
+    }
+}
+
 impl OperatorState {
-    /// Returns the reply, unless the latest request is pending or could not be delivered.
+    /// Returns the reply, unless the latest request has none.
     pub fn get_current_reply(&self) -> Option<Reply> {
         self.reply.filter(|_| self.request == RequestStatus::Idle)
     }
@@ -223,6 +239,16 @@ impl OperatorState {
     pub fn has_other_tag(&self, context: Context, version_tag: Digest) -> bool {
         self.version_tag
             .is_some_and(|(own_context, tag)| own_context == context && tag != version_tag)
+    }
+
+    /// Returns whether the operator has done what no honest one does.
+    ///
+    /// A version has one profile, and at least one member of `rejection` is honest.
+    pub fn has_lied(&self, rejection: Rejection) -> bool {
+        self.has_sent_invalid_element
+            || self.profile.is_some_and(|(version_tag, profile_index)| {
+                version_tag == rejection.version_tag && profile_index != rejection.profile_index
+            })
     }
 
     /// Returns the previous stage.

@@ -106,6 +106,8 @@ struct OperatorState {
     is_shedding: bool,
     /// The earliest time of another connection for a request that fits a datagram.
     next_connection_time: Duration,
+    /// See [`Router::get_last_carrier_time`].
+    last_carrier_time: Option<Duration>,
 }
 
 /// One request until its reply opens. All times are monotonic.
@@ -293,6 +295,12 @@ impl Router {
         self.get_error(operator).map_or("no reply".to_owned(), |error| format!("no reply: {error}"))
     }
 
+    /// Returns when an awaited request to `operator` first used the last allowed carrier, unless
+    /// a reply has arrived since. Silence before that may be the fault of a relay or of UDP.
+    pub fn get_last_carrier_time(&self, operator: OperatorIndex) -> Option<Duration> {
+        self.states[operator.to_offset()].last_carrier_time
+    }
+
     /// Returns whether every carrier was tried, the last has failed, and the others had time.
     pub fn is_unreachable(&self, operator: OperatorIndex, now: Duration) -> bool {
         matches!(self.get_error(operator), Some(RouteError::Https(_)))
@@ -357,6 +365,17 @@ impl Router {
             has_failed: false,
             schedules,
         });
+        self.record_carrier(operation, self.deliveries.len() - 1, now);
+    }
+
+    /// Records that the delivery at `index` has begun to use its carrier.
+    fn record_carrier(&mut self, operation: &Operation, index: usize, now: Duration) {
+        let Delivery { kind, carrier, is_large, packet, .. } = &self.deliveries[index];
+        if *kind == RequestKind::Awaited
+            && select_carrier(operation, *is_large, Carrier::Https) == Some(*carrier)
+        {
+            self.states[packet.operator.to_offset()].last_carrier_time.get_or_insert(now);
+        }
     }
 }
 

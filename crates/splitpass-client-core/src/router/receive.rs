@@ -163,6 +163,7 @@ impl Router {
             state.carrier = Some(Carrier::Https);
         }
         (state.is_shedding, state.next_connection_time) = (false, Duration::ZERO);
+        state.last_carrier_time = None;
         if carrier == Carrier::Relay {
             operation.channels.lock().has_working_relay = true;
         }

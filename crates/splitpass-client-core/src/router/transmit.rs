@@ -168,6 +168,7 @@ impl Router {
         } else {
             state.carrier = state.carrier.max(Some(successor));
         }
+        self.record_carrier(operation, index, now);
         self.reroute(operation, index, now)
     }
 

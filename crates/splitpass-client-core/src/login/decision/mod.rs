@@ -1,8 +1,9 @@
 //! The login's rules: a pure function from its state and the time to its next action.
 //!
-//! The rules read replies, silence and time. [`RequestStatus::Unreachable`] is their only input
-//! from the transport, and it only ends waits that a timer would end later.
+//! The rules read replies, silence and time. The transport only tells them whether every carrier
+//! was tried, and whether the last one failed.
 
+mod rejection;
 #[cfg(test)]
 mod tests;
 
@@ -14,12 +15,6 @@ use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
 use crate::exchange::RequestStatus;
 
-/// How long after the third evaluation a rejection waits for an operator that has never replied.
-/// It covers a start that waits for capacity, for a slow disk, or for its repetition after a loss,
-/// and leaves 250 ms for the first round of a verdict within 2 s.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
-/// How long it waits after a slow search. Only then do the silent operators get a connection.
-const REROUTING_DELAY: Duration = Duration::from_millis(500);
 /// A timeout this soon after the guess limit was full is due to the limit. It covers a backoff, a
 /// wait for capacity, and the rounds and the search that follow.
 const FULL_LIMIT_DELAY: Duration = Duration::from_secs(3);
@@ -91,7 +86,7 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
             && rejection.context.owner_key.as_ref() == state.owner_keys.last()
     };
     let rejection = state.rejection.filter(is_current);
-    match (rejection.and_then(|it| select_rejection_action(state, it, now)), state.phase) {
+    match (rejection.and_then(|it| rejection::select_action(state, it, now)), state.phase) {
         (Some(action), Phase::Waiting) | (Some(action @ Action::Fail(_)), _) => action,
         (_, Phase::Stalled) => select_stall_action(state, now),
         (_, Phase::RetryDue) => Action::Retry(select_retry(state, now)),
@@ -101,94 +96,14 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
 
 /// Returns whether three operators have replied, and their latest replies give fewer capacity.
 pub(super) fn is_limit_full(state: &State) -> bool {
-    let is_refusing =
-        |it: &OperatorState| matches!(it.reply, Some(Reply::Busy | Reply::Throttled { .. }));
-    state.operators.iter().any(is_refusing)
+    state.operators.iter().any(|it| it.reply.is_some_and(Reply::lacks_capacity))
         && compute_retry_delay(state, |it| it.reply, MIN_RETRY_AFTER_S).is_some()
 }
 
-/// Ends the login once no absent operator is expected to answer. Returns `None` while one is.
-///
-/// Only five answers prove that the password is wrong: any fewer include at most two honest ones
-/// if two operators lie, and their lies can be consistent.
-fn select_rejection_action(state: &State, rejection: Rejection, now: Duration) -> Option<Action> {
-    let absent = state.contacted - rejection.members;
-    let is_silent = |it: &OperatorState| it.reply.is_none() && rejection.is_consistent;
-    let silent = state.list_operators(is_silent) - rejection.members;
-    let unreachable = state.list_operators(|it| it.request == RequestStatus::Unreachable);
-    if (absent - silent).iter().any(|it| may_answer(state, state.get_operator(it), rejection))
-        || state.requires_all_answers && !(silent - unreachable).is_empty()
-    {
-        return None;
-    }
-    if !silent.is_empty() {
-        let due_times = silent.iter().map(|it| (it, state.get_operator(it).request.get_due_time()));
-        let overdue: OperatorSet = (due_times.clone())
-            .filter_map(|(operator, due_time)| (due_time? <= now).then_some(operator))
-            .collect();
-        if !overdue.is_empty() {
-            return Some(Action::Repeat(overdue));
-        }
-        let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
-            .max(rejection.end_time + REROUTING_DELAY);
-        if now < end_time {
-            return Some(Action::Wait(
-                due_times.filter_map(|it| it.1).fold(end_time, Duration::min),
-            ));
-        }
-    }
-    Some(match select_rejection_verdict(state, rejection) {
-        Verdict::Throttled { .. } if state.owner_keys.len() > 1 => Action::BackOff {
-            release: list_releasable(state, now),
-            key_change: Some(KeyChange::Discard),
-        },
-        verdict => Action::Fail(verdict),
-    })
-}
-
-/// Returns whether retries may add the evaluation of `operator` to those of `rejection`.
-fn may_answer(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
-    // The operator may be the stale third of three honest ones, and catch up by a sync.
-    if operator.has_other_tag(rejection.context, rejection.version_tag) {
-        return true;
-    }
-    match operator.reply {
-        // A refusal of another owner key says nothing about this one.
-        Some(Reply::Throttled { .. }) => {
-            rejection.context.owner_key.is_some()
-                && operator.version_tag != Some((rejection.context, rejection.version_tag))
-        }
-        // After a proven lie, every other operator is awaited until the timeout.
-        _ if !rejection.is_consistent => true,
-        _ if operator.request == RequestStatus::Unreachable => false,
-        Some(Reply::ClockSkew) => {
-            !state.is_timestamp_fresh || operator.request != RequestStatus::Idle
-        }
-        Some(Reply::Refused) => false,
-        _ => true,
-    }
-}
-
-/// An absent operator at its guess limit may be the third honest one, and the password correct.
-///
-/// Three operators had capacity, so the delay that a single other one names is not passed on.
-fn select_rejection_verdict(state: &State, rejection: Rejection) -> Verdict {
-    let get_delay = |operator| match state.get_operator(operator).reply? {
-        Reply::Throttled { retry_after_s } => Some(retry_after_s.max(MIN_RETRY_AFTER_S)),
-        Reply::Busy => Some(MIN_RETRY_AFTER_S),
-        _ => None,
-    };
-    let mut delays = (state.contacted - rejection.members).iter().filter_map(get_delay);
-    match (delays.next(), delays.next()) {
-        (None, _) => Verdict::InvalidCredentials,
-        (Some(_), None) => Verdict::Throttled { retry_after_s: MIN_RETRY_AFTER_S },
-        (Some(first), Some(second)) => Verdict::Throttled { retry_after_s: first.min(second) },
-    }
-}
-
 fn select_timeout_verdict(state: &State, now: Duration) -> Verdict {
-    if let Some(rejection) = state.rejection {
-        return select_rejection_verdict(state, rejection);
+    if let Some(verdict) = state.rejection.and_then(|it| rejection::select_verdict(state, it, now))
+    {
+        return verdict;
     }
     // A refusal counts while its request is repeated. An operator that accepted may have stopped since.
     let get_reply = |it: &OperatorState| {
@@ -244,7 +159,10 @@ fn select_retry(state: &State, now: Duration) -> Retry {
 
 /// Returns whether operators shed the current timestamp and the others are not awaited longer.
 fn is_blocked_by_shedding(state: &State, now: Duration) -> bool {
-    let shedding = state.list_operators(|it| it.get_current_reply() == Some(Reply::Overloaded));
+    let shedding = state.list_operators(|it| {
+        it.reply == Some(Reply::Overloaded)
+            && matches!(it.request, RequestStatus::Idle | RequestStatus::Shed)
+    });
     let failed = state.list_operators(|it| {
         it.request.get_due_time().is_none() && it.get_current_reply() != Some(Reply::Accepted)
     });

@@ -19,6 +19,7 @@ const PENDING: RequestStatus = RequestStatus::Pending { due_time: Duration::from
 #[derive(Clone, Copy, Debug)]
 enum Script {
     Silent,
+    /// An unsealed hint says that the first request was shed.
     Interrupted,
     Unreachable,
     Reserves(u8),
@@ -27,6 +28,11 @@ enum Script {
     Refuses(Reply),
     /// The request is pending again after this reply.
     IsAskedAgain(Reply),
+    /// An unsealed hint says that the request after this reply was shed.
+    IsShedAfter(Reply),
+    SendsInvalidElement,
+    /// Evaluates under this version tag and Argon2 profile, which `cluster.json` does not pin.
+    NamesProfile(u8, u8),
 }
 
 const EVALUATES: Script = Evaluates(0);
@@ -49,7 +55,7 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
         let own = state.get_operator_mut(operator);
         (own.request, own.reply) = match script {
             Silent => (PENDING, None),
-            Interrupted => (RequestStatus::Idle, None),
+            Interrupted => (RequestStatus::Shed, None),
             Unreachable => (RequestStatus::Unreachable, None),
             Reserves(_) | Evaluates(_) => (RequestStatus::Idle, Some(Reply::Accepted)),
             Throttles(_, retry_after_s) => {
@@ -57,7 +63,15 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
             }
             Refuses(reply) => (RequestStatus::Idle, Some(reply)),
             IsAskedAgain(reply) => (PENDING, Some(reply)),
+            IsShedAfter(reply) => (RequestStatus::Shed, Some(reply)),
+            SendsInvalidElement | NamesProfile(..) => (RequestStatus::Idle, Some(Reply::Unusable)),
         };
+        own.last_carrier_time = (own.request != RequestStatus::Idle).then_some(Duration::ZERO);
+        own.has_lacked_capacity = own.reply.is_some_and(Reply::lacks_capacity);
+        own.has_sent_invalid_element = matches!(script, SendsInvalidElement);
+        if let NamesProfile(tag, profile_index) = script {
+            own.profile = Some((Digest([tag; 32]), profile_index));
+        }
         if let Reserves(tag) | Evaluates(tag) = script {
             let (handshake, ke2) = (HandshakeId([0; 16]), Ke2([0; 320]));
             let evaluation = Evaluation { handshake, ke2, argon2_profile: 0, key_epoch: 0 };
@@ -79,11 +93,12 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
 fn build_rejected(others: [Script; 2], owner_key_count: u8) -> State {
     let mut state =
         build_state([EVALUATES, EVALUATES, EVALUATES, others[0], others[1]], owner_key_count);
-    let (members, (version_tag, _), _) = state.find_search_members().unwrap();
+    let (members, (version_tag, _), profile_index) = state.find_search_members().unwrap();
     let (context, first_start_time, end_time) = (state.context, Duration::ZERO, Duration::ZERO);
     let rejection = Rejection {
         context,
         version_tag,
+        profile_index,
         members,
         is_consistent: true,
         first_start_time,
@@ -177,11 +192,12 @@ fn rejection_follows_a_repetition_to_each_silent_operator_and_a_pause_after_the_
     let mut state = build_rejected([Silent, Silent], 0);
     state.operators[4].request = RequestStatus::Pending { due_time: Duration::from_secs(1) };
     let repeat = Action::Repeat(build_set(&[5]));
-    for (time_ms, expected) in [(0, wait_until(1000)), (1000, repeat), (5000, repeat)] {
+    for (time_ms, expected) in [(0, wait_until(1000)), (1000, repeat)] {
         assert_eq!(select_at(&state, time_ms), expected, "{time_ms}");
     }
-    state.operators[4].request = PENDING;
     state.rejection.as_mut().unwrap().end_time = Duration::from_secs(5);
+    assert_eq!(select_at(&state, 5000), repeat);
+    state.operators[4].request = PENDING;
     assert_eq!(select_at(&state, 5000), wait_until(5500));
 }
 
@@ -193,6 +209,14 @@ fn rejection_is_final_unless_an_absent_operator_may_still_answer() {
         (Refuses(Reply::Refused), INVALID),
         (IsAskedAgain(Reply::Refused), INVALID),
         (Refuses(Reply::ClockSkew), INVALID),
+        (SendsInvalidElement, INVALID),
+        (NamesProfile(0, 1), INVALID),
+        // The profile may be newer than the client's cluster.json.
+        (NamesProfile(0, 0), WAIT),
+        (NamesProfile(1, 1), WAIT),
+        // It has refused an earlier timestamp.
+        (IsAskedAgain(Reply::ClockSkew), WAIT),
+        (IsShedAfter(Reply::ClockSkew), WAIT),
         (Evaluates(1), WAIT),
         (Reserves(1), WAIT),
         (BUSY, WAIT),
@@ -206,8 +230,49 @@ fn rejection_is_final_unless_an_absent_operator_may_still_answer() {
         for fourth in [EVALUATES, Unreachable] {
             let state = build_rejected([fourth, fifth], 0);
             assert_eq!(select_at(&state, 9000), expected, "{fourth:?}, {fifth:?}");
+            let verdict = match expected {
+                WAIT if state.operators[4].has_lacked_capacity => fail_as_throttled(1),
+                WAIT => UNAVAILABLE,
+                _ => expected,
+            };
+            let state = State { phase: Phase::Expired, ..state };
+            assert_eq!(select_at(&state, 9000), verdict, "{fourth:?}, {fifth:?}");
         }
     }
+}
+
+#[test]
+fn timeout_does_not_shorten_the_wait_for_a_silent_operator() {
+    let state = State { phase: Phase::Expired, ..build_rejected([EVALUATES, Silent], 0) };
+    assert_eq!(select_at(&state, 1749), UNAVAILABLE);
+    assert_eq!(select_at(&state, 1750), INVALID);
+}
+
+#[test]
+fn silence_counts_only_after_the_last_carrier_was_tried() {
+    for fifth in [Silent, Interrupted, IsAskedAgain(Reply::Refused), IsShedAfter(Reply::Refused)] {
+        for (last_carrier_time_ms, expected) in
+            [(None, wait_until(3750)), (Some(2251), wait_until(3001)), (Some(2250), INVALID)]
+        {
+            let mut state = build_rejected([EVALUATES, fifth], 0);
+            state.operators[4].last_carrier_time = last_carrier_time_ms.map(Duration::from_millis);
+            assert_eq!(select_at(&state, 3000), expected, "{fifth:?}, {last_carrier_time_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn timeout_is_throttled_if_the_guess_limit_has_delayed_an_absent_operator() {
+    let mut state = build_rejected([EVALUATES, IsAskedAgain(Reply::Accepted)], 0);
+    state.operators[4].has_lacked_capacity = true;
+    assert_eq!(select_in(Phase::Expired, state), fail_as_throttled(1));
+}
+
+#[test]
+fn hint_does_not_make_an_earlier_refusal_current() {
+    let shed = IsShedAfter(Reply::Throttled { retry_after_s: 60 });
+    let state = build_state([shed, shed, shed, Reserves(0), Reserves(0)], 0);
+    assert_eq!(select_in(Phase::Stalled, state), back_off(&[4, 5], None));
 }
 
 #[test]
@@ -231,6 +296,7 @@ fn rejection_after_a_proven_lie_needs_five_replies_or_the_timeout() {
     for (fifth, phase, expected) in [
         (EVALUATES, Phase::Waiting, INVALID),
         (THROTTLES, Phase::Waiting, fail_as_throttled(1)),
+        (SendsInvalidElement, Phase::Waiting, INVALID),
         (Silent, Phase::Waiting, WAIT),
         (Unreachable, Phase::Waiting, WAIT),
         (Unreachable, Phase::Expired, INVALID),
@@ -275,7 +341,7 @@ fn rejection_under_an_earlier_context_counts_only_at_the_timeout() {
     for (phase, expected) in [(Phase::Waiting, WAIT), (Phase::Expired, INVALID)] {
         let mut state = build_rejected([Unreachable, Unreachable], 0);
         state.replace_context(Context { timestamp: Timestamp(1), ..state.context }, Duration::ZERO);
-        assert_eq!(select_in(phase, state), expected, "{phase:?}");
+        assert_eq!(select_at(&State { phase, ..state }, 9000), expected, "{phase:?}");
     }
 }
 

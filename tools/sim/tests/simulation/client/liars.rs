@@ -321,3 +321,63 @@ fn liar_does_not_exploit_a_timestamp_that_two_honest_operators_refuse() {
     });
     fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
 }
+
+#[test]
+fn timeout_does_not_reject_a_password_that_an_operator_in_service_has_not_evaluated() {
+    let fixture = Fixture::new(12);
+    fixture.edit_replies(|operator, reply| {
+        corrupt_evaluations(2)(operator, reply);
+        if operator == 5 {
+            reply.result = Err(Refusal::Overloaded);
+        }
+    });
+    let result = fixture.log_in(PASSWORD).0;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
+
+#[test]
+fn timeout_is_throttled_if_the_third_honest_operator_had_capacity_too_late() {
+    let fixture = Fixture::new(13);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let capacity_time = scheduler.get_elapsed_time() + 2 * SECOND;
+    fixture.edit_replies(move |operator, reply| {
+        corrupt_evaluations(2)(operator, reply);
+        // After `capacity_time` it reserves, and no claim completes.
+        match &mut reply.result {
+            _ if operator < 5 => {}
+            Ok(Response::Start(response)) if scheduler.get_elapsed_time() >= capacity_time => {
+                response.evaluation = None;
+            }
+            result => *result = Err(Refusal::Busy),
+        }
+    });
+    assert_eq!(fixture.log_in(PASSWORD).0.err(), Some(ClientError::Throttled { retry_after_s: 1 }));
+}
+
+#[test]
+fn search_that_proves_a_lie_leaves_time_to_retry_the_third_honest_operator() {
+    let fixture = Fixture::new(14);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let recovery_time = scheduler.get_elapsed_time() + SECOND;
+    fixture.edit_replies(move |operator, reply| {
+        corrupt_evaluations(2)(operator, reply);
+        if operator == 5 && scheduler.get_elapsed_time() < recovery_time {
+            reply.result = Err(Refusal::Overloaded);
+        }
+    });
+    // The four subsets of operators 1 to 4 take longer than the timeout.
+    let client = create_slow_client(&fixture, 3 * STRETCH_DURATION);
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+}
+
+#[test]
+fn proven_liars_do_not_delay_the_rejection_of_a_wrong_password() {
+    for behavior in [Behavior::EchoedElement, Behavior::IdentityElement, Behavior::UnpinnedProfile]
+    {
+        let fixture = Fixture::new(15);
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], behavior.clone()).install();
+        let (result, duration) = fixture.log_in("wrong");
+        assert_eq!(result.err(), Some(ClientError::InvalidCredentials), "{behavior:?}");
+        assert!(duration < 2 * ROUND_TRIP, "{behavior:?}: {duration:?}");
+    }
+}

@@ -52,7 +52,8 @@ fn two_operators_with_the_old_version_do_not_revive_the_old_password() {
     fixture.change_password("new password");
     coalition.install();
     let result = fixture.block_on(fixture.login(PASSWORD));
-    assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+    // Two liars and a stale operator would give the same replies to the correct password.
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
     fixture.block_on(fixture.login("new password")).expect("three operators are current");
     majority.install();
     fixture.block_on(fixture.login(PASSWORD)).expect("the control: three doubles suffice");

@@ -132,6 +132,38 @@ fn relay_that_chooses_two_liars_cannot_reject_the_password() {
     }
 }
 
+#[test]
+fn silence_on_a_relay_and_on_blocked_datagrams_does_not_exclude_an_operator() {
+    let fixture = Fixture::new(4);
+    fixture.set_round_trips([20, 20, 20, 400, 400]);
+    Coalition::new(&fixture, &[1, 2].map(get_operator), Behavior::ForeignEnvelope).install();
+    let relay = Some(RelayBehavior::Censoring([4, 5].map(get_operator)));
+    let client = fixture.create_slow_client(Udp::Blocked, relay, 1700 * MILLISECOND);
+    fixture.measure_login(&client);
+}
+
+#[test]
+fn forged_hint_does_not_apply_the_refusal_of_an_earlier_timestamp_to_the_new_one() {
+    let fixture = Fixture::new(4);
+    fixture.set_round_trips([20, 20, 20, 20, 80]);
+    Coalition::new(&fixture, &[1, 2].map(get_operator), Behavior::ForeignEnvelope).install();
+    let driver = fixture.create_client_driver();
+    driver.clock.set_wall_offset(100_000);
+    let client = Client::new(fixture.get_cluster(), driver, ClientConfig::default());
+    let first_id = Mutex::new(None);
+    fixture.intercept_packets(move |network, transmission| {
+        let id = transmission.packet.get_id();
+        let is_shed = transmission.destination == get_name(5)
+            && *first_id.lock().get_or_insert(id) != id
+            && transmission.carrier == Carrier::Datagram;
+        match is_shed {
+            true => answer_with_hint(&transmission, Hint::Overloaded),
+            false => network.transmit_packet(transmission),
+        }
+    });
+    fixture.measure_login(&client);
+}
+
 /// The coalition's envelope opens for its guess, so a difference would be a test of the password.
 #[test]
 fn relay_and_two_operators_see_the_same_packets_whether_or_not_they_guessed_the_password() {

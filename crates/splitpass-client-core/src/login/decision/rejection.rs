@@ -1,0 +1,135 @@
+//! What a login reports when its password opens nothing.
+//!
+//! Only five evaluations prove that the password is wrong: any fewer include at most two honest ones
+//! if two operators lie, and their lies can be consistent. So the password counts as wrong only if
+//! every absent operator is [`Absence::Excluded`]. It is then either wrong, or fewer than three
+//! honest operators are in service.
+
+use std::time::Duration;
+
+use splitpass_protocol::subsets::OperatorSet;
+
+use super::{Action, KeyChange, MIN_RETRY_AFTER_S, Verdict, list_releasable};
+use crate::exchange::RequestStatus;
+use crate::login::state::{OperatorState, Rejection, Reply, State};
+
+/// How long after the third evaluation a rejection waits for an operator that has never replied.
+/// It covers a start that waits for capacity, for a slow disk, or for its repetition after a loss,
+/// and leaves 250 ms for the first round of a verdict within 2 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
+/// How long it waits after a slow search, during which no request is repeated.
+const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it waits after the request began to use the last carrier, which a slow search or a relay
+/// can delay. It covers a round trip and a start that waits for capacity.
+const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// What is known about an operator whose evaluation a rejected search lacked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    /// It has lied, has declared itself out of service, or does not reply on any carrier.
+    Excluded,
+    /// It has shown no sign of service, and is excluded if it stays silent until this time.
+    Silent(Duration),
+    /// It is in service and at its guess limit.
+    Throttling,
+    /// It is in service, and a retry may get its evaluation.
+    Expected,
+}
+
+/// Ends the login once no absent operator is expected to answer. Returns `None` while one is.
+pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) -> Option<Action> {
+    let mut end_times = Vec::new();
+    for index in (state.contacted - rejection.members).iter() {
+        let operator = state.get_operator(index);
+        match classify_absence(state, operator, rejection, now) {
+            Absence::Throttling => {}
+            Absence::Expected => return None,
+            _ if is_awaited_until_timeout(state, operator, rejection) => return None,
+            Absence::Excluded => {}
+            Absence::Silent(end_time) => end_times.push((index, end_time)),
+        }
+    }
+    let get_due_time =
+        |index| state.get_operator(index).request.get_due_time().unwrap_or(Duration::MAX);
+    let overdue: OperatorSet =
+        end_times.iter().map(|it| it.0).filter(|index| get_due_time(*index) <= now).collect();
+    if !overdue.is_empty() {
+        return Some(Action::Repeat(overdue));
+    }
+    if let Some(time) = end_times.iter().map(|&(index, time)| get_due_time(index).min(time)).min() {
+        return Some(Action::Wait(time));
+    }
+    Some(match select_verdict(state, rejection, now)? {
+        Verdict::Throttled { .. } if state.owner_keys.len() > 1 => Action::BackOff {
+            release: list_releasable(state, now),
+            key_change: Some(KeyChange::Discard),
+        },
+        verdict => Action::Fail(verdict),
+    })
+}
+
+/// Returns `None` if the password may be correct, and no guess limit has kept it from being proved.
+pub(super) fn select_verdict(
+    state: &State,
+    rejection: Rejection,
+    now: Duration,
+) -> Option<Verdict> {
+    let mut remaining = ((state.contacted - rejection.members).iter())
+        .map(|index| state.get_operator(index))
+        .filter(|it| classify_absence(state, it, rejection, now) != Absence::Excluded)
+        .peekable();
+    if remaining.peek().is_none() {
+        return Some(Verdict::InvalidCredentials);
+    }
+    let mut delays = remaining.filter_map(|operator| match operator.reply {
+        Some(Reply::Throttled { retry_after_s }) => Some(retry_after_s.max(MIN_RETRY_AFTER_S)),
+        _ => operator.has_lacked_capacity.then_some(MIN_RETRY_AFTER_S),
+    });
+    // Three operators had capacity, so the delay that a single other one names is not passed on.
+    let retry_after_s = delays.next()?.min(delays.next().unwrap_or(MIN_RETRY_AFTER_S));
+    Some(Verdict::Throttled { retry_after_s })
+}
+
+fn classify_absence(
+    state: &State,
+    operator: &OperatorState,
+    rejection: Rejection,
+    now: Duration,
+) -> Absence {
+    let Rejection { context, version_tag, .. } = rejection;
+    match operator.reply {
+        _ if operator.has_lied(rejection) => Absence::Excluded,
+        // The operator or the only honest member is stale, and may catch up by a sync.
+        _ if operator.has_other_tag(context, version_tag) => Absence::Expected,
+        // A refusal of another owner key says nothing about this one.
+        Some(Reply::Throttled { .. }) => {
+            match context.owner_key.is_none()
+                || operator.version_tag == Some((context, version_tag))
+            {
+                true => Absence::Throttling,
+                false => Absence::Expected,
+            }
+        }
+        Some(Reply::Refused) if operator.request == RequestStatus::Idle => Absence::Excluded,
+        None | Some(Reply::Refused) => {
+            let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
+                .max(rejection.end_time + REPETITION_TIMEOUT)
+                .max(operator.last_carrier_time.unwrap_or(now) + LAST_CARRIER_TIMEOUT);
+            if now < end_time { Absence::Silent(end_time) } else { Absence::Excluded }
+        }
+        _ if operator.request == RequestStatus::Unreachable => Absence::Excluded,
+        // It has refused this very timestamp, so its clock is wrong.
+        _ if operator.get_current_reply() == Some(Reply::ClockSkew) && state.is_timestamp_fresh => {
+            Absence::Excluded
+        }
+        Some(_) => Absence::Expected,
+    }
+}
+
+/// Returns whether an operator that seems out of service still gets the whole timeout to return.
+fn is_awaited_until_timeout(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
+    !rejection.is_consistent && !operator.has_lied(rejection)
+        || state.requires_all_answers
+            && operator.reply.is_none()
+            && operator.request != RequestStatus::Unreachable
+}
