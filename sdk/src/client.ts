@@ -82,8 +82,7 @@ export abstract class BaseClient {
         device,
         username,
         checkText("password", password),
-        checkOptionalText("grant", options?.grant),
-        checkOptionalText("ticket", options?.ticket),
+        checkOptionalText("ticket", options?.ticket) ?? checkOptionalText("grant", options?.grant),
       ),
     );
   }

@@ -58,7 +58,7 @@ function expectRejection(promise, message) {
 
 test("registration needs a grant for the same username", async () => {
   await expectRejection(client.register("bob", PASSWORD), /grant/);
-  await expectRejection(register("bob", "carol"), /grant/);
+  await expectRejection(register("bob", "carol"), /not signed for this username/);
   await register("bob", "BOB");
 });
 

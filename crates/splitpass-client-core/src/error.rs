@@ -15,8 +15,8 @@ pub enum ClientError {
     /// The password or recovery code is wrong, or the username is not registered.
     #[error("the username, password or recovery code is incorrect")]
     InvalidCredentials,
-    /// Sign-up is closed and the grant is missing, expired or for another username.
-    #[error("registration requires a valid grant for this username")]
+    /// Sign-up is closed and the registration has no ticket.
+    #[error("registration requires a grant or a ticket for this username")]
     InvalidGrant,
     /// The ticket is missing or unusable.
     #[error(transparent)]
@@ -105,9 +105,6 @@ pub enum InputError {
     /// The text is not a recovery code.
     #[error("the recovery code must consist of 32 letters and digits, apart from hyphens")]
     MalformedRecoveryCode,
-    /// The text is not a registration grant.
-    #[error("the registration grant is truncated or malformed")]
-    MalformedGrant,
     /// The text is not a ticket.
     #[error("the ticket is truncated or malformed")]
     MalformedTicket,

@@ -7,7 +7,6 @@ mod device;
 mod documents;
 mod error;
 mod exchange;
-mod grant;
 mod input;
 mod login;
 mod operation;
@@ -31,7 +30,6 @@ pub use carriers::{Carrier, CarrierError, Carriers};
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};
-pub use grant::Grant;
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
 use parking_lot::Mutex;
@@ -287,18 +285,18 @@ impl Client {
         exchange.linger_for(PRECONNECT_TIMEOUT);
     }
 
-    /// Registers a free username. Unless sign-up is open, it needs a `grant` or a `ticket`.
+    /// Registers a free username. Unless sign-up is open, it needs a `register` ticket.
     ///
     /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
     pub async fn register(
         &self,
         username: &str,
         password: &str,
-        RegisterOptions { grant, ticket, device }: RegisterOptions<'_>,
+        RegisterOptions { ticket, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(password, &username).await?;
-        let authority = Authority::for_registration(grant, ticket);
+        let authority = Authority::for_registration(ticket);
         self.set_password_and_code(&username, &password, WriteKind::Register, authority, device)
             .await
     }
@@ -308,10 +306,9 @@ impl Client {
     pub async fn submit_registration(
         &self,
         registration: Registration,
-        RegisterOptions { grant, ticket, device }: RegisterOptions<'_>,
+        RegisterOptions { ticket, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        self.commit_registration(registration, Authority::for_registration(grant, ticket), device)
-            .await
+        self.commit_registration(registration, Authority::for_registration(ticket), device).await
     }
 
     /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.

@@ -1,13 +1,11 @@
 //! The optional arguments of the client's operations.
 
-use super::{DeviceState, Grant, Ticket};
+use super::{DeviceState, Ticket};
 
 /// The options of [`super::Client::register`].
 #[derive(Debug, Default)]
 pub struct RegisterOptions<'a> {
-    /// A registrar's permission. Unless sign-up is open, this or `ticket` is required.
-    pub grant: Option<&'a Grant>,
-    /// A `register` ticket, which takes the place of `grant`.
+    /// A `register` ticket, which is required unless sign-up is open.
     pub ticket: Option<&'a Ticket>,
     /// Receives the account's device key.
     pub device: Option<&'a mut DeviceState>,

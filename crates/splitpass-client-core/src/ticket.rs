@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use borsh::{BorshDeserialize, BorshSerialize};
 use rand_core::CryptoRng;
 use splitpass_crypto::{Signature, SigningKey};
 use splitpass_protocol::account::{WriteIntent, WriteKind, WriteValue};
@@ -64,13 +63,20 @@ impl Ticket {
 
     /// Returns the ticket as base64url text, to send to the user over a confidential channel.
     pub fn expose_text(&self) -> Zeroizing<String> {
-        encode_text(&(self.claims, self.signature), &self.holder_key)
+        let fields = (self.claims, self.signature, self.holder_key.expose_seed());
+        let bytes = Zeroizing::new(encode(&fields));
+        Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes))
     }
 
     /// Reverses [`Self::expose_text`], ignoring a byte-order mark and surrounding white space.
     pub fn parse(text: &str) -> Result<Self, InputError> {
-        let ((claims, signature), holder_key) =
-            decode_text(text).ok_or(InputError::MalformedTicket)?;
+        let mut bytes = Zeroizing::new([0; 256]);
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let length = URL_SAFE_NO_PAD.decode_slice(text, &mut *bytes).ok();
+        let (claims, signature, seed): (_, _, [u8; 32]) = length
+            .and_then(|length| decode(&bytes[..length]).ok())
+            .ok_or(InputError::MalformedTicket)?;
+        let holder_key = SigningKey::from_seed(&Zeroizing::new(seed));
         Ok(Self { claims, signature, holder_key })
     }
 
@@ -179,22 +185,4 @@ impl TicketRefusals {
             _ => Ok(()),
         }
     }
-}
-
-/// Returns the text of a ticket or a grant.
-pub(super) fn encode_text(
-    public: &impl BorshSerialize,
-    holder_key: &SigningKey,
-) -> Zeroizing<String> {
-    let bytes = Zeroizing::new(encode(&(public, holder_key.expose_seed())));
-    Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes))
-}
-
-/// Reverses [`encode_text`], ignoring a byte-order mark and surrounding white space.
-pub(super) fn decode_text<T: BorshDeserialize>(text: &str) -> Option<(T, SigningKey)> {
-    let mut bytes = Zeroizing::new([0; 256]);
-    let text = text.trim_start_matches('\u{feff}').trim();
-    let length = URL_SAFE_NO_PAD.decode_slice(text, &mut *bytes).ok()?;
-    let (public, seed): (T, [u8; 32]) = decode(&bytes[..length]).ok()?;
-    Some((public, SigningKey::from_seed(&Zeroizing::new(seed))))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use splitpass_crypto::{SigningKey, SymmetricKey};
 use splitpass_protocol::account::{Credential, WriteIntent, WriteKind, WriteValue, is_outdated};
-use splitpass_protocol::context::{build_grant_proof_input, build_reset_proof_input};
+use splitpass_protocol::context::build_reset_proof_input;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
     AuthorizeRequest, Evidence, Purpose, Refusal, Request, Response, WriteOutcome, WriteRequest,
@@ -22,8 +22,8 @@ use super::quorum::{SignatureCollector, collect_votes};
 use super::router::preconnect;
 use super::ticket::TicketRefusals;
 use super::{
-    Client, ClientError, DeviceState, Grant, Password, RecoveryCode, Registration, Ticket,
-    Username, WriteReceipt,
+    Client, ClientError, DeviceState, Password, RecoveryCode, Registration, Ticket, Username,
+    WriteReceipt,
 };
 
 /// How often a write checks whether the `cluster.json` that it waits for has arrived.
@@ -39,7 +39,7 @@ pub(super) enum Authority<'a> {
     Password(&'a [u8], Option<&'a Ticket>),
     /// The handshake of a completed login, for a refresh of that login's version only.
     Refresh(&'a Handshake, u64, Option<&'a Ticket>),
-    Registration(Option<&'a Grant>),
+    OpenSignUp,
     RecoveryKey(&'a SigningKey, Option<&'a Ticket>),
     Ticket(&'a Ticket),
 }
@@ -66,8 +66,8 @@ pub(super) struct NewPassword<'a> {
 }
 
 impl<'a> Authority<'a> {
-    pub(super) fn for_registration(grant: Option<&'a Grant>, ticket: Option<&'a Ticket>) -> Self {
-        ticket.map_or(Self::Registration(grant), Self::Ticket)
+    pub(super) fn for_registration(ticket: Option<&'a Ticket>) -> Self {
+        ticket.map_or(Self::OpenSignUp, Self::Ticket)
     }
 }
 
@@ -289,14 +289,8 @@ impl Write<'_> {
                 let is_same_version = certified.statement.instance.version == version + 1;
                 is_same_version.then_some(certified).ok_or(ClientError::Conflict)
             }
-            Authority::Registration(grant) => {
-                let build_evidence = |expiry| match grant {
-                    Some(Grant { public, holder_key }) => {
-                        let input = build_grant_proof_input(&cluster_id, &account, &intent, expiry);
-                        Evidence::Grant { grant: *public, proof: holder_key.sign(&input) }
-                    }
-                    None => Evidence::OpenSignUp,
-                };
+            Authority::OpenSignUp => {
+                let build_evidence = |_| Evidence::OpenSignUp;
                 authorize_by_evidence(operation, intent, &build_evidence, ClientError::InvalidGrant)
                     .await
             }

@@ -28,11 +28,10 @@ use std::sync::Arc;
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
-    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, Grant,
-    InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck,
-    PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session,
-    SessionRequest, Storage, StorageError, ThreadSafe, Ticket, Username, WriteOptions,
-    WriteReceipt,
+    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, InputError,
+    LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck, PasswordPolicy,
+    Platform, PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session, SessionRequest,
+    Storage, StorageError, ThreadSafe, Ticket, Username, WriteOptions, WriteReceipt,
 };
 pub use splitpass_crypto::{
     Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,

@@ -84,9 +84,7 @@ impl Client {
     ) -> Result<WriteResult, SplitpassError> {
         let password = Zeroizing::new(password);
         self.run_write(username, ticket, async |WriteOptions { device, ticket }| {
-            self.client
-                .register(username, &password, RegisterOptions { grant: None, ticket, device })
-                .await
+            self.client.register(username, &password, RegisterOptions { ticket, device }).await
         })
     }
 

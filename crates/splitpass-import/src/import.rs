@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
-use splitpass_client::{ClientError, Grant, RegisterOptions, Username};
+use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
 use splitpass_crypto::SigningKey;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -24,7 +24,8 @@ use crate::{DeletionKey, Error, LegacyAccounts, RowError};
 /// How often the table is written and progress is reported.
 const COMMIT_PERIOD: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-const GRANT_LIFETIME: Duration = Duration::from_secs(300);
+/// How far the operators' clocks may be from the importer's.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);
 
 /// The options of [`LegacyAccounts::import_rows`].
 #[derive(Clone, Copy, Debug)]
@@ -164,19 +165,22 @@ impl LegacyAccounts {
         registrar_key: &SigningKey,
     ) -> Result<Outcome, ClientError> {
         let username = Username::parse(&self.key.derive_username(key))?;
-        let (cluster, expiry) = (self.client.get_cluster(), SystemTime::now() + GRANT_LIFETIME);
-        let grant = Grant::issue(
-            cluster.get_id(),
+        let ticket = Ticket::issue(
+            &self.client.get_cluster(),
             &username,
+            Action::Register,
             registrar_key,
-            expiry.into(),
+            (SystemTime::now() - MAX_CLOCK_SKEW).into(),
+            2 * MAX_CLOCK_SKEW,
             &mut rand::rng(),
-        );
+        )?;
         let password_text = password.expose_text();
-        let options = RegisterOptions { grant: Some(&grant), ..Default::default() };
+        let options = RegisterOptions { ticket: Some(&ticket), ..Default::default() };
         match self.client.register(username.as_str(), &password_text, options).await {
             Ok(_) => Ok(Outcome::Imported),
-            Err(ClientError::Conflict) => Ok(Outcome::Moved),
+            Err(ClientError::Conflict | ClientError::InvalidTicket(TicketError::Superseded)) => {
+                Ok(Outcome::Moved)
+            }
             Err(ClientError::UsernameTaken) => match self.log_in(key, password).await {
                 Ok(()) => Ok(Outcome::Existing),
                 Err(ClientError::InvalidCredentials) => {

@@ -1,6 +1,6 @@
 //! The byte strings that clients and nodes bind into OPRF inputs, handshakes and proofs.
 
-use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_crypto::Digest;
 
 use crate::account::WriteIntent;
 use crate::encoding::encode_with_domain;
@@ -57,26 +57,6 @@ pub fn build_reset_proof_input(
     expiry: Timestamp,
 ) -> Vec<u8> {
     encode_with_domain("splitpass/1/reset", &(cluster_id, account, intent, expiry))
-}
-
-/// Returns what a registrar signs to grant a username to the holder of a one-time key.
-pub fn build_grant_input(
-    cluster_id: &ClusterId,
-    account: &AccountId,
-    holder: &PublicSigningKey,
-    expiry: Timestamp,
-) -> Vec<u8> {
-    encode_with_domain("splitpass/1/grant", &(cluster_id, account, holder, expiry))
-}
-
-/// Returns what a grant's holder signs to register one value. `expiry` is the authorization's.
-pub fn build_grant_proof_input(
-    cluster_id: &ClusterId,
-    account: &AccountId,
-    intent: &WriteIntent,
-    expiry: Timestamp,
-) -> Vec<u8> {
-    encode_with_domain("splitpass/1/grant-proof", &(cluster_id, account, intent, expiry))
 }
 
 /// Returns what a ticket's holder signs to write one value. `expiry` is the authorization's.

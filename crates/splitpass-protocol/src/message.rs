@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{
-    Digest, Element, Ke1, Ke2, Ke3, PublicSigningKey, Signature, SymmetricKey, WrappedDeviceKey,
-};
+use splitpass_crypto::{Digest, Element, Ke1, Ke2, Ke3, Signature, SymmetricKey, WrappedDeviceKey};
 
 use crate::account::{WriteIntent, WriteValue};
 use crate::cluster::{AcceptedEpochs, ClusterDocument};
@@ -146,13 +144,6 @@ pub struct AuthorizeRequest {
 pub enum Evidence {
     /// None: a registration where sign-up is open.
     OpenSignUp,
-    /// A registrar's grant.
-    Grant {
-        /// The grant.
-        grant: RegistrationGrant,
-        /// The holder's signature over [`crate::context::build_grant_proof_input`].
-        proof: Signature,
-    },
     /// A signature over [`crate::context::build_reset_proof_input`] by the recovery key, or by a key
     /// that this operator's administrator approved.
     Reset(Signature),
@@ -160,20 +151,6 @@ pub enum Evidence {
     ResetWithTicket(Signature, TicketProof),
     /// A `register`, `reset` or `erase` ticket.
     Ticket(TicketProof),
-}
-
-/// A registrar's permission to register one free username.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RegistrationGrant {
-    /// The registrar, which `cluster.json` must list.
-    pub registrar: PublicSigningKey,
-    /// A one-time key whose private half only the user receives. Operators see the grant, and
-    /// without this key one of them could use it for a credential of its own.
-    pub holder: PublicSigningKey,
-    /// The end of the grant's validity.
-    pub expiry: Timestamp,
-    /// The signature over [`crate::context::build_grant_input`].
-    pub signature: Signature,
 }
 
 /// An authorized value.
@@ -337,7 +314,7 @@ pub enum Refusal {
     /// The handshake is unknown or expired, or the account changed since it started.
     #[error("the handshake is unknown, expired or superseded")]
     UnknownHandshake,
-    /// KE3, a grant, a reset proof or a quorum of signatures does not verify.
+    /// KE3, a reset proof or a quorum of signatures does not verify.
     #[error("the proof or signature does not verify")]
     InvalidProof,
     /// The username is registered.

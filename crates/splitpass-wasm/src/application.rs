@@ -1,9 +1,9 @@
-//! The application's side, apart from verification: signing keys, tickets and registration grants.
+//! The application's side, apart from verification: signing keys and tickets.
 
 use std::time::Duration;
 
 use js_sys::{Array, Uint8Array};
-use splitpass_client_core::{Grant, Platform, PlatformRng, Ticket, Username};
+use splitpass_client_core::{Platform, PlatformRng, Ticket, Username};
 use splitpass_crypto::{SigningKey, Zeroizing};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{KeyPolicy, parse_registrar_key};
@@ -66,27 +66,6 @@ impl Core {
             &mut PlatformRng(&self.platform),
         );
         Ok(ticket?.expose_text().as_str().into())
-    }
-
-    /// Returns the text of a registration grant. `registrar_key` is the text of a key file.
-    #[wasm_bindgen(js_name = issueGrant)]
-    pub fn issue_grant(
-        &self,
-        registrar_key: String,
-        username: &str,
-        lifetime_s: u32,
-    ) -> Result<JsValue, Error> {
-        let key = parse_key(registrar_key)?;
-        let (cluster, username) = (self.client.get_cluster(), Username::parse(username)?);
-        if !cluster.get_settings().get_actions(&key.get_public_key()).contains(&Action::Register) {
-            return Err(Error::from_input("cluster.json does not list registrarKey"));
-        }
-        let expiry = self.platform.get_wall_time() + Duration::from_secs(lifetime_s.into());
-        let rng = &mut PlatformRng(&self.platform);
-        Ok(Grant::issue(cluster.get_id(), &username, &key, expiry, rng)
-            .expose_text()
-            .as_str()
-            .into())
     }
 }
 

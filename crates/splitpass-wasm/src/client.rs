@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use js_sys::Array;
 use splitpass_client_core::{
-    Carrier, Client, ClientConfig, Grant, LoginOptions, PasswordPolicy, PlatformRng, RecoveryCode,
+    Carrier, Client, ClientConfig, LoginOptions, PasswordPolicy, PlatformRng, RecoveryCode,
     RegisterOptions, SessionRequest, Ticket, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Zeroizing;
@@ -131,24 +131,18 @@ impl Core {
         device_state: Vec<u8>,
         username: String,
         password: String,
-        grant: Option<String>,
         ticket: Option<String>,
     ) -> Operation {
         let client = self.client.clone();
-        let (password, grant) = (Zeroizing::new(password), Zeroizing::new(grant));
+        let password = Zeroizing::new(password);
         let ticket = parse_ticket(ticket);
         Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            let grant = grant.as_deref().map(Grant::parse).transpose()?;
             Ok(export_receipt(
                 client
                     .register(
                         &username,
                         &password,
-                        RegisterOptions {
-                            grant: grant.as_ref(),
-                            ticket: ticket?.as_ref(),
-                            device: Some(device),
-                        },
+                        RegisterOptions { ticket: ticket?.as_ref(), device: Some(device) },
                     )
                     .await?,
             ))

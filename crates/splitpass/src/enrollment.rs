@@ -5,9 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use splitpass_client::{Action, Grant, RecoveryCode, Ticket, Username};
+use splitpass_client::{Action, RecoveryCode, Ticket, Username};
 use splitpass_crypto::SigningKey;
-use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::parse_registrar_key;
 use splitpass_setup::files::{Access, parse_file};
 
@@ -70,15 +69,11 @@ pub fn issue_ticket(arguments: TicketArguments) -> Result<()> {
     Ok(())
 }
 
-/// Prints a registration grant.
+/// Prints a `register` ticket.
 pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
-    let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
-    let key = load_registrar_key(&arguments.registrar_key, &arguments.cluster)?;
-    let now = Timestamp::from(SystemTime::now());
-    let expiry = now + Duration::from_secs(arguments.lifetime.into());
-    let grant = Grant::issue(cluster.get_id(), &username, &key, expiry, &mut rand::rng());
-    println!("{}", *grant.expose_text());
-    Ok(())
+    let GrantArguments { username, cluster, registrar_key, lifetime } = arguments;
+    let (action, lifetime) = (Action::Register, lifetime.into());
+    issue_ticket(TicketArguments { username, action, cluster, registrar_key, lifetime })
 }
 
 /// Reads a registrar's key, and checks that `cluster` lists it.

@@ -46,7 +46,7 @@ enum Command {
     RequestReset(enrollment::RequestResetArguments),
     /// Sign a ticket as a registrar
     Ticket(enrollment::TicketArguments),
-    /// Sign a registration grant as a registrar
+    /// Sign a `register` ticket that lasts an hour
     Grant(enrollment::GrantArguments),
     /// Move a provider's bcrypt, Argon2 and PBKDF2 hashes into the cluster
     Import(import::ImportArguments),

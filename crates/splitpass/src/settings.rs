@@ -45,7 +45,7 @@ pub struct SettingsChanges {
     /// Whether every write by password or recovery code also needs a ticket [initially: false]
     #[arg(long, value_name = "BOOLEAN")]
     require_change_ticket: Option<bool>,
-    /// Stop accepting the tickets and grants of this registrar
+    /// Stop accepting the tickets of this registrar
     #[arg(long, value_name = "PUBLIC_KEY")]
     remove_registrar: Vec<PublicSigningKey>,
     /// List an application's static key, or replace it

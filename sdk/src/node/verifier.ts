@@ -146,14 +146,15 @@ export class Verifier {
     };
   }
 
-  /** Permits one registration of `username`. `registrarKey` is the text of a registrar's key file. */
+  /** Returns a `register` ticket for `username`. `registrarKey` is the text of a registrar's key file. */
   issueGrant(
     username: string,
     options: { registrarKey: string; lifetimeSeconds?: number },
   ): string {
-    return this.#core.issueGrant(
+    return this.#core.issueTicket(
       checkText("registrarKey", options.registrarKey),
       checkText("username", username),
+      "register",
       checkInteger("lifetimeSeconds", options.lifetimeSeconds ?? 3600, 1),
     ) as string;
   }

@@ -4,24 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{PublicSigningKey, Signature, VerifyingKey};
+use splitpass_crypto::{PublicSigningKey, VerifyingKey};
 use splitpass_protocol::account::{Instance, WriteKind};
 use splitpass_protocol::cluster::SignUp;
-use splitpass_protocol::context::{
-    build_grant_input, build_grant_proof_input, build_reset_proof_input,
-};
+use splitpass_protocol::context::build_reset_proof_input;
 use splitpass_protocol::message::{
-    AuthorizeRequest, Evidence, MAX_AUTHORIZATION_LIFETIME, Refusal, RegistrationGrant, Response,
+    AuthorizeRequest, Evidence, MAX_AUTHORIZATION_LIFETIME, Refusal, Response,
 };
 use splitpass_protocol::statement::Authorization;
 use splitpass_protocol::store::{Table, WriteBatch};
-use splitpass_protocol::ticket::{Action, TicketClaims};
+use splitpass_protocol::ticket::TicketClaims;
 use splitpass_protocol::{AccountId, Timestamp};
 
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
 use crate::records::{History, LoginRecord};
-use crate::tickets::{WriteTerms, check_registrar, check_unused, is_signed_by};
+use crate::tickets::{WriteTerms, check_unused, is_signed_by};
 use crate::{Node, repair};
 
 /// The longest lifetime of an administrator's approval.
@@ -63,10 +61,6 @@ pub(crate) async fn authorize(
         (WriteKind::Register, Evidence::OpenSignUp) => {
             let is_open = node.get_cluster().get_settings().sign_up == SignUp::Open;
             is_open.then_some((None, None)).ok_or(Refusal::InvalidProof)?
-        }
-        (WriteKind::Register, Evidence::Grant { grant, proof }) => {
-            verify_grant(node, &terms, grant, proof, now)?;
-            (None, None)
         }
         (
             WriteKind::Register | WriteKind::ProviderReset | WriteKind::Erase,
@@ -210,24 +204,6 @@ impl Node {
         }
         Ok(self.store.flush().await?)
     }
-}
-
-/// Verifies the registrar's signature, and the holder's `proof` over this request's value.
-fn verify_grant(
-    node: &Node,
-    WriteTerms { account, intent, expiry }: &WriteTerms,
-    grant: &RegistrationGrant,
-    proof: &Signature,
-    now: Timestamp,
-) -> Result<(), Refusal> {
-    let cluster = node.get_cluster();
-    let grant_input = build_grant_input(cluster.get_id(), account, &grant.holder, grant.expiry);
-    let proof_input = build_grant_proof_input(cluster.get_id(), account, intent, *expiry);
-    let is_valid = now < grant.expiry
-        && check_registrar(node, &cluster, &grant.registrar, Action::Register).is_ok()
-        && is_signed_by(&grant.registrar, &grant_input, &grant.signature)
-        && is_signed_by(&grant.holder, &proof_input, proof);
-    is_valid.then_some(()).ok_or(Refusal::InvalidProof)
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ pub struct Permission {
 pub struct RegistrarLimits {
     /// The registrar.
     pub registrar: PublicSigningKey,
-    /// Whether the operator refuses all of its tickets and grants.
+    /// Whether the operator refuses all of its tickets.
     pub is_suspended: bool,
     /// The most `reset` and `erase` tickets that the operator accepts in a sliding hour.
     pub hourly_cap: u32,

@@ -36,7 +36,7 @@ pub struct Settings {
     pub min_password_length: u16,
     /// Who may register a free username.
     pub sign_up: SignUp,
-    /// The provider's keys, which sign tickets and registration grants.
+    /// The provider's keys, which sign tickets.
     pub registrars: Vec<PublicSigningKey>,
     /// What the registrars may do beyond registration.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -51,7 +51,7 @@ pub struct Settings {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum SignUp {
-    /// Only the holder of a registrar's grant or `register` ticket.
+    /// Only the holder of a registrar's `register` ticket.
     Grant,
     /// Anyone.
     Open,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde_json::json;
 use splitpass_client::{
-    Action, Client, Grant, InputError, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest,
+    Action, Client, InputError, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest,
     Ticket, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Element;
@@ -37,7 +37,7 @@ pub struct AccountArguments {
 pub struct RegisterArguments {
     #[command(flatten)]
     pub(super) account: AccountArguments,
-    /// The registration grant, unless sign-up is open or there is a ticket
+    /// The output of `splitpass grant`, which is a `register` ticket
     #[arg(long, value_name = "FILE", conflicts_with = "ticket")]
     grant: Option<PathBuf>,
 }
@@ -67,7 +67,7 @@ pub(super) async fn register(
     state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
-    let grant = grant.as_ref().map(|path| parse_file(path, Grant::parse)).transpose()?;
+    let grant = grant.as_ref().map(|path| parse_file(path, Ticket::parse)).transpose()?;
     let ticket = account.read_ticket()?;
     let mut device = state.open_device(&account.username)?;
     let password = account.create_reader().read_new_secret("new password")?;
@@ -77,7 +77,7 @@ pub(super) async fn register(
         .register(
             &account.username,
             &password,
-            RegisterOptions { grant: grant.as_ref(), ticket: ticket.as_ref(), device },
+            RegisterOptions { ticket: ticket.or(grant).as_ref(), device },
         )
         .await?;
     Ok(report_write("Registered the account.", &receipt))

@@ -11,7 +11,7 @@ use super::session::AdminSession;
 pub struct LimitArguments {
     /// The registrar's public key
     registrar: PublicSigningKey,
-    /// Refuse all of its tickets and grants
+    /// Refuse all of its tickets
     #[arg(long, conflicts_with = "resume")]
     suspend: bool,
     /// End a suspension

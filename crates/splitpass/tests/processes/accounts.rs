@@ -166,8 +166,12 @@ fn grant_reset_and_deletion_work_with_an_operator_down() {
     cluster.kill_operator(2);
     let mut command = cluster.build_command(&["grant", "alice", "--registrar-key"]);
     command.arg(cluster.get_directory().get_registrar_key_path());
-    let (grant, grant_path) = (run_command(&mut command, "").stdout, cluster.build_path("grant"));
-    std::fs::write(&grant_path, format!("\u{feff}{}\r\n", grant.trim())).unwrap();
+    let grant_path = cluster.build_path("grant");
+    let mut issue_grant = || {
+        let grant = run_command(&mut command, "").stdout;
+        std::fs::write(&grant_path, format!("\u{feff}{}\r\n", grant.trim())).unwrap();
+    };
+    issue_grant();
     let register = |username| {
         cluster.run_client(&["register", username, "--grant", &grant_path], &[OLD_PASSWORD])
     };
@@ -191,6 +195,8 @@ fn grant_reset_and_deletion_work_with_an_operator_down() {
     cluster.run_client(&["delete", "alice"], &[NEW_PASSWORD]).assert_result("ok");
     cluster.start_operators(&[2]);
     cluster.login_through("1,2,3", "alice", NEW_PASSWORD).assert_result("invalid_credentials");
+    register("alice").assert_result("invalid_credentials");
+    issue_grant();
     register("alice").assert_result("ok");
     let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
     assert_ne!(verify_login(&cluster, &login, &[]).get_string("subject"), subject);

@@ -65,7 +65,7 @@ fn three_operators_change_the_settings_and_two_cannot() {
 }
 
 #[test]
-fn closed_sign_up_needs_the_grant_of_a_listed_registrar() {
+fn closed_sign_up_needs_an_unused_grant_of_a_listed_registrar() {
     let cluster = TestCluster::start();
     cluster.kill_operator(5);
     let [key_path, grant_path, path] =
@@ -88,6 +88,8 @@ fn closed_sign_up_needs_the_grant_of_a_listed_registrar() {
     register("bob").assert_result("invalid_credentials");
     register("alice").assert_result("ok");
     register("alice").assert_result("conflict");
+    cluster.run_client(&["delete", "alice"], &[PASSWORD]).assert_result("ok");
+    register("alice").assert_result("invalid_credentials");
 
     std::fs::write(&grant_path, issue_grant("bob").assert_success().stdout).unwrap();
     administer(&cluster, 1, &["propose-settings", &path, "--remove-registrar", public_key]);

@@ -351,7 +351,7 @@ impl Workload {
                     .register(
                         username,
                         &format_password(new_password),
-                        RegisterOptions { device, ticket, ..Default::default() },
+                        RegisterOptions { device, ticket },
                     )
                     .await?
             }

@@ -1,6 +1,5 @@
 //! Each operator's own cap on a registrar, and its suspension of one.
 
-use splitpass_client_core::Grant;
 use splitpass_protocol::cluster::{OperatorChange, RegistrarLimits};
 
 use super::*;
@@ -66,16 +65,12 @@ fn operator_suspends_a_registrar_by_itself() {
 
     limit_registrar(&fixture, &ALL[1..3], true, 10);
     assert_eq!(reset_through(&ALL), Err(TicketError::Suspended.into()));
-    let (cluster, username) = (fixture.get_cluster(), Username::parse("bob").unwrap());
-    let expiry = fixture.get_time() + 600 * SECOND;
-    let grant = fixture
-        .scheduler
-        .sample(|rng| Grant::issue(cluster.get_id(), &username, &fixture.registrar, expiry, rng));
+    let ticket = fixture.issue_ticket_at("bob", Action::Register, fixture.get_time());
     let register = || {
-        let options = RegisterOptions { grant: Some(&grant), ..Default::default() };
+        let options = RegisterOptions { ticket: Some(&ticket), ..Default::default() };
         fixture.block_on(fixture.client.register("bob", PASSWORD, options))
     };
-    assert_eq!(register(), Err(ClientError::InvalidGrant));
+    assert_eq!(register(), Err(TicketError::Suspended.into()));
 
     limit_registrar(&fixture, &ALL[..1], false, 10);
     register().unwrap();

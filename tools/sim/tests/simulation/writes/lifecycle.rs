@@ -1,4 +1,4 @@
-//! Grants, resets, approvals, deletions and refreshes.
+//! Registrations, resets, approvals, deletions and refreshes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,14 +8,12 @@ use splitpass_crypto::{Argon2Profile, SigningKey};
 use splitpass_node::StoreOrigin;
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{Settings, SignUp, SignedUpdate};
-use splitpass_protocol::context::{
-    build_grant_input, build_grant_proof_input, build_reset_proof_input,
-};
+use splitpass_protocol::context::{build_reset_proof_input, build_ticket_proof_input};
 use splitpass_protocol::message::{
-    AuthorizeRequest, Evidence, Refusal, RegistrationGrant, Request, Response, WriteOutcome,
-    WriteRequest,
+    AuthorizeRequest, Evidence, Refusal, Request, Response, WriteOutcome, WriteRequest,
 };
 use splitpass_protocol::statement::Certified;
+use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
 use splitpass_protocol::{AccountId, Timestamp};
 
 use super::fixture::*;
@@ -222,55 +220,65 @@ fn approval_ends_with_its_lifetime_and_with_a_password_change() {
 }
 
 #[test]
-fn grant_registers_only_its_free_name_for_its_holder() {
+fn ticket_registers_only_its_free_name_for_its_holder() {
     let [registrar, holder, stranger] = [1, 2, 3].map(|byte| SigningKey::from_seed(&[byte; 32]));
     let fixture = Fixture::with_settings(0, |settings| {
         settings.sign_up = SignUp::Grant;
         settings.registrars = vec![registrar.get_public_key()];
     });
     let (cluster, expiry) = (fixture.get_cluster(), fixture.get_time() + Duration::from_secs(3));
-    let issue_grant = |signer: &SigningKey, account, expiry| {
-        let holder = holder.get_public_key();
-        let signature =
-            signer.sign(&build_grant_input(cluster.get_id(), &account, &holder, expiry));
-        RegistrationGrant { registrar: signer.get_public_key(), holder, expiry, signature }
+    let issue_ticket = |signer: &SigningKey, account, expiry| {
+        let (registrar, holder) = (signer.get_public_key(), holder.get_public_key());
+        let issued_at = fixture.get_time() - 2 * HOUR;
+        let claims =
+            TicketClaims { registrar, action: Action::Register, holder, issued_at, expiry };
+        (claims, signer.sign(&claims.build_signing_input(cluster.get_id(), &account)))
     };
     let [bob, hijacked] =
         [NEW_PASSWORD, OTHER_PASSWORD].map(|it| deal_registration(&fixture, "bob", it));
-    let present_grant = |grant, signer: &SigningKey, account, value: &WriteValue| {
-        let input =
-            build_grant_proof_input(cluster.get_id(), &account, &value.compute_intent(), expiry);
-        build_request(account, value, expiry, Evidence::Grant { grant, proof: signer.sign(&input) })
+    let present = |(claims, registrar_signature), signer: &SigningKey, account| {
+        let intent = bob.value.compute_intent();
+        let input = build_ticket_proof_input(cluster.get_id(), &account, &intent, expiry);
+        let proof =
+            TicketProof { claims, registrar_signature, holder_signature: signer.sign(&input) };
+        build_request(account, &bob.value, expiry, Evidence::Ticket(proof))
     };
-    let present_for_bob = |grant, signer| present_grant(grant, signer, bob.account, &bob.value);
-    let grant = issue_grant(&registrar, bob.account, expiry + HOUR);
-    let valid = present_for_bob(grant, &holder);
-    for request in [
-        AuthorizeRequest { evidence: Evidence::OpenSignUp, ..valid.clone() },
-        present_for_bob(issue_grant(&stranger, bob.account, expiry + HOUR), &holder),
-        present_for_bob(issue_grant(&registrar, bob.account, expiry - HOUR), &holder),
-        present_for_bob(issue_grant(&registrar, fixture.account, expiry + HOUR), &holder),
-        // What an operator that saw `valid` can send.
-        AuthorizeRequest { intent: hijacked.value.compute_intent(), ..valid.clone() },
-        present_for_bob(grant, &stranger),
-        present_for_bob(
-            RegistrationGrant { holder: stranger.get_public_key(), ..grant },
-            &stranger,
+    let present_for_bob = |ticket, signer| present(ticket, signer, bob.account);
+    let ticket = issue_ticket(&registrar, bob.account, expiry + HOUR);
+    let valid = present_for_bob(ticket, &holder);
+    let substituted = (TicketClaims { holder: stranger.get_public_key(), ..ticket.0 }, ticket.1);
+    let forged = Refusal::from(TicketError::InvalidSignature);
+    for (request, expected) in [
+        (
+            AuthorizeRequest { evidence: Evidence::OpenSignUp, ..valid.clone() },
+            Refusal::InvalidProof,
         ),
+        (
+            present_for_bob(issue_ticket(&stranger, bob.account, expiry + HOUR), &holder),
+            TicketError::NotPermitted.into(),
+        ),
+        (
+            present_for_bob(issue_ticket(&registrar, bob.account, expiry - HOUR), &holder),
+            TicketError::OutsideValidity.into(),
+        ),
+        (
+            present_for_bob(issue_ticket(&registrar, fixture.account, expiry + HOUR), &holder),
+            forged.clone(),
+        ),
+        // What an operator that saw `valid` can send.
+        (
+            AuthorizeRequest { intent: hijacked.value.compute_intent(), ..valid.clone() },
+            forged.clone(),
+        ),
+        (present_for_bob(ticket, &stranger), forged.clone()),
+        (present_for_bob(substituted, &stranger), forged),
     ] {
-        assert_eq!(
-            request_authorization(&fixture, &request, &bob.value),
-            Err(Refusal::InvalidProof)
-        );
+        assert_eq!(request_authorization(&fixture, &request, &bob.value), Err(expected));
     }
-    let existing = present_grant(
-        issue_grant(&registrar, fixture.account, expiry),
-        &holder,
-        fixture.account,
-        &bob.value,
-    );
+    let existing =
+        present(issue_ticket(&registrar, fixture.account, expiry), &holder, fixture.account);
     assert_eq!(request_authorization(&fixture, &existing, &bob.value), Err(Refusal::UsernameTaken));
-    let request = request_authorization(&fixture, &valid, &bob.value).expect("the grant is valid");
+    let request = request_authorization(&fixture, &valid, &bob.value).expect("the ticket is valid");
     assert_eq!(fixture.submit(&ALL_OPERATORS, &request), vec![Ok(WriteOutcome::Committed); 5]);
 }
 
