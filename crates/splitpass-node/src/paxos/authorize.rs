@@ -1,5 +1,6 @@
 //! Authorization of the writes that need no password: registrations, resets and erasures.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use splitpass_protocol::{AccountId, Timestamp};
 
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
-use crate::records::{History, LoginRecord};
+use crate::records::{History, LoginCredential, LoginRecord};
 use crate::tickets::{WriteTerms, check_unused, is_signed_by};
 use crate::{Node, repair};
 
@@ -36,12 +37,41 @@ const PLACEHOLDER_KEY: PublicSigningKey = {
 };
 
 /// The value in [`Table::Approvals`]: a temporary recovery key at this operator.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 struct Approval {
     reset_key: PublicSigningKey,
-    /// Every reset, change and new registration raises the generation, which ends the approval.
     generation: u64,
     expiry: Timestamp,
+    /// The approval ends when a write replaces this key, as every reset and deletion does, and no
+    /// change. `None` in format version 1, whose approvals end with their `generation`.
+    recovery_key: Option<PublicSigningKey>,
+}
+
+impl Approval {
+    fn is_valid(&self, live: &LoginCredential, now: Timestamp) -> bool {
+        let is_unused = match self.recovery_key {
+            Some(recovery_key) => recovery_key == live.recovery_key,
+            None => self.generation == live.generation,
+        };
+        is_unused && now < self.expiry
+    }
+}
+
+impl BorshSerialize for Approval {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.reset_key, self.generation, self.expiry).serialize(writer)?;
+        self.recovery_key.map_or(Ok(()), |key| key.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Approval {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (reset_key, generation, expiry) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut bytes = Vec::new();
+        reader.take(size_of::<PublicSigningKey>() as u64).read_to_end(&mut bytes)?;
+        let recovery_key = (!bytes.is_empty()).then(|| borsh::from_slice(&bytes)).transpose()?;
+        Ok(Self { reset_key, generation, expiry, recovery_key })
+    }
 }
 
 /// Signs an authorization for the account's next instance if the evidence permits the write.
@@ -89,9 +119,8 @@ pub(crate) async fn authorize(
     match (reset_proof, ticket) {
         (Some(proof), _) => {
             let live = record.account.as_ref();
-            let generation = live.map(|live| live.generation);
             let approved_key = approval
-                .filter(|approval| Some(approval.generation) == generation && now < approval.expiry)
+                .filter(|approval| live.is_some_and(|live| approval.is_valid(live, now)))
                 .map(|approval| approval.reset_key);
             let message =
                 build_reset_proof_input(node.get_cluster().get_id(), &account, &intent, expiry);
@@ -187,7 +216,7 @@ impl Node {
         let live = record.and_then(|record| record.account).ok_or_else(|| {
             Refusal::InvalidRequest(format!("account {account} is not registered"))
         })?;
-        let generation = live.generation;
+        let (generation, recovery_key) = (live.generation, Some(live.recovery_key));
         let emit_event = || {
             tracing::info!(
                 target: "audit",
@@ -199,7 +228,11 @@ impl Node {
             let guard = self.lock_account(&account);
             guard.check_serving()?;
             let mut batch = WriteBatch::default();
-            batch.put(Table::Approvals, &account.0, &Approval { reset_key, generation, expiry });
+            batch.put(
+                Table::Approvals,
+                &account.0,
+                &Approval { reset_key, generation, expiry, recovery_key },
+            );
             self.store.write(batch)?;
         }
         Ok(self.store.flush().await?)
@@ -217,6 +250,6 @@ mod tests {
 
     #[test]
     fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<Approval>("version-1/row-approval");
+        splitpass_fixtures::check_extended_encoding::<Approval>("row-approval", "recovery_key");
     }
 }

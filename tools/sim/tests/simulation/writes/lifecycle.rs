@@ -1,8 +1,10 @@
 //! Registrations, resets, approvals, deletions and refreshes.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use splitpass_client_core::{ClientError, RecoveryCode, Session, WriteReceipt};
 use splitpass_crypto::{Argon2Profile, SigningKey};
 use splitpass_node::StoreOrigin;
@@ -208,15 +210,45 @@ fn reset_by_approval_needs_three_operators_and_works_once() {
 }
 
 #[test]
-fn approval_ends_with_its_lifetime_and_with_a_password_change() {
+fn approval_ends_with_its_lifetime_a_reset_by_code_and_a_deletion() {
     let fixture = Fixture::new(0);
     let code = fixture.scheduler.sample(RecoveryCode::generate);
     approve(&fixture, &ALL_OPERATORS, &code);
     fixture.advance_time(HOUR);
     assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+
     approve(&fixture, &ALL_OPERATORS, &code);
-    fixture.change_password(&ALL_OPERATORS, NEW_PASSWORD);
+    reset(&fixture, &fixture.recovery_code, NEW_PASSWORD).expect("the code is current");
     assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+
+    approve(&fixture, &ALL_OPERATORS, &code);
+    let client = fixture.create_client();
+    assert!(fixture.block_on(client.delete(USERNAME, NEW_PASSWORD, Default::default())).is_ok());
+    assert!(fixture.block_on(client.register(USERNAME, NEW_PASSWORD, Default::default())).is_ok());
+    assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+}
+
+#[test]
+fn reset_by_approval_wins_against_a_thief_who_keeps_changing_the_password() {
+    for seed in 0..4 {
+        let fixture = Fixture::new(seed);
+        let code = fixture.scheduler.sample(RecoveryCode::generate);
+        let (owner, thief) = (fixture.create_client(), fixture.create_client());
+        let change =
+            || thief.change_password(USERNAME, OLD_PASSWORD, OLD_PASSWORD, Default::default());
+        for operator in [1, 3, 5] {
+            approve(&fixture, &[operator], &code);
+            fixture.block_on(change()).expect("the thief has the password");
+        }
+        let steal = async { while change().await.is_ok() {} };
+        let reset = owner.reset(USERNAME, &code, NEW_PASSWORD, Default::default());
+        match fixture.block_on(select(pin!(reset), pin!(steal))) {
+            Either::Left((result, _)) => result,
+            Either::Right(((), reset)) => fixture.block_on(reset),
+        }
+        .expect("three operators have approved");
+        fixture.assert_password(NEW_PASSWORD);
+    }
 }
 
 #[test]
