@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
-use splitpass_protocol::{AttemptId, HandshakeId};
+use splitpass_protocol::{AccountId, AttemptId, HandshakeId};
 
 use super::pacer::{Pacer, TABLE_COST};
 
@@ -31,6 +31,13 @@ impl ShardKey for AttemptId {
 impl ShardKey for HandshakeId {
     fn get_shard_byte(&self) -> u8 {
         self.0[0]
+    }
+}
+
+impl ShardKey for (AccountId, u64) {
+    fn get_shard_byte(&self) -> u8 {
+        // The first bytes select the partition, of which a node may own only a few.
+        self.0.0[31]
     }
 }
 

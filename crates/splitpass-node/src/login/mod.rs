@@ -119,6 +119,7 @@ async fn run_maintenance(node: Arc<Node>) {
         }
         node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME), pacer).await;
         node.login.admission.remove_expired(now, pacer).await;
+        node.records.write_times.remove_expired(now, pacer).await;
     }
 }
 

@@ -270,6 +270,13 @@ impl Start<'_> {
         let is_outdated_claim = (request.reservation_tag)
             .is_some_and(|tag| tag != self.build_context(request, &snapshot).1);
         let record = &snapshot.record;
+        // A claim names its version by its tag.
+        let is_overtaken = !request.claim_reservation
+            && node.records.write_times.is_written_after(
+                *account,
+                record.version,
+                request.timestamp,
+            );
         let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
@@ -278,8 +285,9 @@ impl Start<'_> {
                 generation: record.account.as_ref().map_or(0, |real| real.generation),
             },
             is_claim: request.claim_reservation && !is_outdated_claim,
-            // The attempt proved another version's password, so its client may have finished.
+            // The attempt may have proved another version's password, and its client finished.
             needs_reservation: confirmed_version.is_some()
+                || is_overtaken
                 || self.needs_reservation
                 || is_outdated_claim,
         };

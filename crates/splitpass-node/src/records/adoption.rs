@@ -208,6 +208,9 @@ fn store_records(
             let [write_vote, _] = record.list_votes(version.digest);
             new_writes.extend(write_vote);
         }
+        if held.is_some() {
+            node.records.write_times.insert(record, node.environment.get_monotonic_time());
+        }
         adopted.push(record);
     }
     changes.commit()?;

@@ -11,6 +11,7 @@ mod state;
 pub(crate) mod storage;
 pub(crate) mod summary;
 mod undecided;
+mod write_times;
 
 use std::sync::atomic::AtomicU64;
 
@@ -34,6 +35,7 @@ pub const MAX_VERSIONS_PER_MESSAGE: usize = 4096;
 pub(crate) struct State {
     pub(crate) index: storage::Index,
     signatures: signatures::SignatureCache,
+    pub(crate) write_times: write_times::WriteTimes,
     pub(crate) counters: Counters,
 }
 
@@ -47,6 +49,11 @@ pub(crate) struct Counters {
 impl State {
     pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         let index = storage::Index::load(parameters)?;
-        Ok(Self { index, signatures: Default::default(), counters: Counters::default() })
+        Ok(Self {
+            index,
+            signatures: Default::default(),
+            write_times: write_times::WriteTimes::new(),
+            counters: Counters::default(),
+        })
     }
 }

@@ -171,3 +171,37 @@ fn claim_that_arrives_after_a_change_of_password_leaves_no_entry() {
     fixture.advance_time(60 * SECOND);
     assert_eq!(fixture.list_attempt_counts(), expected);
 }
+
+#[test]
+fn start_that_is_withheld_until_after_a_write_leaves_no_entry() {
+    for is_refresh in [false, true] {
+        let fixture = Fixture::new(8);
+        if is_refresh {
+            fixture.rotate_keys();
+            fixture.block_on(fixture.client.update_cluster());
+        }
+        let capture = fixture.intercept_packets(|network, transmission| {
+            match transmission.destination.operator.get() > 3 {
+                true => drop_packet(),
+                false => network.transmit_packet(transmission),
+            }
+        });
+        fixture.measure_login(&fixture.client);
+        let starts = capture.list_transmissions()[3..5].to_vec();
+        if !is_refresh {
+            let change = fixture.client.change_password(
+                USERNAME,
+                PASSWORD,
+                NEW_PASSWORD,
+                Default::default(),
+            );
+            fixture.block_on(change).unwrap();
+        }
+        fixture.advance_time(SECOND);
+        fixture.requests.lock().clear();
+        fixture.replay(&starts);
+        assert_eq!(fixture.list_starts().len(), 2);
+        fixture.advance_time(60 * SECOND);
+        assert_eq!(fixture.list_attempt_counts(), [0; 5], "is_refresh: {is_refresh}");
+    }
+}
