@@ -46,6 +46,14 @@ pub(super) struct CodeBackup {
     saved_id: Mutex<Option<Digest>>,
 }
 
+/// Moves an unconfirmed code's backup to the credential of a change or a refresh.
+pub(super) struct BackupTransfer {
+    items: Items,
+    new_export_key: SymmetricKey,
+    /// The backup that has been copied.
+    old_id: Mutex<Option<Digest>>,
+}
+
 /// One account's items.
 struct Items {
     client: Client,
@@ -176,15 +184,8 @@ impl CodeBackup {
         if *self.saved_id.lock() == Some(backup_id) {
             return Ok(());
         }
-        let rng = &mut PlatformRng(&*items.client.shared.platform);
-        let ciphertext = derive_encryption_key(export_key).encrypt(
-            &request_digest.0,
-            code.expose_text().as_bytes(),
-            rng,
-        );
-        let encrypted = EncryptedCode { request_digest: *request_digest, ciphertext };
         let results = join(
-            items.save(&backup_id, "code", &encrypted),
+            items.save_code(export_key, code, *request_digest),
             items.save(request_digest, "sent", &()),
         );
         match results.await {
@@ -236,9 +237,58 @@ impl CodeBackup {
     }
 }
 
+impl BackupTransfer {
+    pub fn new(client: &Client, account: AccountId, new_export_key: SymmetricKey) -> Option<Self> {
+        Some(Self {
+            items: Items::open(client, account)?,
+            new_export_key,
+            old_id: Mutex::default(),
+        })
+    }
+
+    /// Copies the backup of the credential that the write will replace, if there is one.
+    pub async fn copy_backup(&self, old_export_key: &SymmetricKey) {
+        let Self { items, new_export_key, old_id } = self;
+        let backup_id = Some(derive_backup_id(old_export_key));
+        if *old_id.lock() != backup_id
+            && let Some((code, request_digest)) = items.load_code(old_export_key).await
+            && log_failure(items.save_code(new_export_key, &code, request_digest).await).is_some()
+        {
+            *old_id.lock() = backup_id;
+        }
+    }
+
+    /// Removes the original after the commit, or the copy if the user has confirmed the code meanwhile.
+    pub async fn finish(&self) {
+        let Self { items, new_export_key, old_id } = self;
+        let Some(old_id) = *old_id.lock() else { return };
+        let backup_id = derive_backup_id(new_export_key);
+        if items.load::<EncryptedCode>(&old_id, "code").await.is_none() {
+            return items.remove(&backup_id, "code").await;
+        }
+        if let Some(returned) = items.load_returned().await.filter(|it| it.backup_id == old_id) {
+            items.save_returned(&Returned { backup_id, ..returned }).await;
+        }
+        items.remove(&old_id, "code").await;
+    }
+}
+
 impl Items {
     fn open(client: &Client, account: AccountId) -> Option<Self> {
         Some(Self { storage: client.storage.clone()?, client: client.clone(), account })
+    }
+
+    fn save_code(
+        &self,
+        export_key: &SymmetricKey,
+        code: &RecoveryCode,
+        request_digest: Digest,
+    ) -> impl Future<Output = Result<(), StorageError>> + use<> {
+        let (key, text) = (derive_encryption_key(export_key), code.expose_text());
+        let rng = &mut PlatformRng(&*self.client.shared.platform);
+        let ciphertext = key.encrypt(&request_digest.0, text.as_bytes(), rng);
+        let encrypted = EncryptedCode { request_digest, ciphertext };
+        self.save(&derive_backup_id(export_key), "code", &encrypted)
     }
 
     /// Returns the code that is saved under `export_key`, and the digest of its request.
@@ -267,8 +317,11 @@ impl Items {
             None => {}
         }
         let time = self.client.shared.platform.get_wall_time();
-        let returned = Returned { backup_id, request_digest, time };
-        log_failure(self.save(&Digest(self.account.0), "returned", &returned).await);
+        self.save_returned(&Returned { backup_id, request_digest, time }).await;
+    }
+
+    async fn save_returned(&self, returned: &Returned) {
+        log_failure(self.save(&Digest(self.account.0), "returned", returned).await);
     }
 
     async fn remove_backup(&self, returned: &Returned) {

@@ -14,7 +14,7 @@ use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::{Authorization, Certified, Statement};
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
-use super::code_backup::CodeBackup;
+use super::code_backup::{BackupTransfer, CodeBackup};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
 use super::operation::Operation;
@@ -55,6 +55,8 @@ pub(super) struct Write<'a> {
     pub recovery_code: Option<RecoveryCode>,
     /// Is saved under the new credential's export key before the value is sent.
     pub backup: Option<(&'a CodeBackup, SymmetricKey)>,
+    /// Present if the value replaces the credential and keeps the recovery code.
+    pub transfer: Option<&'a BackupTransfer>,
 }
 
 /// The password to set, with the device key of its credential.
@@ -93,6 +95,8 @@ impl Client {
                 self.check_raised_minimum(account, new_password.filter(|_| operation.is_none())),
             )
             .await?;
+            let transfer = BackupTransfer::new(self, account, export_key.clone())
+                .filter(|_| recovery_code.is_none());
             let write = Write {
                 value: build_value(kind, credential, recovery_code.as_ref(), &account),
                 authority,
@@ -100,9 +104,13 @@ impl Client {
                 device_key: Some(device_key.clone()),
                 recovery_code: recovery_code.clone(),
                 backup: backup.map(|backup| (backup, export_key)),
+                transfer: transfer.as_ref(),
             };
             let operation = operation.get_or_insert_with(|| Operation::new(self, account));
             if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+                if let Some(transfer) = &transfer {
+                    transfer.finish().await;
+                }
                 return Ok(receipt);
             }
         }
@@ -125,6 +133,7 @@ impl Client {
             device_key: Some(device_key.clone()),
             recovery_code: Some(recovery_code),
             backup: None,
+            transfer: None,
         };
         let operation = &mut Operation::new(self, account);
         loop {
@@ -153,6 +162,7 @@ impl Client {
             device_key: None,
             recovery_code: None,
             backup: None,
+            transfer: None,
         };
         let account = username.derive_account(self.get_cluster().get_id());
         let receipt = write.run(&mut Operation::new(self, account), device).await?;
@@ -280,12 +290,19 @@ impl Write<'_> {
         match self.authority {
             Authority::Password(input, ticket) => {
                 let handshake = Handshake::start(operation, input)?;
-                authorize_by_login(operation, handshake, intent, device, ticket).await
+                authorize_by_login(operation, handshake, intent, device, ticket, self.transfer)
+                    .await
             }
             Authority::Refresh(handshake, version, ticket) => {
-                let certified =
-                    authorize_by_login(operation, handshake.clone(), intent, device, ticket)
-                        .await?;
+                let certified = authorize_by_login(
+                    operation,
+                    handshake.clone(),
+                    intent,
+                    device,
+                    ticket,
+                    self.transfer,
+                )
+                .await?;
                 let is_same_version = certified.statement.instance.version == version + 1;
                 is_same_version.then_some(certified).ok_or(ClientError::Conflict)
             }
@@ -352,9 +369,13 @@ async fn authorize_by_login(
     intent: WriteIntent,
     device: Option<&mut DeviceState>,
     ticket: Option<&Ticket>,
+    transfer: Option<&BackupTransfer>,
 ) -> Result<Certified<Authorization>, ClientError> {
     let proof =
         prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await?;
+    if let Some(transfer) = transfer {
+        transfer.copy_backup(&proof.get_export_key()).await;
+    }
     match proof.certified {
         Certified { statement: Statement::Write(statement), signatures } => {
             Ok(Certified { statement, signatures })

@@ -1,6 +1,6 @@
 //! Operators that show different `cluster.json` documents to different parties.
 
-use splitpass_protocol::cluster::{Cluster, OperatorChange};
+use splitpass_protocol::cluster::{Cluster, EpochKeys, OperatorChange};
 use splitpass_sim::equivocation::Equivocation;
 use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
@@ -131,5 +131,34 @@ fn all_nodes_learn_of_a_fork_that_adds_no_key() {
         let cluster = get_node_cluster(&fixture, operator);
         let forks = OperatorIndex::ALL.map(|it| cluster.get_operator(it).count_forked_keys());
         assert_eq!(forks, [1, 0, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn login_succeeds_through_one_operator_that_has_rotated_and_two_that_missed_it() {
+    for is_client_current in [false, true] {
+        let fixture = Fixture::new(7);
+        let (rotator, mut cluster) = (get_name(1).operator, fixture.get_cluster());
+        [2, 3].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+        let epoch_keys = fixture.scheduler.sample(EpochKeys::generate);
+        let public_keys = epoch_keys.build_public_keys(vec![1, 1]);
+        let keys = Arc::new(fixture.get_keys(rotator).with_epoch(1, epoch_keys));
+        fixture.set_keys(&keys);
+        for change in [
+            OperatorChange::AddKeys(public_keys),
+            OperatorChange::ActivateKeys(1),
+            OperatorChange::RetireKeysBefore(1),
+        ] {
+            cluster = Arc::new(cluster.change_own_entry(&keys, change).unwrap());
+        }
+        fixture.get_node(get_name(1)).update_cluster(cluster.get_document()).unwrap();
+        fixture.advance_time(10 * SECOND);
+        if is_client_current {
+            assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs()[0], 1);
+        }
+        [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+        [2, 3].into_iter().for_each(|operator| fixture.resume(get_name(operator)));
+        assert_eq!(get_node_cluster(&fixture, 2).get_key_epochs(), [0; 5]);
+        fixture.log_in(PASSWORD).0.unwrap();
     }
 }

@@ -99,6 +99,50 @@ fn backup_is_encrypted_and_ends_with_confirmation_or_retention() {
 }
 
 #[test]
+fn backup_outlasts_changes_and_refreshes_until_it_is_confirmed() {
+    let fixture = Fixture::new(6);
+    let (client, storage) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    let change = || client.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    for step in 0..30 {
+        drop(
+            fixture
+                .block_on(select(change().boxed(), fixture.scheduler.sleep(ROUND_TRIP * step / 4))),
+        );
+        fixture.advance_time(5 * SECOND);
+        assert_eq!(get_code_at_login(&fixture, &client), code, "step {step}");
+    }
+    let version = fixture.block_on(change()).unwrap().version;
+    fixture.rotate_keys();
+    fixture.block_on(client.update_cluster());
+    for _ in 0..2 {
+        assert_eq!(get_code_at_login(&fixture, &client), code);
+        fixture.block_on(client.wait_until_idle());
+    }
+    let item_count = storage.items.lock().len();
+    assert_eq!(fixture.block_on(change()).unwrap().version, version + 2);
+    assert_eq!(storage.items.lock().len(), item_count);
+    fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
+    assert_eq!(get_code_at_login(&fixture, &client), None);
+}
+
+#[test]
+fn confirmation_during_a_refresh_leaves_no_backup() {
+    for step in 0..12 {
+        let fixture = Fixture::new(7);
+        let (client, storage) = create_device(&fixture);
+        fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+        fixture.rotate_keys();
+        fixture.block_on(client.update_cluster());
+        get_code_at_login(&fixture, &client).unwrap();
+        fixture.advance_time(ROUND_TRIP * step);
+        fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
+        fixture.block_on(client.wait_until_idle());
+        assert!(storage.items.lock().is_empty(), "step {step}");
+    }
+}
+
+#[test]
 fn other_requests_keep_their_errors_and_cost_other_accounts_no_guess() {
     let fixture = Fixture::new(4);
     let (client, _) = create_device(&fixture);
