@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Request, StatusCode, header};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::body::Incoming;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -20,9 +20,12 @@ use splitpass_protocol::transport::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 
+use super::head::{
+    MAX_HEAD_BYTES, MAX_HEADER_COUNT, RefusalFilter, build_head_error, find_origin, write_response,
+};
 use super::proxy::identify_source;
 use super::response::{
     Response, add_cors_headers, build_binary_response, build_error, build_packet_response,
@@ -37,9 +40,8 @@ use crate::server::Server;
 
 /// Where clients of format version 1 post. They report the response's first byte as a version.
 const VERSION_1_PATH: &str = "/v1/request";
-const MAX_HEADER_BYTES: usize = 16 << 10;
-/// hyper refuses a longer head itself, without CORS headers.
-const MAX_BUFFER_BYTES: usize = 2 * MAX_HEADER_BYTES;
+/// hyper stops reading an incomplete head at this length.
+const MAX_BUFFER_BYTES: usize = 2 * MAX_HEAD_BYTES;
 /// How long input is discarded after the last response. Closing a socket with unread input resets
 /// it, and the client may then lose that response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,6 +60,8 @@ struct Connection<'a> {
     server: &'a Arc<Server>,
     peer: Mutex<Peer>,
     phase: Mutex<Phase>,
+    /// The input of [`Phase::ReceivingHead`].
+    head: Mutex<Vec<u8>>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,28 +79,39 @@ enum Phase {
 /// Returns when the connection ends, for any reason.
 pub(super) async fn serve_requests(
     server: &Arc<Server>,
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
     peer: Peer,
 ) {
     server.metrics.record_connection(ConnectionResult::Established);
     let phase = Mutex::new(Phase::Idle { since: Instant::now() });
-    let connection = &Connection { server, peer: Mutex::new(peer), phase };
-    let stream = InspectReader::new(stream, |_: &[u8]| connection.record_input());
+    let connection = &Connection { server, peer: Mutex::new(peer), phase, head: Mutex::default() };
+    let mut refusal_status = None;
+    let filter = RefusalFilter { stream: &mut stream, status: &mut refusal_status };
+    let input = InspectReader::new(filter, |bytes: &[u8]| connection.record_input(bytes));
     let service = service_fn(|request| Box::pin(connection.serve_request(request)));
     let serve = http1::Builder::new()
         .max_buf_size(MAX_BUFFER_BYTES)
+        .max_headers(MAX_HEADER_COUNT)
         .writev(false)
-        .serve_connection(TokioIo::new(stream), service)
+        .serve_connection(TokioIo::new(input), service)
         .without_shutdown();
-    let mut stream = tokio::select! {
+    let is_complete = tokio::select! {
         biased;
-        result = serve => match result {
-            Ok(parts) => parts.io.into_inner().into_inner(),
-            Err(_) => return,
-        },
-        () = connection.wait_for_timeout() => return,
+        result = serve => Some(result.is_ok()),
+        () = connection.wait_for_timeout() => None,
+    };
+    let last_response = match (is_complete, refusal_status, *connection.phase.lock()) {
+        (Some(true), ..) => None,
+        (_, Some(status), _) => Some(build_head_error(status)),
+        (None, _, Phase::ReceivingHead { .. }) => Some(connection.build_timeout_error()),
+        _ => return,
     };
     let linger = async {
+        if let Some(mut response) = last_response {
+            let page_origin = find_origin(&connection.head.lock());
+            add_cors_headers(&mut response, &server.config.cors_origins, page_origin);
+            write_response(&mut stream, response).await?;
+        }
         stream.shutdown().await?;
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
@@ -104,11 +119,22 @@ pub(super) async fn serve_requests(
 }
 
 impl Connection<'_> {
-    fn record_input(&self) {
+    fn record_input(&self, bytes: &[u8]) {
         let mut phase = self.phase.lock();
         if let Phase::Idle { .. } = *phase {
             *phase = Phase::ReceivingHead { since: Instant::now() };
         }
+        if let Phase::ReceivingHead { .. } = *phase {
+            let mut head = self.head.lock();
+            let length = bytes.len().min(MAX_HEAD_BYTES - head.len());
+            head.extend_from_slice(&bytes[..length]);
+        }
+    }
+
+    fn build_timeout_error(&self) -> Response {
+        let request_timeout = self.server.config.limits.get_request_timeout();
+        let reason = format!("the request did not arrive within {request_timeout:?}");
+        build_error(StatusCode::REQUEST_TIMEOUT, reason)
     }
 
     /// Completes when a head is overdue, or the connection has been idle for too long.
@@ -133,27 +159,42 @@ impl Connection<'_> {
     }
 
     async fn serve_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        *self.phase.lock() = Phase::Serving;
+        let start_time = match std::mem::replace(&mut *self.phase.lock(), Phase::Serving) {
+            Phase::ReceivingHead { since } => since,
+            _ => Instant::now(),
+        };
+        *self.head.lock() = Vec::new();
+        let deadline = start_time + self.server.config.limits.get_request_timeout();
         let page_origin = request.headers().get(header::ORIGIN).cloned();
-        let mut response = self.route_request(request).await.unwrap_or_else(|error| *error);
+        let mut response =
+            self.route_request(request, deadline).await.unwrap_or_else(|error| *error);
         add_cors_headers(&mut response, &self.server.config.cors_origins, page_origin);
         *self.phase.lock() = Phase::Idle { since: Instant::now() };
         Ok(response)
     }
 
-    async fn route_request(&self, request: Request<Incoming>) -> Result<Response, Box<Response>> {
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+        deadline: Instant,
+    ) -> Result<Response, Box<Response>> {
         let (head, body) = request.into_parts();
         let header_lengths = head.headers.iter().map(|(name, it)| name.as_str().len() + it.len());
-        if header_lengths.sum::<usize>() > MAX_HEADER_BYTES {
-            let reason = format!("the headers exceed {MAX_HEADER_BYTES} bytes");
-            return Err(build_error(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, reason).into());
+        let target_length = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        if target_length + header_lengths.sum::<usize>() > MAX_HEAD_BYTES {
+            return Err(build_head_error(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE).into());
+        }
+        // With one framing, a proxy and the node cannot disagree about where a request ends.
+        if head.headers.contains_key(header::TRANSFER_ENCODING) {
+            let reason = "Transfer-Encoding is not supported; send Content-Length";
+            return Err(build_error(StatusCode::LENGTH_REQUIRED, reason).into());
         }
         let trusted_proxies = &self.server.config.rate_limit.trusted_proxies;
         let address = identify_source(trusted_proxies, self.peer.lock().address, &head.headers);
         let origin = Origin { address, class: SourceClass::Validated };
         match (head.method, head.uri.path()) {
             (Method::POST, PACKET_PATH) => {
-                let body = self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
+                let body = self.read_body(body, deadline).await?;
                 match body.first() {
                     Some(&LINK_VERSION) => self.serve_link_message(&body, origin).await,
                     _ => Ok(self.serve_packet(&body, origin).await),
@@ -164,7 +205,7 @@ impl Connection<'_> {
                 Ok(build_preflight_response())
             }
             (Method::POST, VERSION_1_PATH) => {
-                self.read_body(body, MAX_REQUEST_PACKET_BYTES).await?;
+                self.read_body(body, deadline).await?;
                 self.limit_unsealed_request(origin).await?;
                 let reason = b": this node needs a newer Splitpass client\n";
                 let body = [&[PACKET_VERSION][..], reason].concat();
@@ -180,21 +221,16 @@ impl Connection<'_> {
         }
     }
 
-    async fn read_body(&self, body: Incoming, max_length: usize) -> Result<Bytes, Box<Response>> {
-        let request_timeout = self.server.config.limits.get_request_timeout();
-        let (status, reason) =
-            match timeout(request_timeout, Limited::new(body, max_length).collect()).await {
-                Ok(Ok(body)) => return Ok(body.to_bytes()),
-                Ok(Err(error)) if error.is::<LengthLimitError>() => {
-                    (StatusCode::PAYLOAD_TOO_LARGE, format!("the body exceeds {max_length} bytes"))
-                }
-                Ok(Err(error)) => (StatusCode::BAD_REQUEST, error.to_string()),
-                Err(_) => (
-                    StatusCode::REQUEST_TIMEOUT,
-                    format!("the body did not arrive within {request_timeout:?}"),
-                ),
-            };
-        Err(build_error(status, reason).into())
+    async fn read_body(&self, body: Incoming, deadline: Instant) -> Result<Bytes, Box<Response>> {
+        if body.size_hint().exact().is_none_or(|length| length > MAX_REQUEST_PACKET_BYTES as u64) {
+            let reason = format!("the body exceeds {MAX_REQUEST_PACKET_BYTES} bytes");
+            return Err(build_error(StatusCode::PAYLOAD_TOO_LARGE, reason).into());
+        }
+        match timeout_at(deadline, body.collect()).await {
+            Ok(Ok(body)) => Ok(body.to_bytes()),
+            Ok(Err(error)) => Err(build_error(StatusCode::BAD_REQUEST, error).into()),
+            Err(_) => Err(self.build_timeout_error().into()),
+        }
     }
 
     async fn limit_unsealed_request(&self, origin: Origin) -> Result<(), Box<Response>> {

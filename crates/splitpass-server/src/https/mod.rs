@@ -1,6 +1,7 @@
 //! HTTPS for clients, and plain HTTP for the proxies that terminate it.
 
 mod connection;
+mod head;
 pub(crate) mod proxy;
 mod response;
 

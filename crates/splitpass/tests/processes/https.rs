@@ -21,37 +21,58 @@ fn bad_http_gets_a_typed_error_with_cors_headers() {
     let cluster = start_single_node(|_| {});
     let build_head = |line: &str| format!("{line} HTTP/1.1\r\nOrigin: {ORIGIN}\r\n\r\n").into();
     let max_length = format!("{MAX_REQUEST_PACKET_BYTES} bytes");
+    let build_framed = |lines: &str| {
+        format!("POST /v2/packet HTTP/1.1\r\nOrigin: {ORIGIN}\r\n{lines}\r\n\r\n").into_bytes()
+    };
+    let build_cookie = |length| build_post(&format!("Cookie: {}\r\n", "a".repeat(length)), b"");
     for (bytes, expected_status, expected_text) in [
         (build_head("POST /other"), 404, "/v2/packet"),
         (build_head("GET /v2/packet"), 405, "POST"),
+        (build_head("POST"), 400, "not HTTP/1.1"),
+        (build_post("no colon\r\n", b""), 400, "not HTTP/1.1"),
+        (build_post("Content-Length: 1\r\n", b"ab"), 400, "Content-Length"),
+        (build_framed("Content-Length: 1, 1"), 400, "Content-Length"),
+        (build_framed("Content-Length: +1"), 400, "Content-Length"),
+        (build_framed("Content-Length:"), 400, "Content-Length"),
+        (build_framed("Content-Length : 1"), 400, "Content-Length"),
+        (build_framed("A: b\r\n Content-Length: 1"), 400, "Content-Length"),
+        (build_framed("Content-Length: 18446744073709551617"), 400, "Content-Length"),
+        (
+            build_framed(&format!("Content-Length: {}", MAX_REQUEST_PACKET_BYTES + 1)),
+            413,
+            &max_length,
+        ),
+        (build_post("Transfer-Encoding: chunked\r\n", b""), 411, "Content-Length"),
+        (build_framed("Content-Length: 1\r\nTransfer-Encoding: chunked"), 411, "Content-Length"),
         (build_post("", b""), 400, "empty"),
         (build_post("", &[9, 8]), 400, "unknown format version 9"),
         (build_post("", &[2, 1]), 400, "malformed"),
         (build_post("", &[0; 1 << 20]), 413, &max_length),
-        (build_post(&format!("Cookie: {}\r\n", "a".repeat(20_000)), b""), 431, "16384 bytes"),
+        (build_cookie(20_000), 431, "16384 bytes"),
+        (build_cookie(200_000), 431, "16384 bytes"),
+        (build_head(&format!("POST /v2/packet?{}", "a".repeat(20_000))), 431, "16384 bytes"),
+        (build_post(&"A: b\r\n".repeat(62), b""), 431, "64 headers"),
     ] {
-        let mut connection = RawConnection::open(&cluster).unwrap();
-        connection.send_bytes(&bytes).read_response().assert_error(expected_status, expected_text);
-        connection.wait_until_closed();
+        for is_first_request in [true, false] {
+            let mut connection = RawConnection::open(&cluster).unwrap();
+            if !is_first_request {
+                connection.post_request(&Request::GetStatus).unwrap();
+            }
+            let response = connection.send_bytes(&bytes).read_response();
+            response.assert_error(expected_status, expected_text);
+            connection.wait_until_closed();
+        }
     }
 }
 
 #[test]
-fn a_head_that_no_browser_sends_ends_the_connection() {
+fn plain_http_gets_a_tls_alert() {
     let cluster = start_single_node(|_| {});
-    for (header_lines, expected_status) in
-        [("no colon\r\n", 400), ("Content-Length: 1\r\n", 400), (&"A: b\r\n".repeat(200), 431)]
-    {
-        let mut connection = RawConnection::open(&cluster).unwrap();
-        let response = connection.send_bytes(&build_post(header_lines, b"ab")).read_response();
-        response.assert_status(expected_status);
-        connection.wait_until_closed();
-    }
     let mut socket = connect_tcp(&cluster).unwrap();
     socket.write_all(&build_post("", b"")).unwrap();
     let mut record_type = [0];
     socket.read_exact(&mut record_type).unwrap();
-    assert_eq!(record_type, [21], "plain HTTP gets a TLS alert");
+    assert_eq!(record_type, [21]);
 }
 
 #[test]
@@ -168,7 +189,7 @@ fn slow_and_idle_clients_are_disconnected() {
         config.limits.idle_timeout_ms = NonZeroU32::new(4_000).unwrap();
     });
     let bytes = build_post("", &encode(&Request::GetStatus));
-    let [mut slow_body, mut slow_head] = [bytes.len() - 1, bytes.len() - 10].map(|length| {
+    let mut slow_connections = [bytes.len() - 1, bytes.len() - 10].map(|length| {
         let mut connection = RawConnection::open(&cluster).unwrap();
         connection.send_bytes(&bytes[..length]);
         connection
@@ -177,10 +198,11 @@ fn slow_and_idle_clients_are_disconnected() {
     let mut slow_handshake = connect_tcp(&cluster).unwrap();
     slow_handshake.write_all(&[22, 3, 1]).unwrap();
 
-    slow_body.read_response().assert_error(408, "3s");
-    for connection in [&mut slow_body, &mut slow_head, &mut idle_connection] {
+    for connection in &mut slow_connections {
+        connection.read_response().assert_error(408, "3s");
         connection.wait_until_closed();
     }
+    idle_connection.wait_until_closed();
     assert_eq!(slow_handshake.read(&mut [0]).unwrap(), 0);
     assert_eq!(
         read_metric(&cluster, r#"splitpass_connections_total{result="handshake_timeout"}"#),
@@ -196,7 +218,8 @@ fn a_slow_head_does_not_get_the_idle_timeout() {
     });
     let [mut idle_connection, mut connection] =
         [(); 2].map(|()| RawConnection::open(&cluster).unwrap());
-    connection.send_bytes(b"POST /v2/pa").wait_until_closed();
+    connection.send_bytes(b"POST /v2/pa").read_response().assert_status(408);
+    connection.wait_until_closed();
     idle_connection.post_request(&Request::GetStatus).unwrap();
 }
 
