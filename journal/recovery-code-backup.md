@@ -24,6 +24,7 @@ Only the last one was built. The others were rejected on paper, so there are no 
   would let a thief with the password and the device take the code. So it ends at confirmation, or at a login after ten minutes.
 - Browsers keep it in IndexedDB with strict durability. `localStorage` does not report when an item is on disk.
 - Each login reads two storage items. That cost has not been measured.
-- A backup cannot be opened after a change or a refresh of the password. A login returns the code before it refreshes, but
-  a login on another device, or a change before any login, does not. Encrypting under the device key would survive a
-  refresh, but that key is stored next to the backup.
+- A change or a refresh on the same device has both export keys once it is authorized. It copies the backup before it sends the
+  write, and removes the original after the commit. On another device neither can, so the backup is then lost. Encrypting under
+  the device key would survive a refresh, but that key is stored next to the backup. A secret that every later credential
+  carries forward would survive both, but it changes the certified format, and whoever ever had a password would keep it.

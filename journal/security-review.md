@@ -221,7 +221,7 @@ without any liar. Stopping the timeout during additional runs would also prolong
 The commits only add tests, and `a74c8e4` gives a test helper a parameter without changing its callers' values. No assertion, limit or
 seed changed, so the tests are as strict as before.
 
-Findings 19, 21 and 22 remain as listed: they lie in the checker and the node, and no change to the client affects them.
+At that commit, findings 19, 21 and 22 were still open: they lie in the checker and the node, and no change to the client affects them.
 
 ## Fourth review: the changes after commit 61e7dd5
 
@@ -269,9 +269,9 @@ store's scrub, the recovery code's backup, the lease, the takeover's window and 
 | 39 | Anyone on the path | Native clients do not verify an `https://` proxy either, so its credentials leak. | Read | **Open**, and stated in the transport's limits |
 | 40 | Nobody | Where changes require a ticket, no legacy account could be deleted, and the npm package reported success. | The refusal, in a test | Fixed: the option `registrarKey`. `check-legacy --delete` still fails there, with the reason. |
 | 41 | The history checker | A reset with a wrong code excused a refused change. | Test | Fixed: `only_a_recent_reset_excuses_a_refused_change` |
-| 42 | A grant's holder | A grant has no issue time, so it registers the name again after a deletion or an erasure. | Read | **Open**, because programs of release 0.1.0 issue grants. The guide recommends tickets. |
-| 43 | One operator | It can issue priority tokens for any number of accounts. A token outlasts a change of password. | Read | **Open**, and in the threat model |
-| 44 | A relay | It withholds a login's start from one operator, and delivers it after a change within the context's lifetime. That leaves one entry there, although the login succeeded. | Read | **Open**. It costs two operators one entry each for a change. |
+| 42 | A grant's holder | A grant has no issue time, so it registers the name again after a deletion or an erasure. | Read | Fixed: a grant is a `register` ticket. Test: `closed_sign_up_needs_an_unused_grant_` |
+| 43 | One operator | It can issue priority tokens for any number of accounts. A token outlasts a change of password. | Read | **Open**, and in the threat model: see [open-findings.md](open-findings.md) |
+| 44 | A relay | It withholds a login's start from one operator, and delivers it after a change within the context's lifetime. That leaves one entry there, although the login succeeded. | Read | Fixed: `start_that_is_withheld_until_after_a_write_leaves_no_entry` |
 
 A wrong guess: a relay that only sends a packet to the wrong node did no harm, because that node forwarded it to the owner.
 
