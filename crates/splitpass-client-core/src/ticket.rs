@@ -1,5 +1,6 @@
 //! Tickets, as a provider issues them and a user presents them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use base64::Engine as _;
@@ -50,15 +51,27 @@ impl Ticket {
         lifetime: Duration,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Self, InputError> {
-        let (registrar, holder_key) = (registrar_key.get_public_key(), SigningKey::generate(rng));
-        if !cluster.get_settings().get_actions(&registrar).contains(&action) {
+        if !cluster.get_settings().get_actions(&registrar_key.get_public_key()).contains(&action) {
             return Err(InputError::ActionNotPermitted(action));
         }
-        let (holder, expiry) = (holder_key.get_public_key(), now + lifetime);
-        let claims = TicketClaims { registrar, action, holder, issued_at: now, expiry };
-        let account = username.derive_account(cluster.get_id());
-        let signature = registrar_key.sign(&claims.build_signing_input(cluster.get_id(), &account));
-        Ok(Self { claims, signature, holder_key })
+        Ok(Self::sign(cluster.get_id(), username, action, registrar_key, now..now + lifetime, rng))
+    }
+
+    /// As [`Self::issue`], without the check of `cluster.json`.
+    #[doc(hidden)]
+    pub fn sign(
+        cluster_id: &ClusterId,
+        username: &Username,
+        action: Action,
+        registrar_key: &SigningKey,
+        Range { start: issued_at, end: expiry }: Range<Timestamp>,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Self {
+        let (registrar, holder_key) = (registrar_key.get_public_key(), SigningKey::generate(rng));
+        let holder = holder_key.get_public_key();
+        let claims = TicketClaims { registrar, action, holder, issued_at, expiry };
+        let input = claims.build_signing_input(cluster_id, &username.derive_account(cluster_id));
+        Self { claims, signature: registrar_key.sign(&input), holder_key }
     }
 
     /// Returns the ticket as base64url text, to send to the user over a confidential channel.

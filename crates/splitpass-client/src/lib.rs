@@ -19,6 +19,7 @@
 mod carriers;
 mod datagrams;
 mod file_storage;
+mod grant;
 mod https;
 mod platform;
 mod state_directory;
@@ -26,6 +27,7 @@ mod state_directory;
 use std::sync::Arc;
 
 pub use file_storage::FileStorage;
+pub use grant::Grant;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
     Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, InputError,

@@ -6,17 +6,14 @@ mod node;
 
 use std::fmt::Debug;
 
-use base64::Engine as _;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, RngExt as _};
 use rand_chacha::ChaCha8Rng;
 use splitpass_client_core::{DeviceState, Password, RecoveryCode, Ticket, Username};
-use splitpass_crypto::Signature;
+use splitpass_crypto::SigningKey;
 use splitpass_fixtures::generate_value;
 use splitpass_node::{PeerRequest, login, ownership, paxos, repair, takeover};
-use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{
     Cluster, OperatorKeys, encode_application_key, parse_application_key, parse_registrar_key,
     parse_relay_key,
@@ -25,9 +22,10 @@ use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{FinishPayload, Refusal, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Table, WriteBatch};
-use splitpass_protocol::ticket::TicketClaims;
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::transport::link::{LinkReply, LinkRequest};
 use splitpass_protocol::transport::{RelayRequest, RelayResponse, ReplyPacket, RequestPacket};
+use splitpass_protocol::{ClusterId, OperatorIndex, Timestamp};
 use splitpass_server::{AdminRequest, AdminResponse, fuzzing};
 use splitpass_store::log_format::{BLOCK_BYTES, GroupBuilder, LogReplay};
 
@@ -203,13 +201,14 @@ fn parse_secrets(bytes: &[u8]) {
 
 fn generate_secret(rng: &mut ChaCha8Rng) -> Vec<u8> {
     let username = Username::parse("Ålice").expect("the username is valid");
-    let ticket: (TicketClaims, Signature, [u8; 32]) = generate_value(rng);
-    let ticket_text = URL_SAFE_NO_PAD.encode(encode(&ticket)).into();
+    let (registrar, validity) = (SigningKey::generate(rng), Timestamp(0)..Timestamp(1));
+    let ticket =
+        Ticket::sign(&ClusterId([0; 32]), &username, Action::Register, &registrar, validity, rng);
     let texts = node::with_simulation(|simulation| {
         [
             simulation.get_keys(OperatorIndex::ALL[0]).to_file_text(),
             encode_application_key(&simulation.application_key),
-            ticket_text,
+            ticket.expose_text(),
             RecoveryCode::generate(rng).expose_text(),
             username.as_str().to_owned().into(),
         ]

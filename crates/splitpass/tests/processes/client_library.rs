@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use splitpass_client::*;
 use splitpass_crypto::SigningKey;
+use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::{SignUp, parse_registrar_key};
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks};
 use splitpass_testkit::{ClusterOptions, TIMEOUT, TestCluster, wait_until};
@@ -120,23 +121,14 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
     let (cluster_id, key) = (*client.get_cluster().get_id(), read_registrar_key(cluster));
     for (username, point) in CRASH_CASES {
         let name = Username::parse(username).unwrap();
-        let (now, rng) = (std::time::SystemTime::now().into(), &mut rand::rng());
-        let ticket = Ticket::issue(
-            &client.get_cluster(),
-            &name,
-            Action::Register,
-            &key,
-            now,
-            10 * TIMEOUT,
-            rng,
-        )
-        .unwrap();
+        let expiry = Timestamp::from(std::time::SystemTime::now()) + 10 * TIMEOUT;
+        let grant = Grant::issue(&cluster_id, &name, &key, expiry, &mut rand::rng());
         crasher.schedule_crash(point);
         client
             .register(
                 username,
                 "first password",
-                RegisterOptions { ticket: Some(&ticket), ..Default::default() },
+                RegisterOptions { ticket: Some(&grant), ..Default::default() },
             )
             .await
             .unwrap();
