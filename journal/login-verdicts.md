@@ -48,15 +48,32 @@ A fifth of the logins now have a timeout of 3 s, and a full limit excuses `unava
 | Reservations stay while an operator that has answered before could complete their group | 1,300 | 0 |
 | With short timeouts, and no excuse at all for `unavailable` | 400 | 3. In one, a crashed operator's earlier answer counted as capacity at the timeout, which is fixed. In two, three operators had capacity but one lied or disagreed, so the check was too strict. |
 
-## Open failures
+## Six failures in 140,000 seeds
 
-With malicious relays in the scenarios, five of 140,000 seeds still report a correct password as wrong. Each has one or two lying operators.
+With malicious relays in the scenarios, five seeds still reported a correct password as wrong. A trace of each decision showed the causes.
 
-| Seed | What was seen |
+| Seed | Cause |
 |---|---|
-| 5025789 | Four evaluations include two foreign envelopes. The third honest operator refused a timestamp that the client held to be fresh, and was not awaited. |
-| 5021911 | The timeout of 3 s came while two operators that had replied were being asked again. The verdict used the three evaluations that it had. |
-| 5067908, 5085505, 6039893 | Not traced. The last two end at their timeouts. |
+| 5021911, 5085505, 6039893 | The third honest operator had been at its limit, and its claim was in flight at the timeout |
+| 5067908 | It had just rotated its keys. Two searches of four Argon2id runs used up the timeout before a retry could use its answer. |
+| 5025789 | It refused the client's wrong clock. A relay answered the retry with a forged hint, which ended the request's pending state, so the old refusal counted against the new timestamp. |
+| 6002783 | The checker. It limited an operator to L/4 unreserved entries, but a takeover imports those of every peer. |
 
-Two guesses were tried and reverted, because neither made any of the first four seeds pass: waiting for an operator that has replied and
-then become unreachable, and giving no verdict at a timeout within 1.75 s of the third evaluation.
+Four had one root: the rule for waiting and the rule for the verdict were separate, and the timeout skipped the first. Two earlier guesses had
+failed because they added waits: for an operator that had become unreachable, and for 1.75 s after the third evaluation.
+
+Now one function classifies each absent operator, and both rules read it. `invalid_credentials` needs all of them excluded. A review of that
+function found a sixth case that no seed had: silence counted while only a relay and blocked UDP had been tried, after a slow search.
+
+| Question | Options | Chosen |
+|---|---|---|
+| An operator that stays stale or overloaded until the timeout | Excluding it keeps `invalid_credentials` for typos. But two liars and one stale member give the same replies to a correct password, while two honest operators contradict them. | `unavailable`. A malicious operator could already turn a typo into `throttled`. |
+| An operator with an invalid element or a wrong profile | As any other unusable reply, it would make every typo `unavailable` after 10 s. | It is a proven liar and cannot be the third honest one. The typo's verdict takes one round. |
+| The wait on the last carrier | 500 ms does not cover a start that waits 500 ms for capacity. 1 s misses a verdict within 2 s once Argon2id takes 1 s. | 750 ms |
+| A search that proves a lie and outlasts the timeout | Reporting `unavailable` lets liars deny a login with a short timeout. | It leaves 3 s, as a successful search does |
+
+The checker now accepts `unavailable` for a wrong password beside a faulty operator, where the history is linearizable with a rejection
+in its place. For a correct password it is as strict as before.
+
+To find relatives, a temporary bias gave every scenario one or two liars, mostly with undetectable lies. Four of five clients had a relay,
+a fifth a wrong clock, and half of the logins a timeout of 3 s. After the change 3,000 such seeds passed.
