@@ -1,12 +1,14 @@
 # shellcheck shell=bash
-# Runs commands concurrently. Each one's output is printed in one piece, from target/jobs/NAME.log.
+# Runs commands concurrently, each with its output in target/jobs/NAME.log. A job prints only its result
+# and its test counts. If any has failed, the script fails, and its output ends with their logs' tails.
 
-job_names=()
-job_ids=()
+declare -a job_names=() job_ids=() failed_job_names=()
+trap exit_with_report EXIT
 
 # Usage: start_job NAME COMMAND...
 start_job() {
     mkdir -p target/jobs
+    echo "[$SECONDS s] $1 started"
     # The job gets a process group, so that an interrupted script can end all of its processes.
     set -m
     (
@@ -15,21 +17,51 @@ start_job() {
         time "${@:2}"
     ) </dev/null >"target/jobs/$1.log" 2>&1 &
     set +m
+    job_ids[${#job_names[@]}]=$!
     job_names+=("$1")
-    job_ids+=($!)
-    trap 'kill -- "${job_ids[@]/#/-}" 2>/dev/null || true' EXIT
 }
 
-# Waits for all jobs and prints their output. Fails if any has failed.
+# Usage: wait_for_jobs [PREFIX]
+# Waits for the jobs whose names start with PREFIX, and records the failures.
 wait_for_jobs() {
-    local index failed_names=
+    local index name result
     for index in "${!job_ids[@]}"; do
-        echo "==> ${job_names[index]} (target/jobs/${job_names[index]}.log)"
-        wait "${job_ids[index]}" || failed_names+=" ${job_names[index]}"
-        cat "target/jobs/${job_names[index]}.log"
+        name=${job_names[index]} result=passed
+        [[ $name == "${1:-}"* ]] || continue
+        wait "${job_ids[index]}" || { result=FAILED && failed_job_names+=("$name"); }
+        unset "job_ids[index]"
+        echo "[$SECONDS s] $name $result"
+        grep -aE "^ *Summary \[|^ℹ (tests|pass|fail|skipped) |^Ran [0-9]+ tests|^SKIPPED|^$name took " \
+            "target/jobs/$name.log" || true
     done
-    trap - EXIT
-    job_names=()
-    job_ids=()
-    [[ -z "$failed_names" ]] || { echo "error: these jobs failed:$failed_names" >&2; return 1; }
+}
+
+# Usage: run_job NAME COMMAND...
+run_job() {
+    start_job "$@"
+    wait_for_jobs "$1"
+}
+
+# Usage: print_log_tail NAME LINE_COUNT
+# Omits blank lines, and the stack frames that have no source line of this repository.
+print_log_tail() {
+    echo "==> The end of target/jobs/$1.log"
+    grep -avE '^\s*$|^ +[0-9]+: |^ +at .*(/rustc/|/\.cargo/|node:|node_modules/)' "target/jobs/$1.log" |
+        tail -n "$2" | cut -c 1-500
+}
+
+exit_with_report() {
+    local status=$? name
+    set +eu
+    kill -- "${job_ids[@]/#/-}" 2>/dev/null
+    [[ ${#failed_job_names[@]} -gt 0 ]] || exit $status
+    # A CI system may keep only the last 200 lines.
+    for name in "${failed_job_names[@]}"; do print_log_tail "$name" $((150 / ${#failed_job_names[@]})); done
+    echo "==> Failures"
+    for name in "${failed_job_names[@]}"; do
+        echo "error: the job $name failed"
+        grep -aE '^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|^ *✖ .*ms\)$|^(FAIL|ERROR): ' "target/jobs/$name.log" |
+            sed 's/^ */    /' | sort -u | head -n 10
+    done
+    exit 1
 }

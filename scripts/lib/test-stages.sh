@@ -1,0 +1,50 @@
+# shellcheck shell=bash
+# The stages of scripts/test and .ci/run. Source it in the repository's root.
+# Tests that depend on real time run last and one suite at a time, because compilers and simulators
+# delay a process by seconds, both on the cores and in fsync: see journal/continuous-integration.md.
+source scripts/lib/tools.sh
+source scripts/lib/jobs.sh
+
+target_directory=${CARGO_TARGET_DIR:-$PWD/target}
+virtual_time_filter='package(/^splitpass-(sim|model|history|fuzz|crypto|protocol|client-core)$/)'
+chaos_filter='test(a_short_run_under_random_faults)'
+
+# Exits if a build fails.
+build_tests() {
+    command -v cargo-nextest >/dev/null || require_crate cargo-nextest 0.9.143
+    require_node
+    require_proxies
+    start_job install nice sdk/scripts/test-install --build-only
+    start_job build-tests cargo nextest run --workspace --no-run
+    start_job build-sdk sdk/scripts/build
+    start_job build-login-tools apps/login/scripts/install-tools
+    start_job build-simulator cargo build --profile simulation --package splitpass-sim
+    wait_for_jobs build-
+    [[ ${#failed_job_names[@]} -eq 0 ]] || exit 1
+}
+
+start_virtual_time_tests() {
+    # About four minutes of random fault scenarios, whatever the number of cores.
+    start_job simulator nice "$target_directory/simulation/splitpass-sim" \
+        --count $((200 * $(getconf _NPROCESSORS_ONLN)))
+    start_job rust-virtual-time run_rust_tests "$virtual_time_filter"
+    start_job rust-documentation cargo test --workspace --doc
+}
+
+# First waits for all other jobs.
+run_real_time_tests() {
+    wait_for_jobs
+    # Writing back the compilers' output would delay the nodes' fsync.
+    sync
+    run_job rust-real-time run_rust_tests "not $virtual_time_filter and not $chaos_filter"
+    run_job sdk sdk/scripts/test --no-build
+    run_job login apps/login/scripts/test --no-build
+    run_job installed-demo sdk/scripts/test-install --no-build
+    # It counts every timeout as a violation, so no other test may run beside it.
+    run_job chaos run_rust_tests "$chaos_filter"
+}
+
+# Usage: run_rust_tests FILTERSET
+run_rust_tests() {
+    cargo nextest run --workspace --no-fail-fast --failure-output final --filterset "$1"
+}
