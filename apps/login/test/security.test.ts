@@ -292,7 +292,7 @@ describe("an imported user", { concurrency: 3 }, () => {
     await submitForm(deletionPage, "Delete the account", { Password: deletedUser.password });
     assert.equal(await waitForResult(deletionPage), "Your account was deleted");
 
-    importLegacyFile(deployment);
+    await importLegacyFile(deployment);
     for (const user of [forgetfulUser, deletedUser]) {
       const { code } = await deployment.post("legacy/check", user, createCookies());
       assert.equal(code, "invalid_credentials");
@@ -324,11 +324,10 @@ describe("set-address", () => {
     const { email } = await deployment.createUser();
     const [newEmail, username] = [createAddress(), await deployment.getUsername(email)];
     const link = getToken(await deployment.requestLink("forgot-password", email));
-    assert.match(
-      deployment.runCommand("set-address", email, dormantUser.email).stderr,
-      /already has/,
-    );
-    assert.equal(deployment.runCommand("set-address", email, newEmail).status, 0);
+    await assert.rejects(deployment.runCommand("set-address", email, dormantUser.email), {
+      stderr: /already has/,
+    });
+    await deployment.runCommand("set-address", email, newEmail);
     assert.equal(await deployment.getUsername(newEmail), username);
     assert.equal((await deployment.post("link/inspect", link)).code, "invalid_link");
   });

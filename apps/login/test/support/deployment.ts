@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
+import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
@@ -28,6 +28,7 @@ import { Device, readSubject, submitForm } from "./device.js";
 import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js";
 import type { Routes } from "./network.js";
 import { startPostgresql } from "./postgresql.js";
+import { runProgram } from "./programs.js";
 
 export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
 
@@ -104,12 +105,7 @@ export class Deployment {
     const relayExit = once(relay, "exit");
     this.stopRelay = () => (relay.kill("SIGKILL"), relayExit);
     this.#stopFunctions.push(this.stopRelay);
-    await waitUntil("the relay is ready", () =>
-      fetch(`http://${relayMetricsAddress}/readyz`).then(
-        ({ ok }) => ok,
-        () => false,
-      ),
-    );
+    await waitForUrl(`http://${relayMetricsAddress}/readyz`);
     await this.inbox.listen(mailPort);
     this.#stopFunctions.push(() => this.inbox.close());
     const postgresql = database === "SQLite" ? undefined : await startPostgresql(databasePort);
@@ -137,10 +133,10 @@ export class Deployment {
       legacy: legacyUsers && { migrationKeyFile: "migration.key", table: "legacy.sqlite" },
     };
     writeFileSync(join(this.directory, "login.json"), JSON.stringify(this.config));
-    assert.equal(this.runCommand("create-secrets").status, 0);
+    await this.runCommand("create-secrets");
     if (legacyUsers) {
       await writeLegacyFile(this.directory, legacyUsers);
-      importLegacyFile(this);
+      await importLegacyFile(this);
     }
     await this.startInstances();
     this.#stopFunctions.push(() => this.stopInstances());
@@ -151,6 +147,8 @@ export class Deployment {
     const args = ["-u", script, `--issuer=${this.origin}`, `--port=${applicationPort}`];
     const options = { env: { ...process.env, CLIENT_SECRET }, stdio: ["ignore", "pipe", "ignore"] };
     this.#stopFunctions.push((await startServer("python", args, /Debug mode/, options)).stop);
+    // Flask prints that line before it listens.
+    await waitForUrl(this.applicationUrl);
     this.browser = await launchBrowser(this.cluster);
     this.#stopFunctions.push(() => this.browser.close());
   }
@@ -179,8 +177,7 @@ export class Deployment {
   }
 
   runCommand(...args: string[]) {
-    const options = { cwd: this.directory, encoding: "utf8" } as const;
-    return spawnSync(process.execPath, [MAIN_PATH, ...args], options);
+    return runProgram(process.execPath, [MAIN_PATH, ...args], { cwd: this.directory });
   }
 
   createDevice(options?: BrowserContextOptions): Promise<Device> {
@@ -285,6 +282,15 @@ export class Deployment {
     const { token, proof } = await client.login(username, password, { challenge });
     return { username, token, proof };
   }
+}
+
+function waitForUrl(url: string): Promise<void> {
+  return waitUntil(`${url} is ready`, () =>
+    fetch(url).then(
+      ({ ok }) => ok,
+      () => false,
+    ),
+  );
 }
 
 /** Returns the cookies of a new browser. */

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 
-import type { BrowserContext, BrowserContextOptions, Page } from "playwright-core";
+import type { BrowserContext, BrowserContextOptions, Locator, Page } from "playwright-core";
 
 import { TIMEOUT_MS } from "../../../../sdk/test/support/processes.js";
 import type { Deployment } from "./deployment.js";
@@ -86,7 +86,7 @@ export async function fillForm(page: Page, fields: Record<string, string>): Prom
 export async function submitForm(page: Page, name: string, fields = {}, clickCount = 1) {
   await fillForm(page, fields);
   const button = page.getByRole("button", { name, exact: true });
-  await button.waitFor();
+  await waitForElement(button);
   await page.locator("h1, [role=alert]").evaluateAll((elements) => {
     for (const element of elements) element.setAttribute("data-submitted", "");
   });
@@ -96,13 +96,31 @@ export async function submitForm(page: Page, name: string, fields = {}, clickCou
 /** Returns the heading of the next view, or `error: ` and the form's message. */
 export async function waitForResult(page: Page): Promise<string> {
   const element = page.locator(":is(h1, form [role=alert]):not([data-submitted])").first();
+  await waitForElement(element);
   return element.evaluate((node) => (node.tagName === "H1" ? "" : "error: ") + node.textContent);
 }
 
 export function waitForHeading(page: Page, name: string): Promise<void> {
-  return page.getByRole("heading", { name, exact: true }).waitFor();
+  return waitForElement(page.getByRole("heading", { name, exact: true }));
 }
 
-export function readSubject(page: Page): Promise<string> {
-  return page.locator("#subject").innerText();
+export async function readSubject(page: Page): Promise<string> {
+  const element = page.locator("#subject");
+  await waitForElement(element);
+  return element.innerText();
+}
+
+/**
+ * Also waits for the element's document to load, because the parser adds an element before its text.
+ * The error of a timeout has the page's URL and text.
+ */
+async function waitForElement(element: Locator): Promise<void> {
+  const page = element.page();
+  try {
+    await element.waitFor();
+  } catch (cause) {
+    const text = await page.locator("body").innerText().catch(String);
+    throw new Error(`${String(element)} is not on ${page.url()}, which has: ${text}`, { cause });
+  }
+  await page.waitForLoadState();
 }

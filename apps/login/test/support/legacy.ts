@@ -5,8 +5,9 @@ import { join } from "node:path";
 import argon2 from "argon2";
 import bcrypt from "bcrypt";
 
-import { BINARY, runCommand } from "../../../../sdk/test/support/processes.js";
+import { BINARY } from "../../../../sdk/test/support/processes.js";
 import type { Deployment } from "./deployment.js";
+import { runProgram } from "./programs.js";
 
 export interface LegacyUser {
   id: string;
@@ -41,7 +42,7 @@ export async function writeLegacyFile(directory: string, users: LegacyUser[]): P
 }
 
 /** Runs both imports, as the guide for providers does. */
-export function importLegacyFile(deployment: Deployment): void {
+export async function importLegacyFile(deployment: Deployment): Promise<void> {
   const { directory, cluster } = deployment;
   const registrarKey = join(cluster.directory, "registrar.key");
   const options = [
@@ -49,9 +50,12 @@ export function importLegacyFile(deployment: Deployment): void {
     "--table=legacy.sqlite",
     `--registrar-key=${registrarKey}`,
   ];
-  runCommand(BINARY, ["import", "users.csv", ...options, `--cluster=${cluster.clusterPath}`], {
-    cwd: directory,
-  });
-  const { status, stderr } = deployment.runCommand("import-users", "users.csv");
-  if (status !== 0) throw new Error(stderr);
+  await runProgram(
+    BINARY,
+    ["import", "users.csv", ...options, `--cluster=${cluster.clusterPath}`],
+    {
+      cwd: directory,
+    },
+  );
+  await deployment.runCommand("import-users", "users.csv");
 }

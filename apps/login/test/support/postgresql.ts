@@ -1,11 +1,11 @@
-import { spawn, spawnSync } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { chownSync } from "node:fs";
 
-import assert from "node:assert/strict";
 import pg from "pg";
 
 import { createTemporaryDirectory, waitUntil } from "../../../../sdk/test/support/processes.js";
+import { runProgram } from "./programs.js";
 
 const NOBODY_ID = 65534;
 
@@ -16,8 +16,7 @@ export async function startPostgresql(port: number) {
   if (user) chownSync(directory, user.uid, user.gid);
   const options = { ...user, cwd: directory };
   const settings = ["--username=login", "--auth=trust", "--encoding=UTF8", "--locale=C"];
-  const result = spawnSync("initdb", [...settings, "--no-sync", "data"], options);
-  assert.equal(result.status, 0, String(result.error ?? result.stderr));
+  await runProgram("initdb", [...settings, "--no-sync", "data"], options);
 
   const args = ["-D", "data", "-h", "127.0.0.1", "-p", String(port), "-k", ""];
   const server = spawn("postgres", args, { ...options, stdio: "ignore" });
