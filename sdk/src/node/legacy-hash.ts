@@ -4,7 +4,7 @@
 import { createHash, pbkdf2 } from "node:crypto";
 import { promisify } from "node:util";
 
-import { SplitpassError } from "../error.js";
+import { loadPackage } from "./load-package.js";
 
 export type HashParameters =
   | { algorithm: "bcrypt"; cost: number; salt: string; is_prehashed?: boolean }
@@ -53,12 +53,6 @@ export async function computeDigest(row: HashParameters, password: Buffer): Prom
   });
 }
 
-/** `name` is not a literal, so that a bundler does not require the package. */
-async function loadPeer<T>(name: string): Promise<T> {
-  try {
-    return (await import(/* @vite-ignore */ /* webpackIgnore: true */ name)) as T;
-  } catch (error) {
-    const message = `the table has ${name} hashes; run \`npm install ${name}\` (${String(error)})`;
-    throw new SplitpassError("unavailable", message);
-  }
+function loadPeer<T>(name: string): Promise<T> {
+  return loadPackage(name, `the table has ${name} hashes`);
 }
