@@ -31,7 +31,7 @@ const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The clients of one generator, and the application that accepts their sessions.
 pub(super) struct Driver {
-    /// By relay, then by [`Stretching`].
+    /// By relay and source address, then by [`Stretching`].
     clients: Vec<[ClientParts; 3]>,
     connections: Connections,
     /// The background work of fresh clients.
@@ -79,8 +79,12 @@ impl Driver {
         max_socket_count: usize,
     ) -> Self {
         let native = create_platform(workload.connections, max_socket_count);
+        let sources: Vec<_> = (0..workload.source_count)
+            .map(|index| create_loopback_platform(workload.connections, max_socket_count, index))
+            .pad_using(1, |_| Arc::clone(&native))
+            .collect();
         let hold_time = Duration::from_millis(workload.hold_ms.into());
-        let create_clients = |relay: Option<&String>| {
+        let create_clients = |(relay, source): (Option<&String>, &Arc<dyn Platform>)| {
             let config = ClientConfig {
                 timeout: Duration::from_millis(workload.timeout_ms.into()),
                 relay: relay.cloned(),
@@ -91,7 +95,7 @@ impl Driver {
                 |stretching| {
                     let hooks = StretchHooks { stretching, hold_time };
                     let platform: Arc<dyn Platform> =
-                        Arc::new(HookedPlatform { inner: Arc::clone(&native), hooks });
+                        Arc::new(HookedPlatform { inner: Arc::clone(source), hooks });
                     (
                         Client::new(Arc::clone(cluster), Arc::clone(&platform), config.clone()),
                         config.clone(),
@@ -102,11 +106,9 @@ impl Driver {
         };
         let relays = workload.relays.iter().map(Some).pad_using(1, |_| None);
         let guesser = Guesser::new(Arc::clone(cluster), Arc::clone(&native));
-        let stuffers = (0..workload.stuffing_source_count)
-            .map(|index| Guesser::new(Arc::clone(cluster), create_loopback_platform(index)))
-            .pad_using(1, |_| guesser.clone());
+        let stuffers = sources.iter().map(|it| Guesser::new(Arc::clone(cluster), Arc::clone(it)));
         Self {
-            clients: relays.map(create_clients).collect(),
+            clients: relays.cartesian_product(&sources).map(create_clients).collect(),
             connections: workload.connections,
             cleanups: TaskTracker::new(),
             stuffers: stuffers.collect(),

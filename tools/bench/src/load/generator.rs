@@ -60,6 +60,9 @@ impl Generator {
         let descriptor_count = splitpass_server::reserve_descriptors(MAX_DESCRIPTOR_COUNT)?;
         let max_concurrency =
             descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) as usize / OPERATOR_COUNT;
+        // Each operation has a UDP socket. Linux searches a nearly full range for milliseconds.
+        let max_concurrency =
+            max_concurrency.min(count_ephemeral_ports().unwrap_or(usize::MAX) / 2);
         ensure!(max_concurrency > 0, "the descriptor limit of {descriptor_count} is too low");
         let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let runtime =
@@ -149,6 +152,13 @@ impl Generator {
         history.operations = std::mem::take(&mut run.history.lock());
         Ok((report, history))
     }
+}
+
+/// Returns `None` on other systems than Linux.
+fn count_ephemeral_ports() -> Option<usize> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (first, last) = range.trim().split_once('\t')?;
+    last.parse::<usize>().ok()?.checked_sub(first.parse().ok()?)
 }
 
 /// Prints the logins of each period that have ended one second after it, until `end` is closed.

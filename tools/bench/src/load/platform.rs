@@ -39,21 +39,29 @@ pub(crate) fn create_platform(
     connections: Connections,
     max_connections_per_operator: usize,
 ) -> Arc<dyn Platform> {
+    Arc::new(create_native_platform(connections, max_connections_per_operator))
+}
+
+/// As [`create_platform`], but it sends from the address 127.1.0.0 plus `index`.
+pub(super) fn create_loopback_platform(
+    connections: Connections,
+    max_connections_per_operator: usize,
+    index: u16,
+) -> Arc<dyn Platform> {
+    let [high, low] = index.to_be_bytes();
+    let platform = create_native_platform(connections, max_connections_per_operator);
+    Arc::new(platform.with_source_address([127, 1, high, low].into()))
+}
+
+fn create_native_platform(
+    connections: Connections,
+    max_connections_per_operator: usize,
+) -> NativePlatform {
     let connections = match connections {
         Connections::Fresh => ConnectionMode::Fresh,
         Connections::Reused => ConnectionMode::Reused,
     };
-    let options = NativeOptions { connections, max_connections_per_operator };
-    Arc::new(NativePlatform::new(options))
-}
-
-/// Returns a platform that sends from the address 127.1.0.0 plus `index`.
-pub(super) fn create_loopback_platform(index: u16) -> Arc<dyn Platform> {
-    let [high, low] = index.to_be_bytes();
-    Arc::new(
-        NativePlatform::new(NativeOptions::default())
-            .with_source_address([127, 1, high, low].into()),
-    )
+    NativePlatform::new(NativeOptions { connections, max_connections_per_operator })
 }
 
 impl From<Transport> for Carrier {

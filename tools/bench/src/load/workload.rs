@@ -41,8 +41,8 @@ pub struct Workload {
     pub botnet: Botnet,
     /// Devices that keep their state between logins.
     pub returning: Returning,
-    /// The number of loopback addresses that stuffing attempts come from, or 0 for the default one.
-    pub stuffing_source_count: u16,
+    /// The number of loopback addresses that operations come from, or 0 for the default one.
+    pub source_count: u16,
 }
 
 /// A value of `--transport`.
@@ -142,7 +142,7 @@ impl Default for Workload {
             transport: None,
             relays: Vec::new(),
             returning: Returning::default(),
-            stuffing_source_count: 0,
+            source_count: 0,
             timeout_ms: 10_000,
             hold_ms: 0,
             steps: Vec::new(),
