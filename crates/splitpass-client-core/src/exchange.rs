@@ -28,8 +28,10 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(320);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Replaces [`MAX_BACKOFF`] while the datagrams to too many operators are shed.
-const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+/// The backoffs while the datagrams to too many operators are shed. A node serves retries only when
+/// it has spare capacity, so each one before then only costs it a refusal.
+const SHEDDING_BACKOFFS: [Duration; 3] =
+    [Duration::from_millis(640), Duration::from_millis(2560), Duration::from_secs(5)];
 /// How long late replies are awaited in the background, once the result is known.
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 
@@ -47,6 +49,8 @@ pub(super) struct Exchange<T> {
     backoff: Duration,
     /// Whether `backoff` was raised because no three operators had capacity.
     has_overload_backoff: bool,
+    /// How many retries have had one of [`SHEDDING_BACKOFFS`].
+    shed_round_count: usize,
     /// How often nodes other than the account's owners were asked for `cluster.json`.
     discovery_count: usize,
 }
@@ -99,8 +103,8 @@ enum Status {
         timeout: Duration,
         due_time: Duration,
     },
-    /// An unsealed hint says that the request was not served.
-    Shed(u32, Hint),
+    /// See [`RouterEvent::Shed`].
+    Shed(u32, Option<Hint>),
     Answered,
     Failed(Failure),
 }
@@ -117,6 +121,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             retry_time: None,
             backoff: MIN_BACKOFF,
             has_overload_backoff: false,
+            shed_round_count: 0,
             discovery_count: 0,
         }
     }
@@ -349,8 +354,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         let descriptions = self.operation.get_operators().iter().map(|operator| {
             let text = match &self.statuses[operator.to_offset()] {
                 Status::NotContacted => "not contacted".to_owned(),
-                Status::Outstanding { .. } => self.router.describe_silence(operator),
-                Status::Shed(_, hint) => hint.to_string(),
+                Status::Outstanding { .. } | Status::Shed(_, None) => {
+                    self.router.describe_silence(operator)
+                }
+                Status::Shed(_, Some(hint)) => hint.to_string(),
                 Status::Answered => "answered".to_owned(),
                 Status::Failed(failure) => failure.to_string(),
             };
@@ -437,7 +444,8 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     ///
     /// An operator that sheds load, or is silent for the first time, gets no additional connection.
     fn discover_nodes(&mut self) {
-        let silent = self.operation.list_silent_operators();
+        let shedding = OperatorSet::from_fn(|it| self.router.is_shedding(it));
+        let silent = self.operation.list_silent_operators() - shedding;
         if self.operation.has_quorum_without(silent) {
             return;
         }
@@ -446,6 +454,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             Status::Outstanding { timeout, due_time, .. } => {
                 *timeout == REQUEST_TIMEOUT || *due_time > now
             }
+            Status::Shed(_, None) => self.shed_round_count < SHEDDING_BACKOFFS.len(),
             _ => true,
         });
         let refusing = OperatorSet::from_fn(|it| {
@@ -514,13 +523,14 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             // The overload has ended, or a relay's hints were false.
             (self.backoff, self.has_overload_backoff) = (MIN_BACKOFF, false);
         }
-        let shedding = OperatorSet::from_fn(|it| self.router.is_shedding(it));
-        let has_capacity = shedding.is_empty() || self.operation.has_quorum_without(shedding);
-        self.backoff =
-            self.backoff.min(if has_capacity { MAX_BACKOFF } else { MAX_OVERLOAD_BACKOFF });
+        let backoff = if self.router.is_overloaded() && !self.operation.has_quorum_without(shed) {
+            self.shed_round_count += 1;
+            SHEDDING_BACKOFFS[self.shed_round_count.min(SHEDDING_BACKOFFS.len()) - 1]
+        } else {
+            self.backoff.min(MAX_BACKOFF)
+        };
         let [random] = self.operation.client.shared.platform.generate_bytes();
-        let delay = self.backoff * (256 + u32::from(random)) / 512;
-        self.retry_time = Some(now + delay);
-        self.backoff *= 2;
+        self.retry_time = Some(now + backoff * (256 + u32::from(random)) / 512);
+        self.backoff = 2 * self.backoff.min(MAX_BACKOFF);
     }
 }

@@ -79,7 +79,9 @@ impl Client {
                     results[operator.to_offset()] = Some(decode(&reply).map_err(Into::into));
                 }
                 Some(RouterEvent::Shed(operator, _, hint)) => {
-                    results[operator.to_offset()].get_or_insert(Err(RequestError::Shed(hint)));
+                    let build_silence = || RequestError::NoReply(router.describe_silence(operator));
+                    let error = hint.map_or_else(build_silence, RequestError::Shed);
+                    results[operator.to_offset()].get_or_insert(Err(error));
                 }
                 None => break,
             }

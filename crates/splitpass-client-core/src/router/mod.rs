@@ -18,7 +18,7 @@ use futures::FutureExt;
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{Hint, RequestBody, RequestId, RequestPacket};
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 pub(crate) use self::cache::RouteCache;
 pub(crate) use self::channels::Channels;
@@ -72,8 +72,9 @@ pub(crate) enum Urgency {
 pub(crate) enum RouterEvent {
     /// The operator's encoded reply.
     Reply(OperatorIndex, u32, Zeroizing<Vec<u8>>),
-    /// Someone claims that the operator sheds the request. Its reply may still follow.
-    Shed(OperatorIndex, u32, Hint),
+    /// The operator seems to shed the request, by this hint or by its silence beside another
+    /// operator's. The datagram is not retransmitted, and its reply may still follow.
+    Shed(OperatorIndex, u32, Option<Hint>),
     /// The client has newer keys or addresses than the operation.
     NewRoute,
 }
@@ -104,6 +105,8 @@ struct OperatorState {
     avoids_relay: bool,
     /// Whether a datagram has had a shedding hint since its last reply.
     is_shedding: bool,
+    /// The same for a packet through the relay.
+    is_shedding_by_relay: bool,
     /// The earliest time of another connection for a request that fits a datagram.
     next_connection_time: Duration,
     /// See [`Router::get_last_carrier_time`].
@@ -128,6 +131,8 @@ struct Delivery {
     carrier_time: Duration,
     /// Whether `carrier` has failed, so that the next one need not wait for a timeout.
     has_failed: bool,
+    /// Whether a cookie has arrived since the last datagram.
+    has_new_cookie: bool,
     /// In the order of [`Carrier`].
     schedules: [Schedule; 3],
 }
@@ -238,7 +243,10 @@ impl Router {
             let urgency = if wake_time <= now { Urgency::Idle } else { urgency };
             let (post_count, had_socket) = (self.posts.len(), self.socket.is_some());
             let time = self.transmit(operation, urgency, now).min(wake_time);
-            if self.posts.len() > post_count || self.socket.is_some() != had_socket {
+            if self.posts.len() > post_count
+                || self.socket.is_some() != had_socket
+                || !self.events.is_empty()
+            {
                 continue;
             }
             if wake_time <= now {
@@ -290,6 +298,20 @@ impl Router {
         self.states[operator.to_offset()].is_shedding
     }
 
+    /// Returns whether fewer than three operators have replied, and a datagram was shed or three
+    /// operators that shed through the relay have also refused a connection.
+    ///
+    /// Silence then more likely means shedding than loss or blocked UDP: a flooded node sends hints
+    /// for only a part of what it sheds.
+    pub fn is_overloaded(&self) -> bool {
+        let is_refusing = |state: &&OperatorState| {
+            state.is_shedding_by_relay && matches!(state.error, Some(RouteError::Https(_)))
+        };
+        (self.states.iter().any(|state| state.is_shedding)
+            || self.states.iter().filter(is_refusing).count() >= THRESHOLD)
+            && !self.has_three_replies()
+    }
+
     /// Returns the status of an operator that has not replied.
     pub fn describe_silence(&self, operator: OperatorIndex) -> String {
         self.get_error(operator).map_or("no reply".to_owned(), |error| format!("no reply: {error}"))
@@ -307,6 +329,15 @@ impl Router {
             && self.deliveries.iter().any(|delivery| {
                 delivery.is_latest(operator) && now >= delivery.silent_since + UNREACHABLE_DELAY
             })
+    }
+
+    fn has_three_replies(&self) -> bool {
+        self.states.iter().filter(|state| state.has_replied).count() >= THRESHOLD
+    }
+
+    /// Returns whether further packets to `operator` would probably only add to an overload.
+    fn is_congested(&self, operator: OperatorIndex) -> bool {
+        self.is_overloaded() && !self.states[operator.to_offset()].has_replied
     }
 
     fn add_delivery(
@@ -330,7 +361,11 @@ impl Router {
                 _ => kind == RequestKind::Awaited,
             };
         }
+        let is_congested = self.is_congested(operator);
         let state = &mut self.states[operator.to_offset()];
+        if is_congested {
+            state.carrier = state.carrier.min(Some(Carrier::Datagram));
+        }
         let cached_carrier = *(state.carrier)
             .get_or_insert_with(|| operation.client.routes.lock().get_carrier(operator, now));
         let Some(carrier) = select_carrier(operation, is_large, cached_carrier) else {
@@ -363,6 +398,7 @@ impl Router {
             carrier,
             carrier_time,
             has_failed: false,
+            has_new_cookie: false,
             schedules,
         });
         self.record_carrier(operation, self.deliveries.len() - 1, now);

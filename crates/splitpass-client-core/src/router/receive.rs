@@ -162,8 +162,8 @@ impl Router {
             // The hints may be forged, so later requests use HTTPS from the start.
             state.carrier = Some(Carrier::Https);
         }
-        (state.is_shedding, state.next_connection_time) = (false, Duration::ZERO);
-        state.last_carrier_time = None;
+        (state.is_shedding, state.is_shedding_by_relay) = (false, false);
+        (state.next_connection_time, state.last_carrier_time) = (Duration::ZERO, None);
         if carrier == Carrier::Relay {
             operation.channels.lock().has_working_relay = true;
         }
@@ -184,14 +184,16 @@ impl Router {
         let (operator, node) = (delivery.packet.operator, delivery.packet.node);
         let (state, now) = (&mut self.states[operator.to_offset()], operation.get_monotonic_time());
         let is_last_carrier = delivery.carrier == carrier;
-        state.is_shedding |=
-            carrier == Carrier::Datagram && matches!(hint, Hint::Overloaded | Hint::RateLimited);
+        let is_shed = matches!(hint, Hint::Overloaded | Hint::RateLimited);
+        state.is_shedding |= is_shed && carrier == Carrier::Datagram;
+        state.is_shedding_by_relay |= is_shed && carrier == Carrier::Relay;
         match (hint, carrier) {
             (Hint::Cookie(cookie), Carrier::Datagram) => {
                 operation.client.routes.lock().set_cookie(operator, node, cookie);
                 let schedule = delivery.get_schedule(carrier);
                 if (1..MAX_COOKIE_TRANSMISSION_COUNT).contains(&schedule.count) {
                     schedule.next_time = now;
+                    delivery.has_new_cookie = true;
                 }
                 return;
             }
@@ -203,7 +205,7 @@ impl Router {
             (Hint::Overloaded | Hint::RateLimited, _) if is_last_carrier => {
                 // A node serves logins in progress first, so another route may do better.
                 delivery.has_failed |= state.has_replied;
-                self.events.push_back(RouterEvent::Shed(operator, delivery.sequence, hint));
+                self.events.push_back(RouterEvent::Shed(operator, delivery.sequence, Some(hint)));
             }
             _ => {}
         }

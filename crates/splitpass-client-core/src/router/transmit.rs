@@ -8,7 +8,7 @@ use splitpass_protocol::transport::{
     Hint, MAX_RELAY_PACKET_COUNT, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH, RelayRequest,
 };
 
-use super::{Delivery, Post, RequestKind, RouteError, Router, Urgency};
+use super::{Delivery, Post, RequestKind, RouteError, Router, RouterEvent, Urgency};
 use crate::Carrier;
 use crate::operation::Operation;
 
@@ -22,9 +22,7 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_millis(600);
 /// As [`CONNECTION_TIMEOUT`], while operators seem to shed load, to which a connection would add.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two connections to an operator that seems to shed load, unless it replies.
-const OVERLOAD_CONNECTION_INTERVAL: Duration = Duration::from_secs(4);
-/// The least retransmission timeout of a datagram while the operation seems to be shed.
-const OVERLOAD_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+const OVERLOAD_CONNECTION_INTERVAL: Duration = Duration::from_secs(8);
 /// The first wait after a failed connection.
 const RECONNECTION_DELAY: Duration = Duration::from_millis(200);
 /// A lingering phase stops asking the relay for a reply after this many requests with its packet.
@@ -81,8 +79,6 @@ impl Router {
         now: Duration,
     ) -> Duration {
         let mut next_time = self.post_to_relay(operation, urgency, now);
-        let min_timeout =
-            if self.is_overloaded() { OVERLOAD_RETRANSMISSION_TIMEOUT } else { Duration::ZERO };
         for index in 0..self.deliveries.len() {
             if self.deliveries[index].is_superseded {
                 continue;
@@ -90,17 +86,26 @@ impl Router {
             if urgency == Urgency::Waiting {
                 next_time = next_time.min(self.reroute(operation, index, now));
             }
+            let is_congested = self.is_congested(self.deliveries[index].packet.operator);
             let delivery = &mut self.deliveries[index];
             let (operator, node) = (delivery.packet.operator, delivery.packet.node);
+            let (sequence, schedule) =
+                (delivery.sequence, *delivery.get_schedule(Carrier::Datagram));
+            if is_congested
+                && schedule.count > 0
+                && schedule.next_time <= now
+                && !delivery.has_new_cookie
+            {
+                delivery.get_schedule(Carrier::Datagram).next_time = Duration::MAX;
+                self.events.push_back(RouterEvent::Shed(operator, sequence, None));
+            }
             let get_node = || operation.get_route(operator).get_operator(operator).get_node(node);
             if delivery.get_schedule(Carrier::Datagram).next_time <= now {
                 let routes = operation.client.routes.lock();
                 let timeout = routes.datagram_round_trips[operator.to_offset()].get_timeout();
                 delivery.packet.cookie = routes.get_cookie(operator, node);
                 drop(routes);
-                delivery
-                    .get_schedule(Carrier::Datagram)
-                    .record_transmission(now, timeout.max(min_timeout));
+                delivery.get_schedule(Carrier::Datagram).record_transmission(now, timeout);
                 let socket = self.socket.get_or_insert_with(|| {
                     operation.channels.lock().open_socket(operation.get_platform())
                 });
@@ -108,14 +113,14 @@ impl Router {
                     let datagram = delivery.packet.encode(PADDED_DATAGRAM_BYTES);
                     socket.send_datagram(&node.client_address, &datagram);
                 }
-                delivery.packet.cookie = None;
+                (delivery.packet.cookie, delivery.has_new_cookie) = (None, false);
             }
             next_time = next_time.min(delivery.get_schedule(Carrier::Datagram).next_time);
 
-            let sequence = delivery.sequence;
             let may_reconnect = urgency == Urgency::Waiting
                 && (delivery.is_large
-                    || self.states[operator.to_offset()].next_connection_time.is_zero());
+                    || !is_congested
+                        && self.states[operator.to_offset()].next_connection_time.is_zero());
             let schedule = delivery.get_schedule(Carrier::Https);
             let is_in_flight =
                 |post: &Post| post.carrier == Carrier::Https && post.sequences == [sequence];
@@ -170,17 +175,6 @@ impl Router {
         }
         self.record_carrier(operation, index, now);
         self.reroute(operation, index, now)
-    }
-
-    /// Returns whether a datagram was shed and fewer than three operators have replied.
-    ///
-    /// Silence then more likely means a full socket buffer than blocked UDP.
-    fn is_overloaded(&self) -> bool {
-        self.states.iter().any(|state| state.is_shedding) && !self.has_three_replies()
-    }
-
-    fn has_three_replies(&self) -> bool {
-        self.states.iter().filter(|state| state.has_replied).count() >= THRESHOLD
     }
 
     /// Returns how long `delivery` may go unanswered before it also uses `next_carrier`.

@@ -122,6 +122,7 @@ impl Server {
         let time = self.node.get_time();
         let level = match origin.class {
             _ if self.has_priority(packet, time) => Level::Token,
+            _ if packet.get_id().counter > 0 => Level::Retry,
             SourceClass::Unvalidated if self.overload.is_flooded() => Level::Unvalidated,
             _ => Level::Ordinary,
         };
@@ -144,10 +145,13 @@ impl Server {
     }
 
     fn select_shedding_hint(&self, rank: Rank, origin: Origin) -> Option<Hint> {
-        self.overload.can_afford_hint(rank).then(|| match rank.level {
-            Level::Unvalidated => Hint::Cookie(self.cookies.issue(origin.address)),
-            _ => Hint::Overloaded,
-        })
+        if self.overload.can_afford_cookie(rank) {
+            return Some(Hint::Cookie(self.cookies.issue(origin.address)));
+        }
+        // A relay responds only after three hints, and one message of its link carries many.
+        let is_relayed = origin.class == SourceClass::Relayed;
+        (is_relayed || self.overload.can_afford_hint(rank, self.config.operator))
+            .then_some(Hint::Overloaded)
     }
 
     /// An unvalidated source gets a cookie, because someone else may have used its budget.

@@ -15,13 +15,13 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub(super) fn record_served(&self, count: usize, total_delay: Duration) {
-        self.served_count.fetch_add(count as u64, Relaxed);
-        self.total_delay_us.fetch_add(total_delay.as_micros() as u64, Relaxed);
+    pub(super) fn record_served(&self, delay: Duration) {
+        self.served_count.fetch_add(1, Relaxed);
+        self.total_delay_us.fetch_add(delay.as_micros() as u64, Relaxed);
     }
 
-    pub(super) fn record_shed(&self, count: usize) {
-        self.shed_count.fetch_add(count as u64, Relaxed);
+    pub(super) fn record_shed(&self) {
+        self.shed_count.fetch_add(1, Relaxed);
     }
 
     /// Returns the interval's numbers of served and of shed jobs.

@@ -7,6 +7,8 @@
 mod meter;
 mod queue;
 mod recent;
+#[cfg(test)]
+mod tests;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher24;
 use splitpass_crypto::SymmetricKey;
-use splitpass_protocol::Timestamp;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Timestamp};
 use tokio::sync::oneshot;
 
 use self::meter::Meter;
@@ -40,14 +42,17 @@ const MARGINAL_FACTOR: f32 = 0.8;
 const CUTOFF_FACTOR: f32 = 2.0;
 /// The hints that each served packet pays for. Sending costs more than receiving, so hints to all
 /// of a flood would take most of the node's time.
-const HINTS_PER_SERVED_PACKET: f32 = 4.0;
-/// A real client answers silence with retransmissions and connections, which cost more than hints.
-const HINTS_PER_SHED_HANDSHAKE: f32 = 64.0;
-/// The part of the earlier shed handshakes that still counts after one interval.
-const HANDSHAKE_DECAY: f32 = 0.98;
-/// Below this served fraction, a datagram without a cookie ranks last. The retries of an ordinary
-/// overload must not reach it, because a cookie doubles their packets.
+const HINTS_PER_SERVED_PACKET: f32 = 1.0;
+/// Two of the five operators, so that a client gets a hint even if one is paused. Without any, it
+/// would retransmit and connect, which costs far more.
+const MIN_HINT_FRACTION: f32 = 0.4;
+/// Below this served fraction, a datagram without a cookie ranks last. An ordinary overload must not
+/// reach it, because a cookie doubles its packets.
 const FLOOD_FRACTION: f32 = 0.03;
+/// For how many consecutive intervals it must be below that, so that a stall is no flood.
+const FLOOD_INTERVAL_COUNT: u32 = 5;
+/// Under such a flood, the ranks up to this multiple of the served fraction get a cookie.
+const COOKIE_FACTOR: f32 = 4.0;
 
 thread_local! {
     static WORKER: Arc<Mutex<Worker>> =
@@ -59,12 +64,13 @@ pub(crate) struct OverloadControl {
     timeout: Duration,
     hasher: SipHasher24,
     used_hashes: RecentHashes,
-    /// Packets without a token, whose served fraction is the rank at which shedding begins.
-    packets: Meter,
-    /// Those, and TLS handshakes.
-    jobs: Meter,
-    /// The bits of an `f32`: shed ranks up to this fraction get a hint.
+    /// By [`Class`]. The served fraction of packets is the rank at which their shedding begins.
+    meters: [Meter; 3],
+    totals: Meter,
+    /// The bits of an `f32`: the fraction of the shed packets that gets a hint.
     hint_fraction: AtomicU32,
+    /// The consecutive intervals below [`FLOOD_FRACTION`].
+    flood_interval_count: AtomicU32,
     /// The sources that have a write to send, which does not fit a datagram.
     writers: RecentHashes,
 }
@@ -81,11 +87,22 @@ pub(crate) enum Level {
     /// The request has a valid priority token.
     Token,
     Ordinary,
+    /// A later request of an operation, which does not continue admitted work. Were it to compete with
+    /// first requests, the retries that an overload leaves behind would sustain it.
+    Retry,
     /// Most TLS handshakes. Clients turn to HTTPS when a node is slow, and serving them like packets
     /// would keep it slow.
     Handshake,
     /// The source address may be forged, and the node is flooded.
     Unvalidated,
+}
+
+/// The jobs that one [`Meter`] counts. Those with a token are in none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    FirstRequest,
+    Retry,
+    Handshake,
 }
 
 /// Work that waits for its turn.
@@ -146,6 +163,15 @@ impl Job {
             run: Box::new(run),
         }
     }
+
+    fn get_class(&self) -> Option<Class> {
+        match self.rank.level {
+            Level::Token => None,
+            _ if self.cost == HANDSHAKE_COST => Some(Class::Handshake),
+            Level::Retry => Some(Class::Retry),
+            _ => Some(Class::FirstRequest),
+        }
+    }
 }
 
 impl OverloadControl {
@@ -157,9 +183,10 @@ impl OverloadControl {
             timeout,
             hasher: SipHasher24::new_with_key(key),
             used_hashes: RecentHashes::new(),
-            packets: Meter::default(),
-            jobs: Meter::default(),
+            meters: Default::default(),
+            totals: Meter::default(),
             hint_fraction: AtomicU32::new(1.0_f32.to_bits()),
+            flood_interval_count: AtomicU32::new(0),
             writers: RecentHashes::new(),
         })
     }
@@ -198,7 +225,7 @@ impl OverloadControl {
             state.queue.push(job.rank, job.timeout, job, Instant::now())
         });
         if let Some(job) = last_job {
-            self.shed_jobs([job]);
+            self.shed_job(job);
         }
     }
 
@@ -212,10 +239,19 @@ impl OverloadControl {
         }
     }
 
-    /// Returns whether to tell the sender of a shed packet.
-    pub(crate) fn can_afford_hint(&self, rank: Rank) -> bool {
-        rank.level == Level::Token
-            || rank.get_fraction() <= f32::from_bits(self.hint_fraction.load(Relaxed))
+    /// Returns whether `operator` tells the sender of a shed packet.
+    ///
+    /// The operators take turns by the hash, so their hints spread evenly over the shed logins.
+    pub(crate) fn can_afford_hint(&self, rank: Rank, operator: OperatorIndex) -> bool {
+        let offset = f32::from(rank.hash as u16) / 65_536.0;
+        let position = (offset + operator.to_offset() as f32 / OPERATOR_COUNT as f32).fract();
+        rank.level == Level::Token || position < f32::from_bits(self.hint_fraction.load(Relaxed))
+    }
+
+    /// Returns whether a shed packet gets a cookie. All operators choose the same logins.
+    pub(crate) fn can_afford_cookie(&self, rank: Rank) -> bool {
+        rank.level == Level::Unvalidated
+            && rank.get_fraction() <= COOKIE_FACTOR * self.get_served_fraction(Class::FirstRequest)
     }
 
     /// Returns whether a new job of the calling worker may have to wait for a later pass.
@@ -225,50 +261,57 @@ impl OverloadControl {
     }
 
     pub(crate) fn is_shedding(&self) -> bool {
-        self.get_served_fraction() < 1.0
+        [Class::FirstRequest, Class::Retry].into_iter().any(|it| self.get_served_fraction(it) < 1.0)
     }
 
     pub(crate) fn is_flooded(&self) -> bool {
-        self.get_served_fraction() < FLOOD_FRACTION
+        self.flood_interval_count.load(Relaxed) >= FLOOD_INTERVAL_COUNT
     }
 
     pub(crate) fn get_shed_fraction(&self) -> f64 {
-        1.0 - f64::from(self.jobs.get_served_fraction())
+        1.0 - f64::from(self.totals.get_served_fraction())
     }
 
     /// Returns the mean time for which the served jobs waited.
     pub(crate) fn get_queueing_delay(&self) -> Duration {
-        self.jobs.get_delay()
+        self.totals.get_delay()
     }
 
     pub(crate) async fn run_measurements(self: Arc<Self>) {
-        let mut handshake_count = 0.0;
         loop {
             tokio::time::sleep(MEASUREMENT_INTERVAL).await;
-            self.end_interval(&mut handshake_count);
+            self.end_interval();
         }
     }
 
-    /// `handshake_count` is the moving average of the handshakes shed per interval.
-    fn end_interval(&self, handshake_count: &mut f32) {
-        let [served_count, shed_count] = self.packets.end_interval();
-        let [_, shed_job_count] = self.jobs.end_interval();
-        *handshake_count +=
-            (1.0 - HANDSHAKE_DECAY) * (shed_job_count - shed_count - *handshake_count);
-        let hint_count = HINTS_PER_SERVED_PACKET * served_count
-            + HINTS_PER_SHED_HANDSHAKE * handshake_count.max(0.0);
-        let fraction = (hint_count + 1.0) / (served_count + shed_count + 1.0);
-        self.hint_fraction.store(fraction.to_bits(), Relaxed);
+    fn end_interval(&self) {
+        self.totals.end_interval();
+        let [first, retries, _] = self.meters.each_ref().map(Meter::end_interval);
+        let [served_count, shed_count] = [0, 1].map(|index| first[index] + retries[index]);
+        let fraction = (HINTS_PER_SERVED_PACKET * served_count + 1.0) / (shed_count + 1.0);
+        self.hint_fraction.store(fraction.max(MIN_HINT_FRACTION).to_bits(), Relaxed);
+        let is_flooded = self.get_served_fraction(Class::FirstRequest) < FLOOD_FRACTION;
+        let count = self.flood_interval_count.load(Relaxed).saturating_add(1);
+        self.flood_interval_count.store(if is_flooded { count } else { 0 }, Relaxed);
     }
 
-    fn get_served_fraction(&self) -> f32 {
-        self.packets.get_served_fraction()
+    fn get_served_fraction(&self, class: Class) -> f32 {
+        self.meters[class as usize].get_served_fraction()
+    }
+
+    /// Returns the meters that count `job`.
+    fn list_meters(&self, job: &Job) -> impl Iterator<Item = &Meter> {
+        job.get_class().into_iter().flat_map(|class| [&self.meters[class as usize], &self.totals])
     }
 
     fn is_far_beyond_cutoff(&self, job: &Job) -> bool {
-        let last_level = if self.is_flooded() { Level::Unvalidated } else { Level::Ordinary };
-        (job.rank.level, job.cost) == (last_level, 1)
-            && job.rank.get_fraction() > CUTOFF_FACTOR * self.get_served_fraction()
+        let class = match job.get_class() {
+            None | Some(Class::Handshake) => return false,
+            // A flood's cutoff lies in the last level.
+            _ if job.rank.level == Level::Ordinary && self.is_flooded() => return false,
+            Some(class) => class,
+        };
+        job.rank.get_fraction() > CUTOFF_FACTOR * self.get_served_fraction(class)
     }
 
     fn hash_writer(&self, address: IpAddr) -> u64 {
@@ -294,9 +337,7 @@ impl OverloadControl {
             for (job, admission) in served_jobs {
                 (job.run)(Verdict::Serve(admission));
             }
-            if !expired_jobs.is_empty() {
-                self.shed_jobs(expired_jobs);
-            }
+            expired_jobs.into_iter().for_each(|job| self.shed_job(job));
             if is_done {
                 return;
             }
@@ -305,7 +346,7 @@ impl OverloadControl {
     }
 
     fn select_jobs(&self, queue: &mut Queue<Job>, now: Instant) -> Vec<(Job, Admission)> {
-        let (mut jobs, mut cost, mut total_delay) = (Vec::new(), 0, Duration::ZERO);
+        let (mut jobs, mut cost) = (Vec::new(), 0);
         while cost < PASS_BUDGET
             && let Some((arrival_time, job)) = queue.pop()
         {
@@ -314,28 +355,25 @@ impl OverloadControl {
                 queue.push(job.rank, job.timeout, job, now);
                 continue;
             }
-            if job.rank.level != Level::Token {
-                total_delay += now - arrival_time;
-            }
+            let delay = now - arrival_time;
+            self.list_meters(&job).for_each(|meter| meter.record_served(delay));
             cost += job.cost;
-            let fraction = self.get_served_fraction();
+            let fraction = match job.get_class() {
+                None => 1.0,
+                Some(Class::Retry) => self.get_served_fraction(Class::Retry),
+                Some(_) => self.get_served_fraction(Class::FirstRequest),
+            };
             let is_marginal = fraction < 1.0
-                && job.rank.level != Level::Token
                 && job.rank.get_fraction() > MARGINAL_FACTOR * fraction
-                && now - arrival_time > self.timeout / 8;
+                && delay > self.timeout / 8;
             jobs.push((job, if is_marginal { Admission::Marginal } else { Admission::Clear }));
         }
-        let (packet_count, job_count) = count_metered_jobs(jobs.iter().map(|(job, _)| job));
-        self.packets.record_served(packet_count, Duration::ZERO);
-        self.jobs.record_served(job_count, total_delay);
         jobs
     }
 
-    fn shed_jobs(&self, jobs: impl AsRef<[Job]> + IntoIterator<Item = Job>) {
-        let (packet_count, job_count) = count_metered_jobs(jobs.as_ref().iter());
-        self.packets.record_shed(packet_count);
-        self.jobs.record_shed(job_count);
-        jobs.into_iter().for_each(|job| (job.run)(Verdict::Shed));
+    fn shed_job(&self, job: Job) {
+        self.list_meters(&job).for_each(Meter::record_shed);
+        (job.run)(Verdict::Shed);
     }
 }
 
@@ -345,12 +383,6 @@ fn group_address(address: IpAddr) -> [u64; 2] {
         IpAddr::V4(address) => [4, address.to_bits().into()],
         IpAddr::V6(address) => [6, (address.to_bits() >> 64) as u64],
     }
-}
-
-/// Counts the packets and all jobs, except those with a token.
-fn count_metered_jobs<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> (usize, usize) {
-    let jobs = jobs.filter(|job| job.rank.level != Level::Token);
-    (jobs.clone().filter(|job| job.cost != HANDSHAKE_COST).count(), jobs.count())
 }
 
 /// Moves the calling task to the back of the run queue.
@@ -364,116 +396,4 @@ pub(crate) async fn requeue_task() {
         Poll::Pending
     })
     .await;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_control(key_byte: u8) -> Arc<OverloadControl> {
-        OverloadControl::new(&SymmetricKey::from_bytes(&[key_byte; 32]), Duration::from_secs(1))
-    }
-
-    #[test]
-    fn ranks_are_uniform_equal_at_all_operators_and_change_with_time_and_key() {
-        let list_low_tags = |key_byte, time| -> Vec<_> {
-            let control = build_control(key_byte);
-            let rank_tag = |tag| control.rank_tag(Level::Ordinary, tag, Timestamp(time));
-            (0..4000).filter(|tag| rank_tag(*tag).get_fraction() < 0.5).collect()
-        };
-        let tags = list_low_tags(1, 0);
-        assert!((1800..2200).contains(&tags.len()), "{}", tags.len());
-        assert_eq!(list_low_tags(1, TIME_BUCKET_MS - 1), tags);
-        for other_tags in [list_low_tags(1, TIME_BUCKET_MS), list_low_tags(2, 0)] {
-            let common_count = other_tags.iter().filter(|tag| tags.contains(tag)).count();
-            assert!((850..1150).contains(&common_count), "{common_count}");
-        }
-    }
-
-    #[tokio::test]
-    async fn handshakes_take_no_more_of_an_overloaded_worker_than_as_many_packets() {
-        let (control, order) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
-        for index in 0..2000 {
-            let record = |cost: u32| {
-                let order = Arc::clone(&order);
-                move |_| order.lock().push(cost)
-            };
-            let rank = control.rank_address(IpAddr::V4(index.into()), Timestamp(0));
-            control.enqueue(Job::for_handshake(rank, record(HANDSHAKE_COST)));
-            control.enqueue(Job::for_packet(Rank::draw(Level::Ordinary), record(1)));
-        }
-        while order.lock().len() < 1000 {
-            requeue_task().await;
-        }
-        let handshake_count = order.lock()[..1000].iter().filter(|cost| **cost > 1).count();
-        assert!((70..160).contains(&handshake_count), "{handshake_count}");
-    }
-
-    #[test]
-    fn a_flood_gets_few_hints_unless_silence_causes_connections() {
-        let control = build_control(1);
-        let can_hint = |shed_handshake_count: usize| {
-            let mut handshake_count = 0.0;
-            for _ in 0..10 {
-                for (meter, extra_count) in
-                    [(&control.packets, 0), (&control.jobs, shed_handshake_count)]
-                {
-                    meter.record_served(100, Duration::ZERO);
-                    meter.record_shed(900 + extra_count);
-                }
-                control.end_interval(&mut handshake_count);
-            }
-            [4, 1].map(|divisor| {
-                control.can_afford_hint(Rank::from_hash(Level::Ordinary, u64::MAX / divisor))
-            })
-        };
-        assert_eq!((can_hint(0), can_hint(100)), ([true, false], [true, true]));
-    }
-
-    #[tokio::test]
-    async fn an_overloaded_worker_sheds_a_high_rank_at_once() {
-        let (control, shed_ranks) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
-        control.packets.record_served(100, Duration::ZERO);
-        control.packets.record_shed(900);
-        control.end_interval(&mut 0.0);
-        let enqueue = |rank| {
-            let shed_ranks = Arc::clone(&shed_ranks);
-            control.enqueue(Job::for_packet(rank, move |_| shed_ranks.lock().push(rank)));
-        };
-        let high_rank = Rank::from_hash(Level::Ordinary, u64::MAX / 2);
-        enqueue(high_rank);
-        for index in 0..10 {
-            let time = Instant::now() + index * Duration::from_millis(30);
-            WORKER.with(|worker| worker.lock().queue.end_pass(time, Duration::from_secs(3600)));
-        }
-        enqueue(Rank::from_hash(Level::Ordinary, u64::MAX / 10));
-        enqueue(Rank::from_hash(Level::Token, u64::MAX));
-        enqueue(high_rank);
-        assert_eq!(*shed_ranks.lock(), [high_rank]);
-    }
-
-    #[test]
-    fn an_authorized_write_moves_one_connection_ahead() {
-        let (control, address) = (build_control(1), IpAddr::from([192, 0, 2, 1]));
-        control.expect_write(address);
-        let ranks = [(); 2].map(|()| control.rank_address(address, Timestamp(0)));
-        assert_eq!(ranks[0], Rank::from_hash(Level::Ordinary, 0));
-        assert!(ranks[1] > ranks[0]);
-    }
-
-    #[tokio::test]
-    async fn repeating_a_low_rank_buys_no_priority() {
-        let (control, order) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
-        for is_repeated in [true, false].repeat(1000) {
-            let low_rank = Rank::from_hash(Level::Ordinary, 1 << 30);
-            let rank = if is_repeated { low_rank } else { Rank::draw(Level::Ordinary) };
-            let order = Arc::clone(&order);
-            control.enqueue(Job::for_packet(rank, move |_| order.lock().push(is_repeated)));
-        }
-        while order.lock().len() < 1000 {
-            requeue_task().await;
-        }
-        let repeated_count = order.lock()[..1000].iter().filter(|it| **it).count();
-        assert!((400..600).contains(&repeated_count), "{repeated_count}");
-    }
 }

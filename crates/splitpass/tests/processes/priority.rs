@@ -112,6 +112,21 @@ fn only_the_first_packets_of_a_channel_precede_a_token() {
 }
 
 #[test]
+fn retries_follow_all_first_requests() {
+    let cluster = start_operators(&[1]);
+    let document = cluster.read_cluster();
+    let mut packets = build_backlog(&cluster, 1, 0);
+    for (tag, packet) in (BACKLOG_LENGTH..).zip(&mut packets[..32]) {
+        let mut channel = RawChannel::open(&document, 1);
+        channel.shedding_tag = tag;
+        channel.seal(&Request::GetStatus);
+        *packet = channel.seal(&Request::GetStatus);
+    }
+    let order = list_service_order(&cluster, 1, &packets);
+    assert!(order[..32].iter().all(|index| *index >= 32), "{order:?}");
+}
+
+#[test]
 fn operators_serve_a_backlog_in_the_same_order() {
     let cluster = start_operators(&[1, 2]);
     let get_time_bucket = || Timestamp::from(SystemTime::now()).0 / 2000;

@@ -1,5 +1,7 @@
 //! Hints and errors, which anyone on the path can forge, change only routes and timing.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use itertools::Itertools as _;
 use splitpass_protocol::transport::Cookie;
 
@@ -63,9 +65,12 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
         let datagrams = packets.iter().filter(|it| it.1.carrier == Carrier::Datagram);
         let rounds =
             datagrams.map(|(time, it)| (*time, get_tag(it))).dedup_with_count().collect_vec();
-        assert!(rounds.len() > 5 && rounds.iter().all(|(count, _)| *count == 5), "{rounds:?}");
+        assert!(
+            (4..=5).contains(&rounds.len()) && rounds.iter().all(|(count, _)| *count == 5),
+            "{rounds:?}"
+        );
         for ((_, earlier), (_, later)) in rounds.iter().tuple_windows() {
-            assert!(later.0 - earlier.0 >= 160 * MILLISECOND && later.1 != earlier.1, "{rounds:?}");
+            assert!(later.0 - earlier.0 >= 320 * MILLISECOND && later.1 != earlier.1, "{rounds:?}");
         }
         let (connection_time, _) =
             packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
@@ -75,8 +80,8 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
 
 #[test]
 fn sustained_shedding_causes_few_datagrams_and_connections() {
-    // A saturated node also resets connections, and drops datagrams from its socket buffer.
-    let cases = [(false, 0), (true, 0), (true, 2)];
+    // A saturated node also resets connections, and under a flood only two operators send hints.
+    let cases = [(false, 0), (true, 0), (true, 2), (true, 3), (true, 4)];
     let counts = cases.map(|(resets_connections, silent_count)| {
         let fixture = Fixture::new(9);
         let capture = fixture.intercept_packets(move |_, it| match it.carrier {
@@ -95,9 +100,36 @@ fn sustained_shedding_causes_few_datagrams_and_connections() {
         (datagram_count, connection_count, *connection_time - packets[0].0)
     });
     for (datagram_count, connection_count, connection_delay) in counts {
-        assert!(datagram_count <= 50 && connection_count <= 10, "{counts:?}");
+        assert!(datagram_count <= 25 && connection_count <= 5, "{counts:?}");
         assert!(connection_delay >= 2 * SECOND, "{counts:?}");
     }
+}
+
+#[test]
+fn sustained_shedding_through_a_relay_causes_few_connections() {
+    let fixture = Fixture::new(10);
+    let relay = Some(RelayBehavior::FalseHint(Hint::Overloaded));
+    let client = fixture.create_routed_client(Udp::Absent, relay);
+    let reset = || CarrierError("connection reset".to_owned());
+    let capture = fixture.intercept_packets(move |_, _| ready(Err(reset())).boxed());
+    let request = Default::default();
+    fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default())).unwrap_err();
+    let connection_count = capture.list_receivers(Carrier::Https).len();
+    assert!((5..=25).contains(&connection_count), "{connection_count}");
+}
+
+#[test]
+fn one_forged_hint_and_one_lost_datagram_cost_under_a_second() {
+    let fixture = Fixture::new(11);
+    let has_lost = AtomicBool::new(false);
+    fixture.intercept_packets(move |network, it| match it.destination.operator.get() {
+        1 => answer_with_hint(&it, Hint::Overloaded),
+        2 => drop_packet(),
+        3 if !has_lost.swap(true, Ordering::Relaxed) => drop_packet(),
+        _ => network.transmit_packet(it),
+    });
+    let duration = fixture.measure_login(&fixture.client);
+    assert!(duration < SECOND, "{duration:?}");
 }
 
 #[test]
