@@ -31,6 +31,8 @@ const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
 const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
+/// How many tries of one value get [`MIN_COMMIT_TIMEOUT`], so that aborts cannot prolong a write forever.
+const MAX_EXTENDED_COMMIT_COUNT: usize = 3;
 
 /// Why operators should authorize a write.
 #[derive(Clone, Copy)]
@@ -202,7 +204,7 @@ impl Write<'_> {
         if self.value.get_credential().is_some() {
             preconnect(operation);
         }
-        let mut is_first_commit = true;
+        let mut commit_count = 0;
         loop {
             let authorization = self.authorize(operation, device.as_deref_mut()).await?;
             if operation.client.is_legacy
@@ -224,7 +226,9 @@ impl Write<'_> {
             if let Some((backup, export_key)) = &self.backup {
                 backup.save(export_key).await?;
             }
-            if std::mem::take(&mut is_first_commit) && authorization.statement.instance.version > 1
+            commit_count += 1;
+            if commit_count <= MAX_EXTENDED_COMMIT_COUNT
+                && authorization.statement.instance.version > 1
             {
                 let now = operation.get_platform().get_monotonic_time();
                 operation.deadline = operation.deadline.max(now + MIN_COMMIT_TIMEOUT);

@@ -118,6 +118,37 @@ fn aborted_write_is_authorized_again() {
 }
 
 #[test]
+fn write_that_is_aborted_shortly_before_the_timeout_still_outlasts_a_lease() {
+    let (fixture, abort_delay) = (Fixture::new(12), TIMEOUT - 2 * SECOND);
+    fixture.delay_requests(move |_, request| match request {
+        Request::Write(write) => {
+            delay_if(write.authorization.statement.instance.abort_count == 0, abort_delay)
+        }
+        _ => Duration::ZERO,
+    });
+    let log_in = async {
+        fixture.scheduler.sleep(abort_delay - SECOND / 4).await;
+        let request = SessionRequest::default();
+        fixture.client.login(USERNAME, PASSWORD, &request, Default::default()).await.unwrap();
+    };
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let ((result, ()), duration) = fixture.measure(futures::future::join(change, log_in));
+    assert_eq!(result.unwrap().version, 2);
+    assert!(duration > TIMEOUT, "{duration:?}");
+}
+
+#[test]
+fn write_that_is_always_aborted_ends() {
+    let fixture = Fixture::new(13);
+    fixture.delay_requests(|_, request| delay_if(is_write(request), 7 * SECOND / 2));
+    let (result, duration) =
+        fixture.measure(fixture.client.delete(USERNAME, PASSWORD, Default::default()));
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    assert!(duration < 2 * TIMEOUT, "{duration:?}");
+}
+
+#[test]
 fn write_is_authorized_again_if_its_signers_retire_their_keys_before_the_proposal() {
     let fixture = Fixture::new(11);
     fixture.delay_requests(|_, request| delay_if(is_write(request), SECOND / 4));
