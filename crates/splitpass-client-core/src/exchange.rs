@@ -31,7 +31,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The backoffs while the datagrams to too many operators are shed. A node serves retries only when
 /// it has spare capacity, so each one before then only costs it a refusal.
 const SHEDDING_BACKOFFS: [Duration; 3] =
-    [Duration::from_millis(640), Duration::from_millis(2560), Duration::from_secs(5)];
+    [Duration::from_millis(640), Duration::from_secs(4), Duration::from_secs(8)];
 /// How long late replies are awaited in the background, once the result is known.
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 
@@ -454,7 +454,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             Status::Outstanding { timeout, due_time, .. } => {
                 *timeout == REQUEST_TIMEOUT || *due_time > now
             }
-            Status::Shed(_, None) => self.shed_round_count < SHEDDING_BACKOFFS.len(),
+            Status::Shed(_, None) => self.shed_round_count < 2,
             _ => true,
         });
         let refusing = OperatorSet::from_fn(|it| {

@@ -43,9 +43,9 @@ const CUTOFF_FACTOR: f32 = 2.0;
 /// The hints that each served packet pays for. Sending costs more than receiving, so hints to all
 /// of a flood would take most of the node's time.
 const HINTS_PER_SERVED_PACKET: f32 = 1.0;
-/// Two of the five operators, so that a client gets a hint even if one is paused. Without any, it
-/// would retransmit and connect, which costs far more.
-const MIN_HINT_FRACTION: f32 = 0.4;
+/// Three of the five operators answer a first request, so that its client knows that no quorum is
+/// left. It would otherwise retransmit and connect, which costs far more.
+const MIN_HINT_FRACTION: f32 = 0.6;
 /// Below this served fraction, a datagram without a cookie ranks last. An ordinary overload must not
 /// reach it, because a cookie doubles its packets.
 const FLOOD_FRACTION: f32 = 0.03;
@@ -67,7 +67,7 @@ pub(crate) struct OverloadControl {
     /// By [`Class`]. The served fraction of packets is the rank at which their shedding begins.
     meters: [Meter; 3],
     totals: Meter,
-    /// The bits of an `f32`: the fraction of the shed packets that gets a hint.
+    /// The bits of an `f32`: the fraction of the shed packets whose hints are paid for.
     hint_fraction: AtomicU32,
     /// The consecutive intervals below [`FLOOD_FRACTION`].
     flood_interval_count: AtomicU32,
@@ -90,7 +90,7 @@ pub(crate) enum Level {
     /// A later request of an operation, which does not continue admitted work. Were it to compete with
     /// first requests, the retries that an overload leaves behind would sustain it.
     Retry,
-    /// Most TLS handshakes. Clients turn to HTTPS when a node is slow, and serving them like packets
+    /// TLS handshakes, except those of writes. Clients turn to HTTPS when a node is slow, and serving them like packets
     /// would keep it slow.
     Handshake,
     /// The source address may be forged, and the node is flooded.
@@ -196,15 +196,11 @@ impl OverloadControl {
     }
 
     /// Ranks a connection, whose shedding tag is known only after the TLS handshake.
-    ///
-    /// Its chance to rank among the packets is in inverse proportion to its cost.
     pub(crate) fn rank_address(&self, address: IpAddr, time: Timestamp) -> Rank {
         if self.writers.remove(self.hash_writer(address)) {
             return Rank::from_hash(Level::Ordinary, 0);
         }
-        let rank = self.compute_rank(Level::Handshake, group_address(address), time);
-        let scaled_hash = rank.hash.checked_mul(HANDSHAKE_COST.into());
-        scaled_hash.map_or(rank, |hash| Rank::from_hash(Level::Ordinary, hash))
+        self.compute_rank(Level::Handshake, group_address(address), time)
     }
 
     /// Lets the next connection from `address` precede the packets without a token.
@@ -245,7 +241,13 @@ impl OverloadControl {
     pub(crate) fn can_afford_hint(&self, rank: Rank, operator: OperatorIndex) -> bool {
         let offset = f32::from(rank.hash as u16) / 65_536.0;
         let position = (offset + operator.to_offset() as f32 / OPERATOR_COUNT as f32).fract();
-        rank.level == Level::Token || position < f32::from_bits(self.hint_fraction.load(Relaxed))
+        let fraction = f32::from_bits(self.hint_fraction.load(Relaxed));
+        match rank.level {
+            Level::Token => true,
+            // Its client has had a hint, and takes silence for another.
+            Level::Retry => fraction >= 1.0,
+            _ => position < fraction.max(MIN_HINT_FRACTION),
+        }
     }
 
     /// Returns whether a shed packet gets a cookie. All operators choose the same logins.
@@ -289,7 +291,7 @@ impl OverloadControl {
         let [first, retries, _] = self.meters.each_ref().map(Meter::end_interval);
         let [served_count, shed_count] = [0, 1].map(|index| first[index] + retries[index]);
         let fraction = (HINTS_PER_SERVED_PACKET * served_count + 1.0) / (shed_count + 1.0);
-        self.hint_fraction.store(fraction.max(MIN_HINT_FRACTION).to_bits(), Relaxed);
+        self.hint_fraction.store(fraction.to_bits(), Relaxed);
         let is_flooded = self.get_served_fraction(Class::FirstRequest) < FLOOD_FRACTION;
         let count = self.flood_interval_count.load(Relaxed).saturating_add(1);
         self.flood_interval_count.store(if is_flooded { count } else { 0 }, Relaxed);
@@ -358,11 +360,7 @@ impl OverloadControl {
             let delay = now - arrival_time;
             self.list_meters(&job).for_each(|meter| meter.record_served(delay));
             cost += job.cost;
-            let fraction = match job.get_class() {
-                None => 1.0,
-                Some(Class::Retry) => self.get_served_fraction(Class::Retry),
-                Some(_) => self.get_served_fraction(Class::FirstRequest),
-            };
+            let fraction = job.get_class().map_or(1.0, |class| self.get_served_fraction(class));
             let is_marginal = fraction < 1.0
                 && job.rank.get_fraction() > MARGINAL_FACTOR * fraction
                 && delay > self.timeout / 8;

@@ -21,7 +21,7 @@ fn ranks_are_uniform_equal_at_all_operators_and_change_with_time_and_key() {
 }
 
 #[tokio::test]
-async fn handshakes_take_no_more_of_an_overloaded_worker_than_as_many_packets() {
+async fn handshakes_follow_all_packets() {
     let (control, order) = (build_control(1), Arc::new(Mutex::new(Vec::new())));
     for index in 0..2000 {
         let record = |cost: u32| {
@@ -32,11 +32,10 @@ async fn handshakes_take_no_more_of_an_overloaded_worker_than_as_many_packets() 
         control.enqueue(Job::for_handshake(rank, record(HANDSHAKE_COST)));
         control.enqueue(Job::for_packet(Rank::draw(Level::Ordinary), record(1)));
     }
-    while order.lock().len() < 1000 {
+    while order.lock().len() < 4000 {
         requeue_task().await;
     }
-    let handshake_count = order.lock()[..1000].iter().filter(|cost| **cost > 1).count();
-    assert!((70..160).contains(&handshake_count), "{handshake_count}");
+    assert!(order.lock().is_sorted());
 }
 
 fn record_interval(control: &OverloadControl, served_count: usize, shed_count: usize) {
@@ -47,14 +46,19 @@ fn record_interval(control: &OverloadControl, served_count: usize, shed_count: u
 }
 
 #[test]
-fn a_shed_login_gets_hints_from_all_operators_or_in_a_flood_from_two() {
+fn a_shed_login_gets_hints_from_all_operators_or_in_a_flood_from_three() {
     let control = build_control(1);
-    for (shed_count, expected_count) in [(90, 5), (900, 2), (90_000, 2)] {
+    for (shed_count, expected_counts) in [(90, [5, 5]), (900, [3, 0]), (90_000, [3, 0])] {
         record_interval(&control, 100, shed_count);
         for tag in 0..200 {
-            let rank = control.rank_tag(Level::Ordinary, tag, Timestamp(0));
-            let hints = OperatorIndex::ALL.map(|it| control.can_afford_hint(rank, it));
-            assert_eq!(hints.iter().filter(|it| **it).count(), expected_count, "{tag}");
+            let counts = [Level::Ordinary, Level::Retry].map(|level| {
+                let rank = control.rank_tag(level, tag, Timestamp(0));
+                OperatorIndex::ALL
+                    .into_iter()
+                    .filter(|it| control.can_afford_hint(rank, *it))
+                    .count()
+            });
+            assert_eq!(counts, expected_counts, "{tag}");
         }
     }
 }

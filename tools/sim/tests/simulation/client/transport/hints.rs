@@ -66,7 +66,7 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
         let rounds =
             datagrams.map(|(time, it)| (*time, get_tag(it))).dedup_with_count().collect_vec();
         assert!(
-            (4..=5).contains(&rounds.len()) && rounds.iter().all(|(count, _)| *count == 5),
+            (3..=4).contains(&rounds.len()) && rounds.iter().all(|(count, _)| *count == 5),
             "{rounds:?}"
         );
         for ((_, earlier), (_, later)) in rounds.iter().tuple_windows() {
@@ -80,7 +80,7 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
 
 #[test]
 fn sustained_shedding_causes_few_datagrams_and_connections() {
-    // A saturated node also resets connections, and under a flood only two operators send hints.
+    // A saturated node also resets connections, and under a flood only some operators send hints.
     let cases = [(false, 0), (true, 0), (true, 2), (true, 3), (true, 4)];
     let counts = cases.map(|(resets_connections, silent_count)| {
         let fixture = Fixture::new(9);
@@ -100,7 +100,7 @@ fn sustained_shedding_causes_few_datagrams_and_connections() {
         (datagram_count, connection_count, *connection_time - packets[0].0)
     });
     for (datagram_count, connection_count, connection_delay) in counts {
-        assert!(datagram_count <= 25 && connection_count <= 5, "{counts:?}");
+        assert!(datagram_count <= 20 && connection_count <= 5, "{counts:?}");
         assert!(connection_delay >= 2 * SECOND, "{counts:?}");
     }
 }
