@@ -181,3 +181,29 @@ impl Cluster {
         Self::verify(document)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use splitpass_crypto::Signature;
+
+    use super::*;
+
+    #[test]
+    fn signature_is_refused_if_one_signer_has_retired_its_key_or_two_lack_it() {
+        let operator = OperatorIndex::ALL[0];
+        let signature = OperatorSignature { operator, key_epoch: 1, signature: Signature([0; 64]) };
+        for (ranges, expected) in [
+            ([(1, 1), (0, 2), (0, 0)], true),
+            ([(1, 1), (0, 0), (0, 0)], false),
+            ([(1, 1), (1, 1), (2, 2)], false),
+            ([(1, 1), (1, 1), (u32::MAX, 0)], false),
+        ] {
+            let reports = ranges.map(|range| AcceptedEpochs([range; OPERATOR_COUNT]));
+            assert_eq!(
+                AcceptedEpochs::accept_signature(&reports, &signature),
+                expected,
+                "{ranges:?}"
+            );
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! Operators that show different `cluster.json` documents to different parties.
 
-use splitpass_protocol::cluster::{Cluster, EpochKeys, OperatorChange};
+use splitpass_protocol::cluster::{Cluster, EpochKeys, KeyPolicy, OperatorChange};
 use splitpass_sim::equivocation::Equivocation;
 use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
@@ -78,6 +78,30 @@ fn confirmed_update_stays_when_three_operators_deny_it_later() {
         reply.result = Ok(Response::Cluster(Box::new(genesis.get_document().clone())));
     });
     assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs(), [1; 5]);
+}
+
+#[test]
+fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
+    let fixture = Fixture::new(8);
+    let (liar, genesis) = (get_name(1).operator, fixture.get_cluster());
+    let rotated = Equivocation::PrivateRetirement.install(&fixture, &[liar]);
+    for operator in 2..=5 {
+        fixture.get_node(get_name(operator)).update_cluster(rotated.get_document()).unwrap();
+    }
+    assert_eq!(get_node_cluster(&fixture, 1).get_digest(), genesis.get_digest());
+    // The liar finishes first, and no document arrives before the result.
+    let scheduler = Arc::clone(&fixture.scheduler);
+    fixture.network.set_interceptor(move |network, call| {
+        let delay = match (call.source, decode(&call.request)) {
+            (Host::Node(_), _) | (_, Ok(Request::GetCluster)) => NEVER,
+            _ => delay_if(call.destination.operator != liar, ROUND_TRIP / 4),
+        };
+        let network = Arc::clone(network);
+        scheduler.sleep(delay).then(move |()| network.transmit(call)).boxed()
+    });
+    let session = fixture.log_in(PASSWORD).0.unwrap();
+    assert_eq!(fixture.client.get_cluster().get_digest(), genesis.get_digest());
+    assert_eq!(rotated.verify_quorum(&session.certified, KeyPolicy::Active), Ok(()));
 }
 
 #[test]

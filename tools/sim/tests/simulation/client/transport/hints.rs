@@ -182,6 +182,8 @@ fn write_whose_replies_become_errors_or_hints_has_an_unknown_outcome() {
 #[test]
 fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
     let fixture = Fixture::new(5);
+    // Earlier reports of the old document would undo a premature adoption.
+    let client = fixture.create_client();
     fixture.rotate_keys();
     let capture =
         fixture.intercept_packets(|network, transmission| match &transmission.packet.body {
@@ -192,7 +194,7 @@ fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
             }
             _ => network.transmit_packet(transmission),
         });
-    assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs(), [0; 5]);
+    assert_eq!(fixture.block_on(client.update_cluster()).get_key_epochs(), [0; 5]);
     let is_provisional = |it: &&Transmission| matches!(&it.packet.body, RequestBody::Sealed(sealed) if sealed.key_epoch == 1);
     let transmissions = capture.list_transmissions();
     assert_eq!(
@@ -205,8 +207,8 @@ fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
     );
 
     fixture.capture_packets();
-    fixture.measure_login(&fixture.client);
-    assert_eq!(fixture.client.get_cluster().get_key_epochs(), [1; 5]);
+    fixture.measure_login(&client);
+    assert_eq!(client.get_cluster().get_key_epochs(), [1; 5]);
 }
 
 #[test]
