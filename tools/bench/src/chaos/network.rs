@@ -3,13 +3,14 @@
 //! A node listens on its own ports of 127.0.0.2, and its proxies on those of 127.0.0.1, which
 //! `cluster.json` names. Blocked bytes wait, as they do in TCP's retransmission queue.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
 use splitpass_server::ListenConfig;
@@ -26,6 +27,8 @@ const NODE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// The bound on clients' connections to one operator. Idle ones, and those that a client abandons
 /// during a fault, would use up the process's descriptors.
 const MAX_CLIENT_CONNECTION_COUNT: usize = MAX_POOLED_CONNECTION_COUNT + MAX_FRESH_CONNECTION_COUNT;
+/// How long after the node's last bytes a connection counts as idle, and not as in its handshake.
+const MIN_IDLE_DURATION: Duration = Duration::from_millis(300);
 /// The channels in one generation of a UDP proxy's table.
 const MAX_CHANNEL_COUNT: usize = 1 << 15;
 /// One in this many datagrams is lost, and one is duplicated.
@@ -48,10 +51,24 @@ pub(super) struct Network {
     runtime: Handle,
     /// The blocked links, by the operator whose fault they are.
     blocked_links: watch::Sender<BTreeMap<u8, BTreeSet<Link>>>,
-    /// By operator, the tasks that forward clients' connections, the oldest first.
-    client_connections: [Mutex<VecDeque<JoinHandle<Result<()>>>>; OPERATOR_COUNT],
+    /// By operator, the oldest first.
+    client_connections: [Mutex<Vec<Connection>>; OPERATOR_COUNT],
     /// The process of each node, by operator and node.
     pub(super) process_ids: Mutex<BTreeMap<(u8, u16), u32>>,
+}
+
+/// When the node last sent bytes on a connection, or `None` if the other end has sent some since.
+type ReplyTime = Mutex<Option<Instant>>;
+
+struct Connection {
+    task: JoinHandle<Result<()>>,
+    reply_time: Arc<ReplyTime>,
+}
+
+impl Connection {
+    fn is_idle(&self) -> bool {
+        self.reply_time.lock().is_some_and(|time| time.elapsed() >= MIN_IDLE_DURATION)
+    }
 }
 
 impl Network {
@@ -85,11 +102,18 @@ impl Network {
             self.runtime.spawn(async move {
                 loop {
                     let (stream, _) = listener.accept().await.expect("the proxy can accept");
-                    let copy =
-                        Arc::clone(&network).forward(stream, is_for_peers, operator, address);
-                    let task = tokio::spawn(copy);
                     if !is_for_peers {
-                        network.add_client_connection(operator, task);
+                        network.wait_for_capacity(operator).await;
+                    }
+                    let reply_time = Arc::default();
+                    let task = tokio::spawn(Arc::clone(&network).forward(
+                        stream,
+                        is_for_peers,
+                        (operator, address),
+                        Arc::clone(&reply_time),
+                    ));
+                    if !is_for_peers {
+                        network.lock_connections(operator).push(Connection { task, reply_time });
                     }
                 }
             });
@@ -102,15 +126,26 @@ impl Network {
         self.blocked_links.send_modify(|blocked_links| drop(blocked_links.insert(operator, links)));
     }
 
-    /// Closes the oldest connection at the bound. To stop accepting would be an outage that no history
-    /// records, for as long as the clients' pools keep their idle connections.
-    fn add_client_connection(&self, operator: u8, task: JoinHandle<Result<()>>) {
-        let mut tasks = self.client_connections[usize::from(operator) - 1].lock();
-        tasks.retain(|task| !task.is_finished());
-        tasks.push_back(task);
-        if tasks.len() > MAX_CLIENT_CONNECTION_COUNT {
-            tasks.pop_front().inspect(JoinHandle::abort);
+    /// Waits until `operator` has fewer client connections than the bound, and closes idle ones for
+    /// that. The clients' pools keep them for a minute, which would be an outage that no history records.
+    async fn wait_for_capacity(&self, operator: u8) {
+        loop {
+            {
+                let mut connections = self.lock_connections(operator);
+                connections.retain(|connection| !connection.task.is_finished());
+                if connections.len() < MAX_CLIENT_CONNECTION_COUNT {
+                    return;
+                }
+                if let Some(index) = connections.iter().position(Connection::is_idle) {
+                    return connections.remove(index).task.abort();
+                }
+            }
+            tokio::time::sleep(MIN_IDLE_DURATION / 10).await;
         }
+    }
+
+    fn lock_connections(&self, operator: u8) -> MutexGuard<'_, Vec<Connection>> {
+        self.client_connections[usize::from(operator) - 1].lock()
     }
 
     /// Passes datagrams between clients and one node. It drops those of a blocked link, and drops or
@@ -159,8 +194,8 @@ impl Network {
         self: Arc<Self>,
         mut incoming: TcpStream,
         is_for_peers: bool,
-        operator: u8,
-        node_address: SocketAddr,
+        (operator, node_address): (u8, SocketAddr),
+        reply_time: Arc<ReplyTime>,
     ) -> Result<()> {
         let Ok(mut outgoing) = TcpStream::connect(node_address).await else {
             // Closing with unread bytes sends a reset, which tells a client that the node sheds load.
@@ -180,8 +215,12 @@ impl Network {
         let ((source_reader, source_writer), (node_reader, node_writer)) =
             (incoming.split(), outgoing.split());
         futures::try_join!(
-            self.copy_bytes(source_reader, node_writer, (source, destination)),
-            self.copy_bytes(node_reader, source_writer, (destination, source)),
+            self.copy_bytes(source_reader, node_writer, (source, destination), || *reply_time
+                .lock() =
+                None),
+            self.copy_bytes(node_reader, source_writer, (destination, source), || *reply_time
+                .lock() =
+                Some(Instant::now())),
         )?;
         Ok(())
     }
@@ -191,10 +230,12 @@ impl Network {
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
         link: Link,
+        record_read: impl Fn(),
     ) -> Result<()> {
         let (mut blocked_links, mut buffer) = (self.blocked_links.subscribe(), vec![0; 16 << 10]);
         loop {
             let result = reader.read(&mut buffer).await;
+            record_read();
             blocked_links.wait_for(|sets| sets.values().all(|set| !set.contains(&link))).await?;
             match result? {
                 0 => return Ok(writer.shutdown().await?),
