@@ -7,7 +7,6 @@ use splitpass_client_core::{Platform, PlatformRng, Ticket, Username};
 use splitpass_crypto::{SigningKey, Zeroizing};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{KeyPolicy, parse_registrar_key};
-use splitpass_protocol::ticket::Action;
 use wasm_bindgen::prelude::*;
 
 use crate::client::Core;
