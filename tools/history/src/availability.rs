@@ -78,7 +78,7 @@ impl<'a> Obligations<'a> {
         password != operation.action.get_password()
             && match operation.outcome {
                 Outcome::Throttled => operation.operators.iter().any(may_throttle),
-                _ => self.outages.may_withhold_evaluation(operation),
+                _ => self.outages.may_withhold_evaluation(operation, compute_retry_time(operation)),
             }
     }
 
@@ -154,8 +154,13 @@ impl<'a> Obligations<'a> {
         let is_takeover = |outage: &&Outage| outage.kind == OutageKind::Takeover;
         let iter_takeovers =
             || self.outages.iter_overlapping(0, operation.end_us).filter(is_takeover);
-        // A takeover imports the unreserved entries of every peer.
-        let has_imports = iter_takeovers().any(|it| it.operator == operator);
+        // A takeover imports the unreserved entries that every peer has by then.
+        let has_imports = iter_takeovers().filter(|it| it.operator == operator).any(|takeover| {
+            let is_imported = |it: &Entries<'_>| {
+                it.kind == EntryKind::Unreserved && it.attempt.get_call_time() <= takeover.end_us
+            };
+            count_where(&is_imported) > 0
+        });
         let log_count = if has_imports { OPERATOR_COUNT } else { 1 };
         let unreserved_limit = log_count * (guess_limit / 4).max(1);
         let unreserved_count = count_entries(EntryKind::Unreserved).min(unreserved_limit);

@@ -126,7 +126,8 @@ impl<'a> EntryModel<'a> {
             Outcome::Rejected | Outcome::Abandoned => true,
             Outcome::Unavailable => {
                 self.outages.list_participants(attempt).count() < THRESHOLD
-                    || self.outages.may_withhold_evaluation(attempt) && may_be_rejected()
+                    || self.outages.may_withhold_evaluation(attempt, attempt.get_call_time())
+                        && may_be_rejected()
             }
             Outcome::Throttled => may_be_rejected(),
             _ => false,

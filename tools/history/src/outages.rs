@@ -43,13 +43,13 @@ impl Outages {
         operation.operators & !stopped.map(|it| it.operator).collect::<OperatorSet>()
     }
 
-    /// Returns whether, at the operation's timeout, one of its operators may have neither evaluated
-    /// it nor proved to be out of service. A stopped one proves that unless the timeout is short.
-    pub(crate) fn may_withhold_evaluation(&self, operation: &Operation) -> bool {
+    /// Returns whether an operator with an outage from `start_us` on may have neither evaluated
+    /// `operation` nor proved to be out of service. A stopped one proves that unless the timeout is short.
+    pub(crate) fn may_withhold_evaluation(&self, operation: &Operation, start_us: u64) -> bool {
         let is_short = operation.end_us - operation.get_call_time() < RETRY_DELAY_US;
         let candidates =
             if is_short { operation.operators } else { self.list_responsive(operation) };
-        candidates & !self.list_participants(operation) != OperatorSet::EMPTY
+        candidates & !self.list_working(start_us, operation.end_us) != OperatorSet::EMPTY
     }
 
     /// Returns the operators whose outage never ends, which include the malicious ones.

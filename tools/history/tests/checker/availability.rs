@@ -242,6 +242,8 @@ fn full_guess_limit_permits_throttled_but_not_unavailable() {
 fn only_a_wrong_password_may_be_unavailable_beside_an_operator_that_is_not_provably_down() {
     for (password, faulty, kind, end_s, is_permitted) in [
         (9, &[5][..], Unreachable, 20, true),
+        (9, &[5], Unreachable, 36, true),
+        (9, &[5], Unreachable, 37, false),
         (9, &[5], Stopped, 13, true),
         (9, &[5], Stopped, 20, false),
         (9, &[], Unreachable, 13, false),
@@ -257,11 +259,13 @@ fn only_a_wrong_password_may_be_unavailable_beside_an_operator_that_is_not_prova
 
 #[test]
 fn takeover_may_import_more_unreserved_entries_than_one_operator_admits() {
-    for (kind, expected) in [(Takeover, true), (Restart, false)] {
+    for (kind, start_s, expected) in
+        [(Takeover, 30, true), (Takeover, 1, false), (Restart, 30, false)]
+    {
         // Each login reaches two operators, so it claims no reservation.
         let mut history = build_history(&[(OLD_LOGIN, Abandoned, 10, 11); 8]);
         add_outages(&mut history, &[3, 4, 5], Stopped, 0, 20);
-        add_outages(&mut history, &[1], kind, 30, 31);
-        assert_eq!(is_permitted(&history, &[1, 2, 3], 100, false), expected, "{kind:?}");
+        add_outages(&mut history, &[1], kind, start_s, start_s + 1);
+        assert_eq!(is_permitted(&history, &[1, 2, 3], 100, false), expected, "{kind:?}, {start_s}");
     }
 }
