@@ -263,10 +263,12 @@ impl BackupTransfer {
         let Self { items, new_export_key, old_id } = self;
         let Some(old_id) = *old_id.lock() else { return };
         let backup_id = derive_backup_id(new_export_key);
-        if items.load::<EncryptedCode>(&old_id, "code").await.is_none() {
+        let returned = items.load_returned().await;
+        // A login with the new password also removes the original, but marks the copy as returned.
+        if returned.is_none() && items.load::<EncryptedCode>(&old_id, "code").await.is_none() {
             return items.remove(&backup_id, "code").await;
         }
-        if let Some(returned) = items.load_returned().await.filter(|it| it.backup_id == old_id) {
+        if let Some(returned) = returned.filter(|it| it.backup_id == old_id) {
             items.save_returned(&Returned { backup_id, ..returned }).await;
         }
         items.remove(&old_id, "code").await;

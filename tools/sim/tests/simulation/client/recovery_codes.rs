@@ -168,3 +168,20 @@ fn no_write_is_sent_if_the_code_cannot_be_saved() {
     assert_eq!(result, Err(InputError::Storage(StorageError("full".to_owned())).into()));
     assert!(fixture.list_receivers(|request| matches!(request, Request::Write(_))).is_empty());
 }
+
+#[test]
+fn backup_outlasts_a_login_between_the_commit_and_the_acknowledgement_of_a_change() {
+    let fixture = Fixture::new(6);
+    let (client, _storage) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    assert_eq!(get_code_at_login(&fixture, &client), code);
+    let change = client.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    let login = async {
+        fixture.scheduler.sleep(SECOND).await;
+        client.login("bob", PASSWORD, &SessionRequest::default(), Default::default()).await
+    };
+    let (receipt, session) = fixture.block_on(join(change, login));
+    assert!(receipt.is_ok() && session.is_ok());
+    fixture.block_on(client.wait_until_idle());
+    assert_eq!(get_code_at_login(&fixture, &client), code);
+}
