@@ -32,6 +32,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// it has spare capacity, so each one before then only costs it a refusal.
 const SHEDDING_BACKOFFS: [Duration; 3] =
     [Duration::from_millis(640), Duration::from_secs(4), Duration::from_secs(8)];
+/// Bounds those while only malicious operators may have sent the hints.
+const MAX_UNCONFIRMED_BACKOFF: Duration = Duration::from_secs(2);
 /// How long late replies are awaited in the background, once the result is known.
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 
@@ -525,7 +527,12 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
         let backoff = if self.router.is_overloaded() && !self.operation.has_quorum_without(shed) {
             self.shed_round_count += 1;
-            SHEDDING_BACKOFFS[self.shed_round_count.min(SHEDDING_BACKOFFS.len()) - 1]
+            let backoff = SHEDDING_BACKOFFS[self.shed_round_count.min(SHEDDING_BACKOFFS.len()) - 1];
+            if self.router.has_three_hints() {
+                backoff
+            } else {
+                backoff.min(MAX_UNCONFIRMED_BACKOFF)
+            }
         } else {
             self.backoff.min(MAX_BACKOFF)
         };

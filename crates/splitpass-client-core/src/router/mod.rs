@@ -312,6 +312,11 @@ impl Router {
             && !self.has_three_replies()
     }
 
+    /// Returns whether three operators shed datagrams, of which one is honest.
+    pub fn has_three_hints(&self) -> bool {
+        self.states.iter().filter(|state| state.is_shedding).count() >= THRESHOLD
+    }
+
     /// Returns the status of an operator that has not replied.
     pub fn describe_silence(&self, operator: OperatorIndex) -> String {
         self.get_error(operator).map_or("no reply".to_owned(), |error| format!("no reply: {error}"))

@@ -22,7 +22,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_millis(600);
 /// As [`CONNECTION_TIMEOUT`], while operators seem to shed load, to which a connection would add.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two connections to an operator that seems to shed load, unless it replies.
-const OVERLOAD_CONNECTION_INTERVAL: Duration = Duration::from_secs(8);
+/// It is twice that once three operators have sent hints.
+const OVERLOAD_CONNECTION_INTERVAL: Duration = Duration::from_secs(4);
 /// The first wait after a failed connection.
 const RECONNECTION_DELAY: Duration = Duration::from_millis(200);
 /// A lingering phase stops asking the relay for a reply after this many requests with its packet.
@@ -164,12 +165,13 @@ impl Router {
         }
         // One connection shows whether the hints are forged. More would add to a real overload.
         let is_probe = is_fallback && (self.states[offset].is_shedding || self.is_overloaded());
+        let interval = OVERLOAD_CONNECTION_INTERVAL * if self.has_three_hints() { 2 } else { 1 };
         let delivery = &mut self.deliveries[index];
         (delivery.carrier, delivery.carrier_time, delivery.has_failed) = (carrier, now, false);
         delivery.get_schedule(carrier).next_time = now;
         let state = &mut self.states[offset];
         if is_probe {
-            state.next_connection_time = now + OVERLOAD_CONNECTION_INTERVAL;
+            state.next_connection_time = now + interval;
         } else {
             state.carrier = state.carrier.max(Some(successor));
         }

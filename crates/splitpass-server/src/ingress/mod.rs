@@ -122,8 +122,8 @@ impl Server {
         let time = self.node.get_time();
         let level = match origin.class {
             _ if self.has_priority(packet, time) => Level::Token,
-            _ if packet.get_id().counter > 0 => Level::Retry,
             SourceClass::Unvalidated if self.overload.is_flooded() => Level::Unvalidated,
+            _ if packet.get_id().counter > 0 => Level::Retry,
             _ => Level::Ordinary,
         };
         match &packet.body {

@@ -87,11 +87,11 @@ pub(crate) enum Level {
     /// The request has a valid priority token.
     Token,
     Ordinary,
-    /// A later request of an operation, which does not continue admitted work. Were it to compete with
-    /// first requests, the retries that an overload leaves behind would sustain it.
+    /// A later request of an operation, which does not continue admitted work. The retries that an
+    /// overload leaves behind would sustain it if they competed with first requests.
     Retry,
-    /// TLS handshakes, except those of writes. Clients turn to HTTPS when a node is slow, and serving them like packets
-    /// would keep it slow.
+    /// TLS handshakes, except those of writes. Clients turn to HTTPS when a node is slow, and serving
+    /// them like packets would keep it slow.
     Handshake,
     /// The source address may be forged, and the node is flooded.
     Unvalidated,
@@ -292,7 +292,7 @@ impl OverloadControl {
         let [served_count, shed_count] = [0, 1].map(|index| first[index] + retries[index]);
         let fraction = (HINTS_PER_SERVED_PACKET * served_count + 1.0) / (shed_count + 1.0);
         self.hint_fraction.store(fraction.to_bits(), Relaxed);
-        let is_flooded = self.get_served_fraction(Class::FirstRequest) < FLOOD_FRACTION;
+        let is_flooded = served_count < FLOOD_FRACTION * (served_count + shed_count);
         let count = self.flood_interval_count.load(Relaxed).saturating_add(1);
         self.flood_interval_count.store(if is_flooded { count } else { 0 }, Relaxed);
     }

@@ -64,6 +64,16 @@ fn a_shed_login_gets_hints_from_all_operators_or_in_a_flood_from_three() {
 }
 
 #[test]
+fn a_flood_of_retries_requires_cookies_too() {
+    let control = build_control(1);
+    for _ in 0..FLOOD_INTERVAL_COUNT {
+        (0..990).for_each(|_| control.meters[Class::Retry as usize].record_shed());
+        record_interval(&control, 10, 0);
+    }
+    assert!(control.is_flooded());
+}
+
+#[test]
 fn only_a_lasting_flood_requires_cookies() {
     let control = build_control(1);
     for _ in 0..FLOOD_INTERVAL_COUNT {

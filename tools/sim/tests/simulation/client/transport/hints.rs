@@ -97,10 +97,11 @@ fn sustained_shedding_causes_few_datagrams_and_connections() {
             packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
         let [datagram_count, connection_count] =
             [Carrier::Datagram, Carrier::Https].map(|it| capture.list_receivers(it).len());
-        (datagram_count, connection_count, *connection_time - packets[0].0)
+        (silent_count, datagram_count, connection_count, *connection_time - packets[0].0)
     });
-    for (datagram_count, connection_count, connection_delay) in counts {
-        assert!(datagram_count <= 20 && connection_count <= 5, "{counts:?}");
+    for (silent_count, datagram_count, connection_count, connection_delay) in counts {
+        let limits = if silent_count <= 2 { (20, 5) } else { (40, 10) };
+        assert!(datagram_count <= limits.0 && connection_count <= limits.1, "{counts:?}");
         assert!(connection_delay >= 2 * SECOND, "{counts:?}");
     }
 }
@@ -130,6 +131,27 @@ fn one_forged_hint_and_one_lost_datagram_cost_under_a_second() {
     });
     let duration = fixture.measure_login(&fixture.client);
     assert!(duration < SECOND, "{duration:?}");
+}
+
+#[test]
+fn forged_hints_of_two_operators_do_not_hide_that_a_third_has_returned() {
+    for (seed, has_udp) in (0..20).cartesian_product([true, false]) {
+        let fixture = Fixture::new(seed);
+        let scheduler = Arc::clone(&fixture.scheduler);
+        let return_time = scheduler.get_elapsed_time() + 3900 * MILLISECOND;
+        fixture.intercept_packets(move |network, it| {
+            let is_down = scheduler.get_elapsed_time() < return_time;
+            match (it.destination.operator.get(), it.carrier) {
+                (1 | 2, _) => answer_with_hint(&it, Hint::Overloaded),
+                (3, Carrier::Https) if is_down => {
+                    ready(Err(CarrierError("connection refused".to_owned()))).boxed()
+                }
+                (3, Carrier::Datagram) if is_down || !has_udp => drop_packet(),
+                _ => network.transmit_packet(it),
+            }
+        });
+        fixture.log_in(PASSWORD).0.unwrap();
+    }
 }
 
 #[test]
