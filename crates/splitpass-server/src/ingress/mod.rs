@@ -119,17 +119,18 @@ impl Server {
     }
 
     fn rank_packet(&self, packet: &RequestPacket, origin: Origin) -> Rank {
-        let time = self.node.get_time();
+        let (time, is_retry) = (self.node.get_time(), packet.get_id().counter > 0);
         let level = match origin.class {
             _ if self.has_priority(packet, time) => Level::Token,
             SourceClass::Unvalidated if self.overload.is_flooded() => Level::Unvalidated,
-            _ if packet.get_id().counter > 0 => Level::Retry,
+            _ if is_retry => self.overload.select_retry_level(),
             _ => Level::Ordinary,
         };
         match &packet.body {
             RequestBody::Sealed(sealed) => self.overload.rank_tag(level, sealed.shedding_tag, time),
             RequestBody::GetCluster(_) => Rank::draw(level),
         }
+        .with_retry(is_retry)
     }
 
     /// Without a backlog the order does not matter, so the token is neither checked nor charged.

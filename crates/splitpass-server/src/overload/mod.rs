@@ -12,8 +12,8 @@ mod tests;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -46,6 +46,9 @@ const HINTS_PER_SERVED_PACKET: f32 = 1.0;
 /// Three of the five operators answer a first request, so that its client knows that no quorum is
 /// left. It would otherwise retransmit and connect, which costs far more.
 const MIN_HINT_FRACTION: f32 = 0.6;
+/// Retries compete with first requests while these alone exceed this multiple of the served packets.
+/// Such an overload lasts anyway, and a user's retries improve the odds against bots that try once.
+const EXCESS_FACTOR: f32 = 1.5;
 /// Below this served fraction, a datagram without a cookie ranks last. An ordinary overload must not
 /// reach it, because a cookie doubles its packets.
 const FLOOD_FRACTION: f32 = 0.03;
@@ -69,6 +72,8 @@ pub(crate) struct OverloadControl {
     totals: Meter,
     /// The bits of an `f32`: the fraction of the shed packets whose hints are paid for.
     hint_fraction: AtomicU32,
+    /// See [`EXCESS_FACTOR`].
+    has_excess_demand: AtomicBool,
     /// The consecutive intervals below [`FLOOD_FRACTION`].
     flood_interval_count: AtomicU32,
     /// The sources that have a write to send, which does not fit a datagram.
@@ -80,6 +85,8 @@ pub(crate) struct OverloadControl {
 pub(crate) struct Rank {
     pub(crate) level: Level,
     hash: u64,
+    /// Whether this is a later request of an operation, which does not continue admitted work.
+    is_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,8 +94,7 @@ pub(crate) enum Level {
     /// The request has a valid priority token.
     Token,
     Ordinary,
-    /// A later request of an operation, which does not continue admitted work. The retries that an
-    /// overload leaves behind would sustain it if they competed with first requests.
+    /// The retries that an overload leaves behind would sustain it if they competed with first requests.
     Retry,
     /// TLS handshakes, except those of writes. Clients turn to HTTPS when a node is slow, and serving
     /// them like packets would keep it slow.
@@ -140,7 +146,11 @@ impl Rank {
     }
 
     fn from_hash(level: Level, hash: u64) -> Self {
-        Self { level, hash }
+        Self { level, hash, is_retry: false }
+    }
+
+    pub(crate) fn with_retry(self, is_retry: bool) -> Self {
+        Self { is_retry, ..self }
     }
 
     /// Returns the expected fraction of its level that precedes this rank.
@@ -168,7 +178,7 @@ impl Job {
         match self.rank.level {
             Level::Token => None,
             _ if self.cost == HANDSHAKE_COST => Some(Class::Handshake),
-            Level::Retry => Some(Class::Retry),
+            _ if self.rank.is_retry => Some(Class::Retry),
             _ => Some(Class::FirstRequest),
         }
     }
@@ -186,6 +196,7 @@ impl OverloadControl {
             meters: Default::default(),
             totals: Meter::default(),
             hint_fraction: AtomicU32::new(1.0_f32.to_bits()),
+            has_excess_demand: AtomicBool::new(false),
             flood_interval_count: AtomicU32::new(0),
             writers: RecentHashes::new(),
         })
@@ -193,6 +204,10 @@ impl OverloadControl {
 
     pub(crate) fn rank_tag(&self, level: Level, shedding_tag: u32, time: Timestamp) -> Rank {
         self.compute_rank(level, [0, shedding_tag.into()], time)
+    }
+
+    pub(crate) fn select_retry_level(&self) -> Level {
+        if self.has_excess_demand.load(Relaxed) { Level::Ordinary } else { Level::Retry }
     }
 
     /// Ranks a connection, whose shedding tag is known only after the TLS handshake.
@@ -245,7 +260,7 @@ impl OverloadControl {
         match rank.level {
             Level::Token => true,
             // Its client has had a hint, and takes silence for another.
-            Level::Retry => fraction >= 1.0,
+            _ if rank.is_retry => fraction >= 1.0,
             _ => position < fraction.max(MIN_HINT_FRACTION),
         }
     }
@@ -253,7 +268,7 @@ impl OverloadControl {
     /// Returns whether a shed packet gets a cookie. All operators choose the same logins.
     pub(crate) fn can_afford_cookie(&self, rank: Rank) -> bool {
         rank.level == Level::Unvalidated
-            && rank.get_fraction() <= COOKIE_FACTOR * self.get_served_fraction(Class::FirstRequest)
+            && rank.get_fraction() <= COOKIE_FACTOR * self.get_cutoff(rank)
     }
 
     /// Returns whether a new job of the calling worker may have to wait for a later pass.
@@ -292,6 +307,8 @@ impl OverloadControl {
         let [served_count, shed_count] = [0, 1].map(|index| first[index] + retries[index]);
         let fraction = (HINTS_PER_SERVED_PACKET * served_count + 1.0) / (shed_count + 1.0);
         self.hint_fraction.store(fraction.to_bits(), Relaxed);
+        let first_count: f32 = first.iter().sum();
+        self.has_excess_demand.store(first_count > EXCESS_FACTOR * served_count, Relaxed);
         let is_flooded = served_count < FLOOD_FRACTION * (served_count + shed_count);
         let count = self.flood_interval_count.load(Relaxed).saturating_add(1);
         self.flood_interval_count.store(if is_flooded { count } else { 0 }, Relaxed);
@@ -306,14 +323,22 @@ impl OverloadControl {
         job.get_class().into_iter().flat_map(|class| [&self.meters[class as usize], &self.totals])
     }
 
+    /// Returns the fraction of the level of `rank` that is served.
+    fn get_cutoff(&self, rank: Rank) -> f32 {
+        match rank.level {
+            Level::Token => 1.0,
+            Level::Ordinary | Level::Unvalidated => self.get_served_fraction(Class::FirstRequest),
+            Level::Retry => self.get_served_fraction(Class::Retry),
+            Level::Handshake => self.get_served_fraction(Class::Handshake),
+        }
+    }
+
     fn is_far_beyond_cutoff(&self, job: &Job) -> bool {
-        let class = match job.get_class() {
-            None | Some(Class::Handshake) => return false,
-            // A flood's cutoff lies in the last level.
-            _ if job.rank.level == Level::Ordinary && self.is_flooded() => return false,
-            Some(class) => class,
-        };
-        job.rank.get_fraction() > CUTOFF_FACTOR * self.get_served_fraction(class)
+        // Under a flood, the measured cutoff is that of the last level.
+        let is_exempt = job.rank.level == Level::Ordinary && self.is_flooded();
+        job.cost != HANDSHAKE_COST
+            && !is_exempt
+            && job.rank.get_fraction() > CUTOFF_FACTOR * self.get_cutoff(job.rank)
     }
 
     fn hash_writer(&self, address: IpAddr) -> u64 {
@@ -353,14 +378,15 @@ impl OverloadControl {
             && let Some((arrival_time, job)) = queue.pop()
         {
             if job.is_single_use && !self.used_hashes.insert(job.rank.hash) {
-                let job = Job { rank: Rank::draw(job.rank.level), is_single_use: false, ..job };
+                let rank = Rank { hash: rand::random(), ..job.rank };
+                let job = Job { rank, is_single_use: false, ..job };
                 queue.push(job.rank, job.timeout, job, now);
                 continue;
             }
             let delay = now - arrival_time;
             self.list_meters(&job).for_each(|meter| meter.record_served(delay));
             cost += job.cost;
-            let fraction = job.get_class().map_or(1.0, |class| self.get_served_fraction(class));
+            let fraction = self.get_cutoff(job.rank);
             let is_marginal = fraction < 1.0
                 && job.rank.get_fraction() > MARGINAL_FACTOR * fraction
                 && delay > self.timeout / 8;

@@ -51,8 +51,9 @@ fn a_shed_login_gets_hints_from_all_operators_or_in_a_flood_from_three() {
     for (shed_count, expected_counts) in [(90, [5, 5]), (900, [3, 0]), (90_000, [3, 0])] {
         record_interval(&control, 100, shed_count);
         for tag in 0..200 {
-            let counts = [Level::Ordinary, Level::Retry].map(|level| {
-                let rank = control.rank_tag(level, tag, Timestamp(0));
+            let counts = [false, true].map(|is_retry| {
+                let rank =
+                    control.rank_tag(Level::Ordinary, tag, Timestamp(0)).with_retry(is_retry);
                 OperatorIndex::ALL
                     .into_iter()
                     .filter(|it| control.can_afford_hint(rank, *it))
@@ -60,6 +61,19 @@ fn a_shed_login_gets_hints_from_all_operators_or_in_a_flood_from_three() {
             });
             assert_eq!(counts, expected_counts, "{tag}");
         }
+    }
+}
+
+#[test]
+fn retries_compete_only_while_first_requests_alone_overload_the_node() {
+    let control = build_control(1);
+    let retries = &control.meters[Class::Retry as usize];
+    // In the last case, retries have taken most of the capacity after an overload's end.
+    for (first_counts, expected) in [((25, 275), Level::Ordinary), ((25, 55), Level::Retry)] {
+        (0..75).for_each(|_| retries.record_served(Duration::ZERO));
+        (0..500).for_each(|_| retries.record_shed());
+        record_interval(&control, first_counts.0, first_counts.1);
+        assert_eq!(control.select_retry_level(), expected);
     }
 }
 
