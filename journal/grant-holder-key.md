@@ -29,3 +29,7 @@ value, and only for 4 s. Resets use the same construction, with the recovery key
 
 `grant_registers_only_its_free_name_for_its_holder` sends what an operator that saw a valid request can
 send: the same evidence with another digest, a proof by another key, and a substituted holder key.
+
+## Later
+
+A grant [became a `register` ticket](open-findings.md), because it had no issue time. Tickets keep the holder key.

@@ -9,7 +9,7 @@ Stable Rust has no threads on WebAssembly, and its standard library is not built
 `splitpass-wasm-argon2` exports the steps of `argon2-rust`'s internal interface, at an exact version. Each worker instantiates it over
 one shared memory with its own stack pointer, and JavaScript's `Atomics` do the synchronization.
 
-- Workers claim segments from a counter, so a helper that starts late or never does not stop a hash. One thread runs the same code.
+- Workers claim segments from a counter, so a worker that starts late or never does not stop a hash. One thread runs the same code.
 - The leading worker owns the memory. If the page did, only its garbage collector would free the 64 MiB.
 - The leader replies first and then erases all blocks and stacks, so that the erasure overlaps the login's second round.
 - The kernel is linked twice, for shared and for private memory. The second copy costs 0.7 KB after gzip.

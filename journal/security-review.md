@@ -218,7 +218,7 @@ without any liar. Stopping the timeout during additional runs would also prolong
 | Revocation, durability | Operators enforce the expiry of contexts and authorizations. The length check precedes the write, and an unused authorization starts no Paxos instance. |
 | Latency | A login with one Argon2id run keeps its timeout. |
 
-The commits only add tests, and `a74c8e4` gives a test helper a parameter without changing its callers' values. No assertion, limit or
+The commits only add tests, and `a74c8e4` gives a test function a parameter without changing its callers' values. No assertion, limit or
 seed changed, so the tests are as strict as before.
 
 At that commit, findings 19, 21 and 22 were still open: they lie in the checker and the node, and no change to the client affects them.
