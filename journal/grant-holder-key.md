@@ -27,7 +27,7 @@ digest of the value, the authorization's expiry). The evidence grows by 96 bytes
 one more signature. An operator that replays the evidence gets an authorization only for the user's own
 value, and only for 4 s. Resets use the same construction, with the recovery key as the holder.
 
-`grant_registers_only_its_free_name_for_its_holder` sends what an operator that saw a valid request can
+`ticket_registers_only_its_free_name_for_its_holder` sends what an operator that saw a valid request can
 send: the same evidence with another digest, a proof by another key, and a substituted holder key.
 
 ## Later
