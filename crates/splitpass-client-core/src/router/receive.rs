@@ -154,6 +154,7 @@ impl Router {
     ) -> (OperatorIndex, u32) {
         let mut delivery = self.deliveries.remove(index);
         let (operator, now) = (delivery.packet.operator, operation.get_monotonic_time());
+        let had_three_replies = self.has_three_replies();
         let state = &mut self.states[operator.to_offset()];
         (state.error, state.has_replied, state.is_relayed) =
             (None, true, carrier == Carrier::Relay);
@@ -164,6 +165,13 @@ impl Router {
         }
         (state.is_shedding, state.is_shedding_by_relay) = (false, false);
         (state.next_connection_time, state.last_carrier_time) = (Duration::ZERO, None);
+        if !had_three_replies && self.has_three_replies() {
+            // Hints may have kept requests from the others, so their silence counts only after
+            // another connection.
+            for state in self.states.iter_mut().filter(|it| !it.next_connection_time.is_zero()) {
+                (state.next_connection_time, state.last_carrier_time) = (now, None);
+            }
+        }
         if carrier == Carrier::Relay {
             operation.channels.lock().has_working_relay = true;
         }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools as _;
 use splitpass_protocol::transport::Cookie;
+use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
 
@@ -151,6 +152,33 @@ fn forged_hints_of_two_operators_do_not_hide_that_a_third_has_returned() {
             }
         });
         fixture.log_in(PASSWORD).0.unwrap();
+    }
+}
+
+#[test]
+fn connection_that_failed_before_the_third_reply_does_not_exclude_an_operator() {
+    for (seed, has_udp) in (0..20).cartesian_product([true, false]) {
+        let fixture = Fixture::new(seed);
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+        let scheduler = Arc::clone(&fixture.scheduler);
+        let return_time = scheduler.get_elapsed_time() + 2400 * MILLISECOND;
+        fixture.intercept_packets(move |network, it| {
+            let downtime = return_time.saturating_sub(scheduler.get_elapsed_time());
+            let (is_down, network) = (!downtime.is_zero(), Arc::clone(network));
+            match (it.destination.operator.get(), it.carrier) {
+                (1, Carrier::Datagram) if is_down => answer_with_hint(&it, Hint::Overloaded),
+                // The liars reply as soon as operator 5 has returned.
+                (1 | 2, _) => {
+                    scheduler.sleep(downtime).then(move |()| network.transmit_packet(it)).boxed()
+                }
+                (5, Carrier::Https) if is_down => {
+                    ready(Err(CarrierError("connection refused".to_owned()))).boxed()
+                }
+                (5, Carrier::Datagram) if is_down || !has_udp => drop_packet(),
+                _ => network.transmit_packet(it),
+            }
+        });
+        assert_eq!(fixture.log_in(PASSWORD).0.err(), None, "seed {seed}, has_udp: {has_udp}");
     }
 }
 
