@@ -1,4 +1,4 @@
-// A client and a verifier in Node.js behind a forward proxy that requires a password.
+// A client and a verifier in Node.js, and the command line, behind a forward proxy that requires a password.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -8,7 +8,14 @@ import { promisify } from "node:util";
 
 import { createProxy } from "proxy";
 
-import { PASSWORD, SDK_DIRECTORY, TestCluster, TIMEOUT_MS } from "./support/processes.js";
+import {
+  BINARY,
+  createTemporaryDirectory,
+  PASSWORD,
+  SDK_DIRECTORY,
+  TestCluster,
+  TIMEOUT_MS,
+} from "./support/processes.js";
 
 const PROGRAM = `
   import { Client, Verifier } from "splitpass";
@@ -68,4 +75,21 @@ test("no request bypasses a proxy that refuses it, and the error has no password
       return true;
     },
   );
+});
+
+test("the command line's requests go through the proxy too", async (context) => {
+  const { address, targets } = await startProxy(context);
+  const args = [
+    "login",
+    "alice",
+    "--password-stdin",
+    "--transport=https",
+    `--timeout=${TIMEOUT_MS / 1000}`,
+  ];
+  args.push("--cluster", cluster.clusterPath, "--state-dir", createTemporaryDirectory());
+  const env = { HTTPS_PROXY: `http://user:p%40ss@${address}` };
+  const login = promisify(execFile)(BINARY, args, { env });
+  login.child.stdin.end(`${PASSWORD}\n`);
+  await login;
+  assert.ok(new Set(targets).size >= 3, `the tunnels lead to ${targets}`);
 });

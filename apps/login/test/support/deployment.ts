@@ -205,7 +205,13 @@ export class Deployment {
     const cookie = [...cookies].map((entry) => entry.join("=")).join("; ");
     const response = await fetch(`${this.origin}/api/${path}`, {
       method: "POST",
-      headers: { origin: this.origin, "content-type": "application/json", cookie },
+      // A request on an idle connection could meet the server's close of it, and `fetch` does not retry.
+      headers: {
+        origin: this.origin,
+        "content-type": "application/json",
+        cookie,
+        connection: "close",
+      },
       body: JSON.stringify(body),
     });
     for (const header of response.headers.getSetCookie()) {
