@@ -43,10 +43,10 @@ run_job() {
 }
 
 # Usage: print_log_tail NAME LINE_COUNT
-# Omits blank lines, and the stack frames that have no source line of this repository.
+# Omits blank lines, Cargo's progress, and the stack frames that have no source line of this repository.
 print_log_tail() {
     echo "==> The end of target/jobs/$1.log"
-    grep -avE '^\s*$|^ +[0-9]+: |^ +at .*(/rustc/|/\.cargo/|node:|node_modules/)' "target/jobs/$1.log" |
+    grep -avE '^\s*$|^ +(Checking|Compiling) |^ +[0-9]+: |^ +at .*(/rustc/|/\.cargo/|node:|node_modules/)' "target/jobs/$1.log" |
         tail -n "$2" | cut -c 1-500
 }
 
