@@ -62,5 +62,9 @@ The target of 5,000 rows a second was not met. The million rows got 6.6 of the 3
 machine would give about 4,400 at that cost. The cost was 5.1 ms over TLS with four nodes at a load of 36; an idle machine was not
 available. A third of the importer's profile is the kernel, and no function has over 4%.
 
+A later run of 30,000 rows on 22 cores at a load of 130 to 170 gave 300 rows a second. It took 2.4 ms of CPU per row in the importer and
+2.0 ms in each node, and used 3.7 cores. A node spent 126 ms on a write and made 0.76 fsyncs for it, so the window stayed small and
+batches could not form. A node's profile was flat too: 31% kernel, a third of that in context switches, and no other function over 4.4%.
+
 Every early run used a development cluster, whose per-source limits are off. With the defaults an import would have run at 20 rows a
 second, and first logins too. Hence `rate_limit.providers`, under which the process tests now run.

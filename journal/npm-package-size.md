@@ -5,7 +5,7 @@ got from 373 KB to 197 KB under a limit of 200 KB.
 
 ## With sealing, tickets and import
 
-**The limit is not met: the archive has 331,000 bytes.** Each figure below is of `npm pack` or of the gzipped module, and other work
+**The limit is not met: the archive has 332,900 bytes.** Each figure below is of `npm pack` or of the gzipped module, and other work
 added code between the rows.
 
 | Step | Bytes |
@@ -15,6 +15,7 @@ added code between the rows.
 | With tickets, and the first four changes below | 334,900 |
 | With priority tokens, and the functions ordered by similarity | 329,700 |
 | With the errors' paths derived in JavaScript, and later client changes | 331,000 |
+| With `HTTPS_PROXY` (about 550 bytes), and later client changes | 332,900 |
 
 | Change | Its own gain | Kept |
 |---|---|---|
@@ -26,12 +27,14 @@ added code between the rows.
 | The most often called functions first, for one-byte indices | 1.9 KB larger | No |
 | No SIMD in the main module; no bulk memory | 6.8 KB larger; 2.5 KB larger | No |
 | v0 symbols and no vectorizers; `--gufa --converge` | 0.4 KB larger; none | No |
+| Seven variations of `wasm-opt`'s inlining limits and passes, one at a time | From 0.06 KB smaller to 4.2 KB larger | No |
 
 The expectation that these would suffice was wrong by 11 KB. A separate module for browsers, without the verifier, would shorten their
 download and enlarge the archive. The largest parts are now Serde's derived parsers (27 KB), the common passwords (14 KB), Unicode tables
 (about 13 KB), the Argon2 kernel (9 KB), and JavaScript, types and licences (28 KB). Four estimated gains were not built, because together
 they would still miss the limit: zeroing dead panic locations (4 KB), front-coded passwords (2.2 KB), no `parking_lot` (1.8 KB) and a smaller
-BLAKE2b (1.5 KB). LLVM's options, described below, would probably reach it.
+BLAKE2b (1.5 KB). The standard library's B-tree (3.5 KB), sorts (3.3 KB) and `Debug` code (2.6 KB) are also still linked. LLVM's options,
+described below, would probably reach it.
 
 ## Back to stable Rust
 
