@@ -11,6 +11,8 @@ use splitpass_protocol::message::Request;
 use splitpass_server::{NodeConfig, RateLimitConfig};
 use splitpass_testkit::{TestCluster, wait_until};
 
+use crate::accounts::verify_login;
+use crate::operations::{ROTATION_STEPS, administer, fetch_node_status, wait_for_records};
 use crate::raw_http::{RawConnection, build_start};
 use crate::raw_packets::is_rate_limited;
 use crate::relay::{run_relayed, send_request};
@@ -84,11 +86,19 @@ fn start_haproxy(cluster: &TestCluster, nodes: &[(SocketAddr, NodeConfig)], opti
     start_proxy(Command::new("haproxy").args(["-db", "-f"]), &path, text, nodes[4].0)
 }
 
-/// Logs in by the default route, and exhausts the start limit of one source while it forges
-/// `X-Forwarded-For`. Returns whether another source then has its own limit.
+/// Rotates an operator's keys, verifies a login by the default route, and exhausts the start limit of
+/// one source while it forges `X-Forwarded-For`. Returns whether another source then has its own limit.
 fn check_operations_and_limits(cluster: &TestCluster) -> bool {
     cluster.register("alice", PASSWORD).assert_result("ok");
-    cluster.login("alice", PASSWORD).assert_result("ok");
+    wait_for_records(cluster, 2, 1);
+    for step in ROTATION_STEPS {
+        administer(cluster, 2, step);
+    }
+    let login = cluster.login("alice", PASSWORD).assert_result("ok");
+    verify_login(cluster, &login, &[]).assert_result("ok");
+    wait_until("the login has refreshed the credential", || {
+        fetch_node_status(cluster, 2)["account_counts_by_key_epoch"]["1"] == 1
+    });
     let count_admitted = |host, count| {
         let source = Ipv4Addr::new(127, 0, 0, host);
         let mut connection = RawConnection::open_from(cluster, source, 1).unwrap();
