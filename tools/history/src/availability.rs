@@ -99,22 +99,29 @@ impl<'a> Obligations<'a> {
             & self.outages.list_working(compute_retry_time(operation), operation.end_us)
     }
 
-    /// Returns whether `operation` is a write that a reset or an erasure which did not succeed may
-    /// have held back at `time_us` or later.
+    /// Returns whether `operation` is a write that a reset or an erasure may have held back at
+    /// `time_us` or later, because that did not succeed or had to wait for its third operator.
     fn may_await_reset(&self, operation: &Operation, time_us: u64) -> bool {
         let is_by_password = operation.action.is_write() && operation.action.is_attempt();
         (is_by_password || matches!(operation.action, Action::Reset { .. }))
             && self.operations.iter().any(|reset| {
                 let precedence_us = match (reset.action, reset.outcome) {
-                    (_, Outcome::Ok { .. }) => return false,
                     // A wrong code takes no precedence, and a replaced one has lost it.
                     (Action::Reset { .. }, Outcome::Rejected) => return false,
                     (Action::Reset { .. }, _) if is_by_password => RESET_PRECEDENCE_US,
                     (action, _) if action.is_by_provider() => TICKET_PRECEDENCE_US,
                     _ => return false,
                 };
-                reset.start_us <= operation.end_us
-                    && time_us <= reset.end_us.saturating_add(precedence_us)
+                let end_us = match reset.outcome {
+                    Outcome::Ok { .. }
+                        if self.outages.list_participants(reset).count() >= THRESHOLD =>
+                    {
+                        return false;
+                    }
+                    Outcome::Ok { .. } => reset.end_us,
+                    _ => reset.end_us.saturating_add(precedence_us),
+                };
+                reset.start_us <= operation.end_us && time_us <= end_us
             })
     }
 

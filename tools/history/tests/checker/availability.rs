@@ -269,3 +269,19 @@ fn takeover_may_import_more_unreserved_entries_than_one_operator_admits() {
         assert_eq!(is_permitted(&history, &[1, 2, 3], 100, false), expected, "{kind:?}, {start_s}");
     }
 }
+
+#[test]
+fn successful_reset_holds_back_a_change_only_while_it_waits_for_its_third_operator() {
+    let reset = Reset { recovery_code: 0, new_password: 2 };
+    for (operators, end_s, expected) in [
+        (&[1, 2, 4][..], 25, vec![]),
+        (&[1, 2, 4], 13, vec![Availability]),
+        (ALL, 25, vec![Availability]),
+    ] {
+        let mut history =
+            build_history(&[(reset, succeed(2), 11, end_s), (CHANGE, Unavailable, 10, 20)]);
+        history.operations[0].operators = build_set(operators);
+        add_outages(&mut history, &[4], Stopped, 0, end_s - 1);
+        assert_eq!(list_broken_promises(history), expected, "{operators:?}, {end_s}");
+    }
+}
