@@ -429,6 +429,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         {
             *status = new_status;
             self.update_settled_since();
+            self.end_overload_backoff();
         }
     }
 
@@ -509,22 +510,34 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         }
     }
 
+    /// Returns the operators that shed load or are unreachable.
+    fn list_unavailable(&self) -> OperatorSet {
+        let (overloaded, shed) = (self.list_failed(Failure::is_overload), self.list_shed());
+        let now = self.get_time();
+        OperatorSet::from_fn(|it| {
+            overloaded.contains(it) || shed.contains(it) || self.router.is_unreachable(it, now)
+        })
+    }
+
+    /// Resets the backoff, and one in progress, if the overload has ended or its hints were false.
+    fn end_overload_backoff(&mut self) {
+        if self.has_overload_backoff
+            && let Some(since) = self.settled_since
+            && self.list_unavailable().is_empty()
+        {
+            (self.backoff, self.has_overload_backoff) = (MIN_BACKOFF, false);
+            self.retry_time = self.retry_time.map(|time| time.min(since + STRAGGLER_DELAY));
+        }
+    }
+
     fn schedule_retry(&mut self) {
         let now = self.get_time();
-        let (overloaded, shed) = (self.list_failed(Failure::is_overload), self.list_shed());
-        let unavailable = OperatorSet::from_fn(|it| {
-            overloaded.contains(it) || shed.contains(it) || self.router.is_unreachable(it, now)
-        });
-        if !self.operation.has_quorum_without(unavailable) {
+        if !self.operation.has_quorum_without(self.list_unavailable()) {
             self.backoff = self.backoff.max(MIN_OVERLOAD_BACKOFF);
             self.has_overload_backoff = true;
-        } else if self.has_overload_backoff
-            && unavailable.is_empty()
-            && self.settled_since.is_some()
-        {
-            // The overload has ended, or a relay's hints were false.
-            (self.backoff, self.has_overload_backoff) = (MIN_BACKOFF, false);
         }
+        self.end_overload_backoff();
+        let shed = self.list_shed();
         let backoff = if self.router.is_overloaded() && !self.operation.has_quorum_without(shed) {
             self.shed_round_count += 1;
             let backoff = SHEDDING_BACKOFFS[self.shed_round_count.min(SHEDDING_BACKOFFS.len()) - 1];
