@@ -85,7 +85,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     }
     for (name, help, value) in [
         ("queueing_delay_seconds", "Mean time for which a served request waited in the overload queue", server.overload.get_queueing_delay().as_secs_f64()),
-        ("shed_fraction", "The fraction of new logins that is refused", server.overload.get_shed_fraction()),
+        ("shed_fraction", "The fraction of new requests and TLS handshakes that is refused", server.overload.get_shed_fraction()),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
