@@ -28,7 +28,7 @@ recover, and its cheap refusal depended on TLS.
 - **Sending is not batched.** `quinn-udp` receives in batches, with timestamps and local addresses on every platform, and sends one
   datagram per call. `sendmmsg` would save only the system call's entry, and `nix` gives all its messages one source address.
 
-## Trials
+## First trials
 
 Five one-worker nodes shared one core, so that one generator could overload them. That makes every pass five times longer, against
 unchanged client timers. One run per cell, so the changes within a version were not separated. **The goodput targets are missed with
@@ -42,8 +42,8 @@ clients that retry.**
 | The same | The same | 10 s | 231 to 512/s at 3,600/s. Logins still failed over 2 s after it. | 3.4 |
 
 No version improved goodput measurably. What they share is the connections: a shed client turns to HTTPS after 2 s, or a third of
-its timeout, even while hints arrive, and reconnects after each reset. Their cost was not profiled. The next things to try are a
-client that connects once, late, while it gets hints, and a node that stops accepting.
+its timeout, even while hints arrive, and reconnects after each reset. [A later section](#an-overload-that-sustained-itself)
+has their cost and the cure.
 
 Stuffing attempts do not retry. These runs add 100 returning devices a second, and count one node's evaluations:
 
@@ -68,9 +68,64 @@ An earlier version ranked TLS handshakes like packets. One stall then sent clien
 overloaded at 6,000 logins/s. Ranking them last shed the connections of writes on separate machines, so an authorized write now moves
 its address's next connection ahead.
 
+## An overload that sustained itself
+
+On separate machines, a cluster served 4 of 255,000 logins in the 17 s after a flood. There were three causes, and the first was not in the
+product.
+
+- **The load generator.** Each operation has a UDP socket, and a failing one keeps it for 10 s. When the ephemeral ports ran out, 80% of a
+  generator's time went to the kernel's search for one, and no operation ended. That was reproduced on one machine. Those separate machines
+  had 16,384 ports and up to 17,000 failing logins each, so it probably happened there too. The generator now stays within half of the range.
+- **Amplification.** By its timers, a shed login could send each node 16 datagrams and several connections. One node shed 10,400 packets
+  and 3,300 connections a second, and completed 177 logins. The retries also pushed the served fraction below 3%,
+  which turned on cookies.
+- **Competition.** After an overload, the retries of 10 s of failed logins ranked like new logins, which then failed and retried too.
+
+The table has the output of `scripts/measure-overload` on an idle machine with AVX2, at a capacity of 3,500 logins/s, for logins that retry at
+three times that. Each row adds to the one before.
+
+| Commit | Change | Runs | Goodput in the last 8 s | Failed from 2 s after the end, of 14,000 | Returning p99, ms |
+|---|---|---|---|---|---|
+| `5ced82d` | Only the generator's fix | 3 | 911 to 1,012/s | 2,821 to 4,323 | 7,588 to 11,501 |
+| About `2c883b7` | Retries rank last. Two operators hint, by turns. A client with a hint retransmits nothing, retries four times and connects once. | 2 | 1,132 and 1,150/s | 195 and 329 | 112 and 474 |
+| `dd410ca` | No handshake ranks with packets. Three operators hint, and only for first requests. Three retries. | 4 | 2,135 to 2,760/s | 0 to 14 | 71 to 85 |
+| `24c1b04` | Retries compete while first requests alone are an overload | 1 | 2,474/s | 2 | 78 |
+
+The changes within a row were not separated. The first row's generators lagged by 4 to 5 s, because their clients' connections saturated them.
+
+The last row answers a cost of the second. Under stuffing at three times the capacity, 91 to 96% of the logins without a token had succeeded
+by their many retries. With retries last, 57 to 64% did, and with the last row 85%. Bots that try once do not notice either rule.
+
+| Option | Result |
+|---|---|
+| One in eight addresses' handshakes rank with packets, for fairness to HTTPS clients | Removed. After an overload, the shed logins' connections took as much capacity as all new logins. Such clients now get nothing during an overload by packets, where they got an eighth of a datagram's chance. |
+| Long backoffs after any one hint | A review showed that one malicious operator could then hide another's return: 12 of 40 logins failed. They now need three operators' hints. |
+| Counting a failed connection of a congested login as silence | The same review made a correct password look wrong by it, in 80 of 80 runs. Silence now counts only from a connection after the third reply. |
+| No connection at all to an operator that has sent a hint | Not built. It would save the largest remaining cost, but whoever can forge hints could then fail a login that HTTPS would serve. |
+| Dropping packets or SYNs in a socket filter | Not built. The rank is a keyed hash, and writes need connections. |
+
+**What remains.** A profile of a node at `2c883b7`, at about four times its capacity, had 61% of the time in the kernel: 25% sent replies and
+hints, 8% received, and most of the rest accepted and reset connections. A login that fails now costs a node about 3.5 datagrams, 0.6 hints and one
+connection. By the formula above, a goodput of 70% at three times the load means `n c` = 0.13, and 85% needs 0.07.
+
+**On separate machines**, at `dd410ca`, five nodes of 2 vCPUs carried 2,500 logins/s of the peak's mix. Each row is one run. The generators reached
+their limit of sockets in all of them, and dropped operations or started them 1 s late, so the loads were lower than stated.
+
+| Load | Served during it | Returning devices that the generators started | Failures ended after |
+|---|---|---|---|
+| 2,000 logins/s and 6,000 stuffing attempts, for 25 s | 547 and 1,180/s | 2,045 of 2,045 | 15 s |
+| 1,400 logins/s and 26,000 stuffing attempts, for 15 s | 200 and 820/s | 1,332 of 1,332 | 5 s |
+| 8,200 logins/s for 16 s, of which the generators dropped 61% | 1,860/s | 1,021 of 1,021 | 2 s |
+
+The first row's 2,000 logins/s are 80% of the capacity, which leaves little for the retries. Its slow recovery was not profiled there. On one
+machine, a quarter of the evaluations in that phase did not end in a login, because the operators' cutoffs differed.
+
+**Wrong guesses.** I first blamed my own change for the generator's hang, and looked for a busy loop in the client. I also expected ranking
+retries last to suffice, but until the handshakes followed them, goodput rose only from 27% to 33%.
+
 ## Limits
 
-- A token helps only after the TLS handshake. Under a flood, a returning browser needs a relay.
+- A token helps only after the TLS handshake. Under a flood, a browser needs a relay.
 - One operator can mint tokens and compute good tags, which leaves the others with the per-source limits.
 - Operators with different capacities have different cutoffs. A login between them can leave an attempt at the one or two that serve it.
 

@@ -53,7 +53,7 @@ received 55,000 packets a second for 10,000 logins, and shed 87% of them.
 |---|---|
 | Four smaller nodes in place of three, for one more tunnel thread | The collapse came later |
 | Clients that get a hint retransmit after 1 s, and connect once ([sealed-transport.md](sealed-transport.md)) | At 50 ms and 30,000/s, 93% succeeded, but p99 passed 2 s within 20 s. The runs differ in more than this change. Under the flood it did not help. |
-| No HTTPS at all while hints arrive, and a node that stops accepting connections | Not tried. A client that gets no hint cannot tell overload from blocked UDP, and still connects after 250 ms. |
+| Retries and handshakes rank last, and a shed client sends far fewer packets | It cured the collapse on small clusters: see [overload-control.md](overload-control.md#an-overload-that-sustained-itself). These runs were not repeated. Their generators may also have run out of ports. |
 
 ## Wrong guesses
 
