@@ -77,3 +77,15 @@ in its place. For a correct password it is as strict as before.
 
 To find relatives, a temporary bias gave every scenario one or two liars, mostly with undetectable lies. Four of five clients had a relay,
 a fifth a wrong clock, and half of the logins a timeout of 3 s. After the change 3,000 such seeds passed.
+
+## Later seeds
+
+20,000 unbiased seeds passed next. Of about 39,000 more at `f8955d7`, two failed. Both were refusals, and neither was a wrong answer.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 92675 | A relay's false hints raised the backoff. A retry that was scheduled 100 ms before the third reply waited 812 ms, and the login missed its timeout of 3 s. | Three replies without shedding now also end a backoff in progress. |
+| 8956 | The checker. A reset waited 11 s for its third operator and held back a change at the other two. Only a reset that failed was allowed to do that. | So is one that succeeds, while it lacks three working operators. |
+
+A model review narrowed two of the checker's rules. A takeover lifts the limit on unreserved entries only if one preceded it, and only an outage in a
+login's last 6 s permits `unavailable` for a wrong password.
