@@ -1,6 +1,6 @@
 # Security review
 
-These are five reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are six reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -310,3 +310,49 @@ A script listed the Rust tests that were removed, or whose assertions or numbers
 | The corrupt row | Outdated. The replacements require that the other rows stay, and that a lost row never reads as absent. |
 | The PRECIS test | Equal for every name that the library accepts. For newly accepted names it checks only the character class, which is weaker by design. |
 | `a_client_does_not_reconnect_once_three_operators_reset_it` | A reset no longer means overload. The simulator's `shed_login_backs_off_...` covers hints; no test with real sockets bounds the connections. |
+
+## Sixth review: commits 9e40894 to b4205f3
+
+A language model that wrote none of them read these commits. It then wrote the fix of finding 48. The verdicts below are model-labelled.
+
+### Findings
+
+| | Who | Effect | Evidence | State |
+|---|---|---|---|---|
+| 45 | One operator | Availability. Its `Overloaded` hint raised the backoff to 8 s, so the client did not ask an operator that returned after 3.9 s. | Simulator: 12 of 40 logins failed, none without the hint, none after the fix | Fixed in `f8955d7` |
+| 46 | Anyone | Forged datagrams with a counter above 0 ranked as retries, ahead of all datagrams without a cookie, and the node then issued no cookies. | Read | Fixed in `f8955d7` |
+| 47 | The device itself | A login between a change's commit and its acknowledgement removed the backup of an unconfirmed recovery code. | Simulator: 29 of 29 offsets within the lease, none after the fix | Fixed in `e162f0c` |
+| 48 | Two operators | A correct password was reported as wrong. Their hints held back the requests to an operator that had just returned, and its earlier failed connection excluded it. | Simulator: 80 of 80 logins with UDP to it blocked, 2 of 80 with UDP, none after the fix | Fixed in `88ee5b7` |
+| 49 | Anyone who can overload a node | TLS handshakes rank after all packets, so a client with neither UDP nor a relay is not served, even with a priority token. | Read | **Open**, and in the threat model |
+| 50 | The holder of an approval | A reset may set the previous recovery key again, and the approval then works twice. That needs the account's public recovery key, which operators have. Any reset by an honest client still ends it. | Read | **Open** |
+
+No random scenario forges a hint on a datagram, so no seed could have found 45 or 48.
+
+### No finding
+
+| Subject | Why |
+|---|---|
+| Grants | The commands, `issueGrant`, the option `grant`, `Grant::issue` and the result codes are unchanged. No node stores a grant. The changelog says to issue old ones again. |
+| Stored approvals | A row without the new field decodes, and ends with its generation as before. |
+| Starts from before a write | A reservation adds no guess. It shows that an account was written within the context's lifetime, and when. The threat model lists that. |
+| The HTTPS edge | Each `Transfer-Encoding` is refused, and each error closes the connection. |
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| The checker permits `unavailable` for a wrong password beside an outage | Weaker, as the client's new rule requires. `804f917` limits it to the last 6 s. It still excuses a paused operator, which only fixed tests cover. A password that is certainly correct has no new excuse. |
+| The checker permits five times the unreserved entries after a takeover | Weaker: it now accepts a documented limit. `804f917` excludes a takeover that precedes the entries. |
+| The checker permits a refused write while a successful reset lacks three operators | Weaker, by no more than the documented precedence |
+| `two_operators_with_the_old_version_...` expects `unavailable` | As strict: one exact result, and the old password still fails |
+| The login's decision tests | As strict. Two cases use later times because the timeout no longer ends a wait, and new cases cover the earlier times. |
+| `approval_ends_with_...`, the grant tests, the SDK's message | Outdated. The replacements name exact refusals and add the deletion. |
+| A write with a retired signer gets `NotReady` | As strict: all five still refuse it. |
+| `https.rs`, the unsealed document's test | Stricter |
+| `shed_login_backs_off_...` | 3 or 4 rounds in place of over 5, by design. It now has an upper bound and twice the minimum interval. |
+| `sustained_shedding_...` | Stricter than at `9e40894`: 20 datagrams and 5 connections for 50 and 10. The new cases with fewer than three hints allow 40 and 10. |
+| `handshakes_take_no_more_...` | Weaker: its lower bound on handshakes is gone. See finding 49. |
+| `a_flood_gets_few_hints_...` | Outdated. Its replacement has exact counts. |
+| The fault proxy closes idle connections at its bound; the harness's administrator passes `--cluster` | As strict. The first removes an outage that no history recorded, and the second follows the runbook. |
+| A proposed bound of 64 operations per core in the fault harness | Equal from six cores on. **Weaker** on fewer: two cores get a backlog of 128 in place of 384. |
+| The suites with real processes run one at a time; the login service's waits | No assertion or limit is looser. The suites meet less contention. |
