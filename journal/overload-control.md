@@ -90,11 +90,14 @@ three times that. Each row adds to the one before.
 | About `2c883b7` | Retries rank last. Two operators hint, by turns. A client with a hint retransmits nothing, retries four times and connects once. | 2 | 1,132 and 1,150/s | 195 and 329 | 112 and 474 |
 | `dd410ca` | No handshake ranks with packets. Three operators hint, and only for first requests. Three retries. | 4 | 2,135 to 2,760/s | 0 to 14 | 71 to 85 |
 | `24c1b04` | Retries compete while first requests alone are an overload | 1 | 2,474/s | 2 | 78 |
+| `b4205f3` | Link-time optimization, as in a release, and the review's fixes. The capacity was given, not measured. | 3 | 2,760 to 3,668/s | 0 to 1 | 60 to 67 |
+| `5ced82d` | The first row again, built likewise and alternating with those runs | 3 | 708 to 748/s | 2,874 to 6,870 | 6,225 to 12,698 |
 
-The changes within a row were not separated. The first row's generators lagged by 4 to 5 s, because their clients' connections saturated them.
+The changes within a row were not separated. At `5ced82d` the generators lagged by 3 to 7 s, because their clients' connections saturated them.
 
-The last row answers a cost of the second. Under stuffing at three times the capacity, 91 to 96% of the logins without a token had succeeded
-by their many retries. With retries last, 57 to 64% did, and with the last row 85%. Bots that try once do not notice either rule.
+The fourth row answers a cost of the second. Under stuffing at three times the capacity, 91 to 96% of the logins without a token had succeeded
+by their many retries. With retries last, 57 to 64% did, and with the fourth row 85%. In the last two rows' runs it was 89 to 90% against 96 to 99%, and at ten times
+the capacity 57 to 60% against 41 to 58%. Bots that try once do not notice either rule.
 
 | Option | Result |
 |---|---|
