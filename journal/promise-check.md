@@ -1,5 +1,109 @@
 # Promise checks
 
+## Fourth check, at `b4205f3`
+
+This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It read and extended the
+[third check's](#third-check-at-c059505) Python driver and checker, which are not in the repository. Every run is reported. All used
+release builds, a network namespace of their own, L = 12, the minimal Argon2 profile and data directories in memory. Other jobs held
+the load average of the 32 cores between 55 and 270.
+
+No run had a wrong result. One flood at `24c1b04` [left failures behind](#floods-and-recovery), and no run at `b4205f3` reproduced that.
+
+The old checker required nothing of a returning device in a flood, and let failed correct logins excuse a throttled account. In a flood
+both are now violations. So are a used grant that registers, and a wrong password that times out while three operators are up.
+
+### Runs under faults
+
+The workload and faults were the third check's, with a twelfth fault: two running nodes whose packets are all dropped. The background
+load was 100 logins and 5 changes a second. With grants it had no changes, and in the last run with rotations 10 logins a second.
+A rotation was `prepare`, `activate` and `retire --immediately`, at times with two other nodes killed or one paused.
+
+| Build | Run | Faults | Command line | Background | Findings |
+|---|---|---|---|---|---|
+| `24c1b04` | Three clusters at once, each with 200 logins a second, on about four cores | 14 | 3,237 | Lost | Stopped after a minute with saturated generators: 21 timeouts or unknown outcomes with three operators up |
+| `24c1b04` | Rotations | 0 | 26 | None | Stopped during setup, for the new build |
+| `24c1b04` | Faults | 12 | 6,904 | 16,377 | 0 |
+| `24c1b04` | Faults, sign-up by grant | 12 | 7,915 | 15,500 | 0 |
+| `b4205f3` | Faults | 24 | 12,494 | 31,603 | 0 |
+| `b4205f3` | Faults, sign-up by grant | 12 | 7,137 | 15,500 | 0 |
+| `b4205f3` | Rotations, with 20 changes a second | 8 | 7,527 | 18,737 | 0 on the command line; **14,929 background failures** |
+| `b4205f3` | Rotations | 7 | 6,969 | 2,427 | 0 |
+| `24c1b04` | Three losses of quorum | 3 | 2,123 | 7,242 | 2, from an incomplete record |
+| `b4205f3` | The same, at the same time | 3 | 2,171 | 7,242 | 0 |
+
+- **The background failures** came from a generator that lagged by 11 s, while the same nodes served the command line. Each of its fresh
+  clients starts from the first `cluster.json`, so after a rotation every operation has an update to fetch. Three changes reported
+  "their cluster.json does not chain from the client's", which the client says of any timeout in that wait.
+- **The incomplete record.** The last two runs ended without waiting for their clients. A change and a session were rejected in the last
+  2 s, and the audit log has the competing change that the driver had started and not yet recorded.
+- **A loss of quorum for 6 s made background operations time out** that the checker excuses: 179 and 84 in the two runs with faults at
+  `b4205f3`, and none in those at `24c1b04`. The last two runs compared the builds: 230 at `24c1b04` and 67 at `b4205f3`. The generators lagged by 1.4 to 1.9 s at p99.
+
+| Promise | Evidence from the command line in the first four runs at `b4205f3` |
+|---|---|
+| Durability | 2,897 acknowledged writes. None of 16,034 uses of a current password, 1,095 current sessions or 207 current recovery codes was rejected. |
+| Revocation | `verify` accepted none of 1,389 logins held across a write. None of 1,323 uses of a revoked password succeeded, nor of 12 revoked codes. |
+| Availability | None of 23,210 operations with three operators up was refused; 7,779 of them overlapped a fault. |
+| Rejections | All 479 wrong passwords that overlapped a fault with three operators up got `invalid_credentials`. Of 1,581 correct ones with a timeout of 1 s, 33 got `unavailable` and none was rejected. |
+| Retirement | 250 writes overlapped one of 15 immediate retirements with three operators up. None was refused as unavailable or had an unknown outcome. |
+| Guess limit | With the floods, at most 10 of 10 for an outsider and for an unknown name, 13 of 13 with an `admit` ticket, and 15 of 18 with a stolen device key. |
+| Sessions and tickets | None of 135 replayed logins was accepted, nor of 310 used, missing or misdirected tickets. Of those, 41 were grants or `register` tickets used again after a deletion. |
+| Secrecy | The first run's 243 MiB of data, debug logs and client state held none of 5,051 passwords, 662 codes or 5,736 session keys as text. The same search found 20,789 in the record. |
+
+**Withheld starts.** On each of 15 accounts, a proxy withheld three logins' datagrams from operators 4 and 5, and delivered them after
+a change or a reset. Wrong guesses through operators 3, 4 and 5 then counted the open attempts. Every account had all 6 at `24c1b04` and
+at `b4205f3`. With the third check's program every account had 3, and the checker reported all 15.
+
+**Controls.** Each edit was applied to single operations of a record. The checker accepts an edit where a write or a lack of quorum may make it legal.
+
+| Edit | Detected |
+|---|---|
+| A login's success to rejection, and the reverse | 49 and 50 of 50 |
+| A held login's rejection by `verify` to success | 47 of 50 |
+| A login's success, and a wrong password's rejection, to `unavailable` | 45 and 48 of 50 |
+| A replay accepted; a different session key; a rejected reset accepted; an acknowledged change to `unavailable`; a success to `throttled` | 50 of 50 each |
+| A returning device's login in a flood, and a login after it, to `unavailable` | 50 of 50 each |
+| A used grant accepted | 41 of 41 |
+| Guesses added up to one over the bound | 4 of 4 accounts |
+
+### Floods and recovery
+
+Five nodes with one worker each shared two cores in runs 1 to 5, and one core in the others. Busy loops took a part of that core in runs 8 to 11.
+The base load was 236 logins a second, 30 of them by returning devices, with 3 changes, 10 guesses and the command line. A flood lasted
+40 s, or 60 s in run 1. Run 1 used `24c1b04`, and the others `b4205f3`. Run 4 paused one node for 6 s and sent more than half of the base
+load through the relay. In run 8 one generator started late and exited, which left 100 logins a second.
+
+| Run | Flood per second | Nodes' cores in it | Logins served: before, during, 2 to 10 s after, 10 to 30 s after | Returning devices: generator, command line | Flood's lag, p99 |
+|---|---|---|---|---|---|
+| 1 | 6,000 stuffing | Not measured | 100%, 9%, **20%, 40%** | **1,923 of 2,940, 50 of 77** | 0.1 s |
+| 2 | 6,000 stuffing | 1.4 | 100%, 55%, 100%, 100% | All 2,340, all 136 | 2.0 s |
+| 3 | 3,000 logins that retry | 1.7 | 100%, 20%, **77%**, 100% | All 2,340, all 152 | 5.2 s |
+| 4 | 6,000 stuffing | 2.0 | 100%, 81%, 100%, 100% | All 2,340, all 168 | 0.4 s |
+| 5 | 1,800 logins that retry | 1.9 | 100%, 61%, 100%, 100% | All 2,340, all 170 | 0.3 s |
+| 6 | 6,000 stuffing | 1.0 | 100%, 37%, 100%, 100% | All 2,340, all 162 | 1.1 s |
+| 7 | None | 0.9 | 100% throughout | All 2,340, all 174 | |
+| 8 | 6,000 stuffing | 0.5 | 100%, 7%, **99%**, 100% | None sent, all 109 | 2.0 s |
+| 9 | None | 0.5 | 66%, 65%, 55%, 74% | All 2,340, all 146 | |
+| 10 | 6,000 stuffing | 0.7 | 97%, 21%, 88%, 96% | All 2,340, all 140 | 1.9 s |
+| 11 | None | 0.7 | 100%, 89%, 93%, 87% | All 2,340, all 158 | |
+
+The generator's count of returning devices covers the whole run. The command line's covers the flood, with a state directory and every carrier except HTTPS alone.
+
+- **Run 1 had not recovered 30 s after its flood.** Its nodes shared one scheduling group with the generators, so their processor time
+  depended on other jobs. In the later runs each process had a group of its own. Runs 9 and 11 fail alike with no flood, so too little
+  processor time can explain run 1, but it was not measured there. One attacked owner's login with a device key got `throttled` in
+  that run, and the next one succeeded.
+- **At `b4205f3`, a flood left no lasting failures.** In runs 2, 4, 5 and 6 every login with the default timeout that began 2 s after it succeeded.
+  Failures continued for 5 s in run 3, which is as long as its flood lagged, and for under 10 s in run 8. Run 10 was overloaded by its base load, and returned to about its earlier level.
+- **Correct logins locked no account, but still used attempts.** In each run ten accounts got only correct passwords from new devices. They had
+  3 to 6 of their 6 open attempts left, as the [limit](../docs/internals/guess-limit.md#limits) allows, and all 6 in run 7. No correct login got `throttled` in runs 2 to 11.
+- **Returning devices' p99** was 187 to 614 ms in runs 2 to 6, and 1.5 s in run 10.
+
+**Not checked:** power loss, partitions between running groups of nodes, clock steps, resharding, malicious operators, per-source rate limits,
+imports, the npm package and browsers, the login service, augmentation, latency at scale, and the guess bound over a full hour. The rules for
+`invalid_credentials` were therefore exercised only beside honest operators. The checker counts a guess only if it was rejected, searches for no
+linearization, and excuses any operation during which fewer than three of its operators stayed up. The floods never used the relay.
+
 ## Third check, at `c059505`
 
 This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It wrote a new driver
