@@ -39,6 +39,8 @@ const GUESSED_ACCOUNT_INTERVAL: usize = 512;
 const GUESSED_ACCOUNT_COUNT: usize = 16;
 /// The bound on concurrent operations, so that an outage does not end in an overload.
 const MAX_OPERATION_COUNT: usize = 384;
+/// The same bound on a machine with few cores, which must clear the backlog within the clients' timeout.
+const MAX_OPERATION_COUNT_PER_CORE: usize = 64;
 /// The bound on those that contact only three operators, which wait out each fault of one of them.
 const MAX_SUBSET_OPERATION_COUNT: usize = 48;
 /// The bounds on open connections to one operator.
@@ -113,7 +115,9 @@ impl Clients {
 
     pub(super) async fn run_operations(self: Arc<Self>) {
         let updates = tokio::spawn(Arc::clone(&self).follow_cluster_updates());
-        let permits = Arc::new(Semaphore::new(MAX_OPERATION_COUNT));
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let permit_count = MAX_OPERATION_COUNT.min(MAX_OPERATION_COUNT_PER_CORE * core_count);
+        let permits = Arc::new(Semaphore::new(permit_count));
         let mut ticks = interval(Duration::from_secs(1) / TICK_COUNT_PER_S);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut allowed_count = 0.0;
@@ -131,7 +135,7 @@ impl Clients {
                 drop(permit);
             });
         }
-        drop(permits.acquire_many(MAX_OPERATION_COUNT as u32).await);
+        drop(permits.acquire_many(permit_count as u32).await);
         updates.abort();
     }
 
