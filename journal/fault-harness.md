@@ -74,6 +74,47 @@ measurement, so this is an inference. Neither the checker nor the workload was c
 
 The run of 1,000,000 operations at `106b6b0`, with seed 21 on all 32 cores, was made once and had no violation.
 
+## The 32 refusals on the sealed transport
+
+Fifteen runs at `bdd85e9` refused 32 of 786,198 operations that had to be served, mostly writes. Only the clients' messages were kept,
+so each cause below was shown by a test or a new run, and I cannot assign all 32 to one.
+
+| Symptom | Cause | Change | Evidence |
+|---|---|---|---|
+| "No reply" to requests that need HTTPS, and "192 requests to it are in progress" | The harness. A proxy stopped accepting at 960 connections per operator. The client's limit had become one per node, and its pool keeps idle connections for a minute. | At the bound, the proxy closes an idle connection | In each of three instrumented runs, a proxy was at its bound in 126 to 147 seconds in which its operator had no fault |
+| The harness ran out of descriptors | Probably connection attempts to such a proxy. An attempt outlasts a request that a pooled connection has served, and had no timeout. | A timeout of 10 s | `connection_attempt_ends_if_the_server_never_accepts` |
+| "The proof or signature does not verify" during `rotate retire --immediately` | A signer retired its key before the write was proposed. Nodes called that invalid, and the client gave up with an unknown outcome. | Nodes ask for a retry, and abort the write at its expiry | `write_is_authorized_again_if_its_signers_retire_their_keys_before_the_proposal` |
+| An unknown outcome, with all five operators silent | Only a write's first try got 4 s for a lease. I found this by reading; the test gives the same message as the runs. | The first three tries do | `write_that_is_aborted_shortly_before_the_timeout_still_outlasts_a_lease` |
+| Seed 37 hung in `add-node` | The operator's only node was dead, and every other node in its directory's `cluster.json` had been replaced. No command could take a newer file. | `splitpass operator --cluster FILE`, which the error names and the harness then uses | `an_administrator_that_knows_only_replaced_nodes_continues_with_a_newer_cluster_json` |
+
+Ports were no cause. A cluster's ports lie from 20,000 to 32,287, below Linux's default ephemeral range, and a listener reserves each block
+against other runs. Another program can still use up the ephemeral ports, so the later runs had a network namespace of their own.
+
+My first proxy closed the oldest connection, idle or not. Two runs with it had 4,833 and 4,501 violations, and I blamed that. But the machine
+was starved and its ephemeral ports were used up. In three simultaneous starved runs the original proxy, that one and the final one had 67, 40 and 19.
+Nine more runs shared their cores with builds, at load averages up to 250. Where I measured it, the nodes at times waited for a core more than ten times as long as they ran.
+Three passed. The others had 4 to 1,017 availability violations, and no other kind.
+
+At `f8955d7`, ten runs of `chaos --operations 100000 --rate 700` ran one at a time on ten vCPUs, with the data directories in memory. Their seeds were 37,
+52, 55, 59, 61 and 101 to 105, and each ran once. They had 1,015 faults, 753,615 operations that had to be served, and no violation.
+
+## The short test on two cores
+
+In the development profile, the test's 75 operations per second use 1.6 to 1.9 cores. The profile is flat, with 37% in the kernel. One of four runs on two
+shared cores failed: 9 s without a quorum had queued hundreds of operations, and the cores did not clear them within the checker's 6 s.
+
+The bound on concurrent operations is now 64 per core, and still 384 from six cores on. On two cores that is a lighter workload, with the same
+operations, rate, faults and checker. Both bounds then ran side by side on pairs of cores that other jobs also used:
+
+| Cores that the run got | Bound of 384 | Bound of 128 |
+|---|---|---|
+| 1.19 to 1.52 | 3 of 3 passed | 5 of 5 passed |
+| 1.07 to 1.13 | 1 of 4 passed; 307 to 1,050 violations | 1 of 3 passed; 3 and 20 violations |
+| About 0.5 | 849 and 1,444 violations; in a third run the operators' commands timed out | 19, 46 and 642 |
+
+So the test still needs its cores to itself. One of the 307 was reported under `linearizability`. It was a correct password's `unavailable` during an
+outage, which the checker treats as a rejection in order to test that the password was wrong.
+
 ## An availability check that applies
 
 The checker excuses all refusals on an account after a few failed attempts. With a fixed set of accounts, a long

@@ -6,7 +6,8 @@
 |---|---|---|
 | `45fed29` | About 39,000 seeds | 36 failed |
 | `338aad4` | 64,000 seeds | 5 failed, one with a false rejection |
-| `25d4f2c` | Ten runs of `chaos --operations 110000 --rate 700`, seeds 30 to 39 | Eight finished, with 29 refusals that nothing permitted and no other violation. Seed 30 was stopped at 85%. Seed 37 hung, because `add-node` at one operator reached no node; the cause is unknown. |
+| `25d4f2c` | Ten runs of `chaos --operations 110000 --rate 700`, seeds 30 to 39 | Eight finished, with 29 refusals that nothing permitted and no other violation. Seed 30 was stopped at 85%. Seed 37 hung, because `add-node` at one operator reached no node. |
+| `bdd85e9` | Fifteen runs of `chaos --operations 70000 --rate 700`, seeds 50 to 64 | 32 such refusals in 786,198 operations that had to be served. [fault-harness.md](fault-harness.md#the-32-refusals-on-the-sealed-transport) has the causes, and that of the hang. |
 
 Many of those 29 were writes that met `rotate retire --immediately`. The likely cause was the lease: it makes a client repeat a committed write, and
 nodes refused the repetition once a signer of its authorization had retired its key. A simulator test reproduces that, and nodes now report the outcome. Before, 15 of the 29 named an invalid signature. Two of 32 later refusals still
