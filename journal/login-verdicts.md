@@ -89,3 +89,6 @@ a fifth a wrong clock, and half of the logins a timeout of 3 s. After the change
 
 A model review narrowed two of the checker's rules. A takeover lifts the limit on unreserved entries only if one preceded it, and only an outage in a
 login's last 6 s permits `unavailable` for a wrong password.
+
+At `b4205f3`, seed 84300 failed in the checker. A liar that forges an envelope replays each start to one honest operator. It replayed 22 guesses
+that were not addressed to that operator, and so filled its limit. The history now names that route, and a failed attempt counts at its end.

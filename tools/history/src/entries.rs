@@ -45,6 +45,7 @@ pub(crate) struct EntryModel<'a> {
     outages: &'a Outages,
     writes: &'a Writes,
     initial_password: Option<PasswordId>,
+    replay_route: Option<(OperatorIndex, OperatorIndex)>,
     context_lifetime_us: u64,
     /// W + 3C. It does not come from `Settings::get_attempt_lifetime`, which it checks.
     attempt_lifetime_us: u64,
@@ -70,8 +71,15 @@ impl<'a> EntryModel<'a> {
         let context_lifetime_us = settings.get_context_lifetime().as_micros() as u64;
         let window_us = settings.get_guess_window().as_micros() as u64;
         let attempt_lifetime_us = window_us + 3 * context_lifetime_us;
-        let initial_password = parameters.initial_password;
-        Self { outages, writes, initial_password, context_lifetime_us, attempt_lifetime_us }
+        let Parameters { initial_password, replay_route, .. } = *parameters;
+        Self {
+            outages,
+            writes,
+            initial_password,
+            replay_route,
+            context_lifetime_us,
+            attempt_lifetime_us,
+        }
     }
 
     /// Returns the entries that `attempt` may have left.
@@ -95,7 +103,9 @@ impl<'a> EntryModel<'a> {
             // A client claims no reservation without three answers, whatever its password.
             (build_entries(kind, 0, 0, EndTimes::default()), attempt.operators)
         } else if self.may_have_failed(attempt) {
-            let expiries = compute_expiries(attempt.operators);
+            let replay = self.replay_route.filter(|it| attempt.operators.contains(it.0));
+            let holders = attempt.operators.iter().chain(replay.map(|it| it.1)).collect();
+            let expiries = compute_expiries(holders);
             let entries = build_entries(kind, 1 + write_count, write_count, expiries);
             (entries, self.writes.list_divergent(attempt))
         } else if matches!(attempt.outcome, Outcome::Throttled | Outcome::Unavailable) {

@@ -39,6 +39,9 @@ pub struct Parameters {
     /// Whether a part of the guess limit is reserved for the holders of `admit` tickets.
     #[serde(default)]
     pub has_ticket_part: bool,
+    /// A malicious operator, and the one to which it replays every start that it receives.
+    #[serde(default)]
+    pub replay_route: Option<(OperatorIndex, OperatorIndex)>,
 }
 
 /// One call of the client library or of a verifier, or one guess.
@@ -212,6 +215,7 @@ impl History {
             malicious_count: 0,
             initial_password,
             has_ticket_part: settings.has_action(ticket::Action::Admit),
+            replay_route: None,
         };
         Self { parameters, operations: Vec::new(), outages: Vec::new() }
     }

@@ -10,7 +10,7 @@ use splitpass_history::{History, Operation};
 
 use crate::{
     CHANGE, NEW_LOGIN, OLD_LOGIN, add_outages, assert_broken, build_history, build_set,
-    list_broken_promises, succeed,
+    get_operator, list_broken_promises, succeed,
 };
 
 const ALL: &[u8] = &[1, 2, 3, 4, 5];
@@ -283,5 +283,17 @@ fn successful_reset_holds_back_a_change_only_while_it_waits_for_its_third_operat
         history.operations[0].operators = build_set(operators);
         add_outages(&mut history, &[4], Stopped, 0, end_s - 1);
         assert_eq!(list_broken_promises(history), expected, "{operators:?}, {end_s}");
+    }
+}
+
+#[test]
+fn replayed_guesses_count_at_their_receiver_only() {
+    for (route, expected) in
+        [(None, false), (Some((3, 1)), true), (Some((3, 5)), false), (Some((2, 1)), false)]
+    {
+        let mut history = build_guesses(&[3]);
+        history.parameters.replay_route =
+            route.map(|(source, receiver)| (get_operator(source), get_operator(receiver)));
+        assert_eq!(is_permitted(&history, &[1, 2, 4], 100, false), expected, "{route:?}");
     }
 }

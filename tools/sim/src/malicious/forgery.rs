@@ -49,6 +49,14 @@ impl Forgery {
 }
 
 impl Coalition {
+    /// Returns the member that replays its starts for [`Behavior::ForgedEnvelope`], and their receiver.
+    pub fn find_replay_route(&self) -> Option<(OperatorIndex, OperatorIndex)> {
+        let (first, behavior) = self.behaviors.first_key_value()?;
+        let honest = first.iter_peers().find(|operator| !self.keys.contains_key(operator))?;
+        (self.keys.len() > 1 && matches!(behavior, Behavior::ForgedEnvelope { .. }))
+            .then_some((*first, honest))
+    }
+
     /// If `member` is the first of two members, replays `request` to the first honest operator and
     /// adds to `element` what turns that operator's evaluation into the forged one.
     pub(super) async fn cancel_honest_evaluation(
@@ -57,9 +65,8 @@ impl Coalition {
         request: &StartRequest,
         element: &mut [u8; 32],
     ) -> Option<()> {
-        let mut members = self.keys.keys().copied();
-        let (first, second) = (members.next().filter(|first| *first == member)?, members.next()?);
-        let honest = member.iter_peers().find(|operator| !self.keys.contains_key(operator))?;
+        let (first, honest) = self.find_replay_route().filter(|route| route.0 == member)?;
+        let second = *self.keys.keys().nth(1)?;
         let guesser = Guesser::new(self.cluster.clone(), self.driver.clone());
         let replay = Request::Start(request.clone());
         let Ok(Response::Start(response)) = guesser.send_request(honest, &replay).await else {

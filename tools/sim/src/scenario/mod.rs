@@ -55,6 +55,7 @@ struct Scenario {
     simulation: Simulation,
     workload: Workload,
     malicious_operators: Vec<OperatorIndex>,
+    replay_route: Option<(OperatorIndex, OperatorIndex)>,
     /// The network's conditions outside faults.
     conditions: NetworkConditions,
     provider: Option<Provider>,
@@ -86,6 +87,7 @@ pub fn run_scenario(seed: u64) -> ScenarioResult {
         scenario.simulation.block_on(scenario.run());
         let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
         history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
+        history.parameters.replay_route = scenario.replay_route;
         history.operations = scenario.workload.take_operations();
         history.outages = scenario.outages.take();
         let mut report = check(&mut history);
@@ -125,9 +127,12 @@ impl Scenario {
         let provider = Provider::select(seed, &mut config.settings);
         let account_count = ACCOUNT_COUNT + 1 + usize::from(provider.is_some());
         let simulation = Simulation::with_config(seed, config);
+        let mut replay_route = None;
         if !operators.is_empty() {
             events.push(format!("malicious operators: {behaviors:?}"));
-            Coalition::with_behaviors(&simulation, behaviors).install();
+            let coalition = Coalition::with_behaviors(&simulation, behaviors);
+            coalition.install();
+            replay_route = coalition.find_replay_route();
         }
         if scheduler.sample_bool(UNEQUAL_DELAY_PROBABILITY) {
             for operator in OperatorIndex::ALL {
@@ -148,6 +153,7 @@ impl Scenario {
             clock_fault_count: Cell::new(0),
             outages: RefCell::new(outages.collect()),
             malicious_operators: operators,
+            replay_route,
             conditions: NetworkConditions::default(),
             active_duration,
             has_owner_errors: scheduler.sample_bool(0.6),
