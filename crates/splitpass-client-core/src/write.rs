@@ -468,7 +468,8 @@ async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), Client
     let mut exchange = Exchange::<()>::new(operation.clone());
     while exchange.operation.list_updated_operators().count() >= THRESHOLD {
         if exchange.get_time() >= operation.deadline {
-            let detail = "their cluster.json does not chain from the client's";
+            let detail =
+                "their newer cluster.json did not arrive, or does not chain from the client's";
             return Err(ClientError::Unavailable(detail.to_owned()));
         }
         for operator in exchange.operation.list_updated_operators().iter() {
