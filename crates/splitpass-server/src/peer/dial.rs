@@ -70,7 +70,8 @@ mod tests {
     async fn connects_to_the_second_address_when_the_first_drops_packets() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let open_address = listener.local_addr().unwrap();
-        let silent_address = SocketAddr::from(([127, 0, 0, 2], open_address.port()));
+        // No other test may use this address, on which its connections could hold the port.
+        let silent_address = SocketAddr::from(([127, 2, 0, 1], open_address.port()));
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(silent_address).unwrap();
         let _full_listener = (socket.listen(0).unwrap(), TcpStream::connect(silent_address).await);
