@@ -7,6 +7,8 @@
 | `45fed29` | About 39,000 seeds | 36 failed |
 | `338aad4` | 64,000 seeds | 5 failed, one with a false rejection |
 | `25d4f2c` | Ten runs of `chaos --operations 110000 --rate 700`, seeds 30 to 39 | Eight finished, with 29 refusals that nothing permitted and no other violation. Seed 30 was stopped at 85%. Seed 37 hung, because `add-node` at one operator reached no node. |
+| `287af40`, `667e437` | 139,948 seeds from 5,000,000 and 6,000,000 | 6 failed, five with a false rejection: see [login-verdicts.md](login-verdicts.md#six-failures-in-140000-seeds) |
+| `f8955d7` | 39,125 seeds | 8956 and 92675 failed. The same file has their causes. |
 | `bdd85e9` | Fifteen runs of `chaos --operations 70000 --rate 700`, seeds 50 to 64 | 32 such refusals in 786,198 operations that had to be served. [fault-harness.md](fault-harness.md#the-32-refusals-on-the-sealed-transport) has the causes, and that of the hang. |
 
 Many of those 29 were writes that met `rotate retire --immediately`. The likely cause was the lease: it makes a client repeat a committed write, and

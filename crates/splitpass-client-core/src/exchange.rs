@@ -28,8 +28,8 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(320);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// The backoffs while the datagrams to too many operators are shed. A node serves retries only when
-/// it has spare capacity, so each one before then only costs it a refusal.
+/// The backoffs while the datagrams to too many operators are shed. A retry adds nothing to what an
+/// overloaded node serves, and costs it a refusal.
 const SHEDDING_BACKOFFS: [Duration; 3] =
     [Duration::from_millis(640), Duration::from_secs(4), Duration::from_secs(8)];
 /// Bounds those while only malicious operators may have sent the hints.
