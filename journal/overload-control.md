@@ -95,6 +95,13 @@ three times that. Each row adds to the one before.
 
 The changes within a row were not separated. At `5ced82d` the generators lagged by 3 to 7 s, because their clients' connections saturated them.
 
+The table leaves out five runs that measured another capacity or none. At 2,500 logins/s the goodput was 2,938/s at `dd410ca`, and 2,435 and 3,048/s at
+`24c1b04`, so that capacity was too low. At 4,000 it was 3,028/s at `dd410ca`. One run of the second row failed its capacity search. Three earlier runs
+of the first row, at capacities of 3,000 and 3,500, gave 791 to 852/s.
+
+Under stuffing at ten times a capacity of 3,500, every returning device logged in. Their p99 was 590 to 2,179 ms at `5ced82d`, 438 to 1,047 ms at
+`dd410ca`, 367 ms at `24c1b04` and 128 to 169 ms at `b4205f3`.
+
 The fourth row answers a cost of the second. Under stuffing at three times the capacity, 91 to 96% of the logins without a token had succeeded
 by their many retries. With retries last, 57 to 64% did, and with the fourth row 85%. In the last two rows' runs it was 89 to 90% against 96 to 99%, and at ten times
 the capacity 57 to 60% against 41 to 58%. Bots that try once do not notice either rule.
