@@ -28,6 +28,13 @@ would let two operators prevent refreshes. Instead the attempt's identifier, a h
 and a node refuses a refresh outside twice its own selection. Selections are nested, so operators refuse the same ones. The
 objection in the table no longer applies, because a refresh reuses a confirmed attempt and costs no guess.
 
+## A client with an old `cluster.json`
+
+The first client decided at the end of the login, by the document that it had then. The newer one is fetched beside the second round
+trip, so that was a race, and a client that stores nothing ran it again at every login. A process test of an operator's replacement lost it
+in 22 of 192 parallel runs. The background task now waits for the document and then decides, and 192 of 192 pass. This delays no login's result, but
+`splitpass login` stays until the document has arrived.
+
 ## Result
 
 Below 100 such logins a second per node, every one refreshes. In the simulator at 1,000 logins a second,

@@ -16,6 +16,7 @@ mod policy;
 mod quorum;
 mod raw;
 mod recovery_code;
+mod refresh;
 mod router;
 mod shared;
 mod storage;
@@ -38,7 +39,7 @@ pub use policy::{PasswordCheck, PasswordPolicy};
 pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
 use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
-use splitpass_protocol::account::{WriteKind, WriteValue, is_outdated};
+use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
@@ -50,7 +51,7 @@ pub use storage::{Storage, StorageError};
 pub use ticket::Ticket;
 
 use self::exchange::{Event, Exchange};
-use self::login::{Handshake, Proof, prove_password};
+use self::login::{Handshake, prove_password};
 use self::operation::Operation;
 use self::router::RouteCache;
 use self::shared::Shared;
@@ -443,50 +444,6 @@ impl Client {
             task.await;
             drop(guard);
         }));
-    }
-
-    /// Deals the password again if its credential has an old Argon2 profile or key epoch.
-    fn spawn_refresh(
-        &self,
-        operation: &Operation,
-        username: Username,
-        password: Password,
-        proof: &Proof,
-        claims: &SessionClaims,
-        ticket: Option<&Ticket>,
-    ) {
-        let version = claims.version;
-        let cluster = self.get_cluster();
-        let ticket = ticket.filter(|ticket| ticket.get_action() == Action::Change);
-        // A client with an old cluster.json would otherwise restore the old profile.
-        if is_outdated(&cluster, proof.argon2_profile, &proof.key_epochs)
-            && (ticket.is_some() || !cluster.get_settings().is_change_ticket_required())
-            && operation.list_updated_operators().count() < THRESHOLD
-            && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
-            && let Some(device_key) = proof.unwrap_device_key()
-            && let Some(guard) = self.shared.begin_refresh(operation.account)
-        {
-            let (client, handshake) = (self.clone(), proof.handshake.clone());
-            let ticket = ticket.cloned();
-            self.spawn(async move {
-                let mut device = DeviceState::default();
-                device.set_device_key(Some(device_key.clone()));
-                let new_password = NewPassword {
-                    username: &username,
-                    password: &password,
-                    device_key,
-                    backup: None,
-                };
-                let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
-                let device = Some(&mut device);
-                let result =
-                    client.set_password(new_password, WriteKind::Refresh, authority, None, device);
-                if let Err(error) = result.await {
-                    tracing::debug!(%error, "the credential was not refreshed");
-                }
-                drop(guard);
-            });
-        }
     }
 
     /// Applies the configured policy. The pinned `min_password_length` may be outdated, so it only

@@ -464,7 +464,7 @@ async fn authorize_by_evidence(
 }
 
 /// Waits while three operators, and so an honest one, report a `cluster.json` that is not merged.
-async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
+pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
     let mut exchange = Exchange::<()>::new(operation.clone());
     while exchange.operation.list_updated_operators().count() >= THRESHOLD {
         if exchange.get_time() >= operation.deadline {

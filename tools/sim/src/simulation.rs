@@ -160,19 +160,24 @@ impl Simulation {
     /// Replaces all keys of every operator by those of key epoch 1, and retires the previous ones.
     pub fn rotate_keys(&self) {
         for operator in OperatorIndex::ALL {
-            let epoch_keys = self.scheduler.sample(EpochKeys::generate);
-            let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
-            let keys = Arc::new(self.get_keys(operator).with_epoch(1, epoch_keys));
-            self.set_keys(&keys);
-            for change in [
-                OperatorChange::AddKeys(public_keys),
-                OperatorChange::ActivateKeys(1),
-                OperatorChange::RetireKeysBefore(1),
-            ] {
-                let cluster = self.get_cluster().change_own_entry(&keys, change);
-                self.publish_cluster(cluster.expect("the change is valid"));
-            }
+            self.prepare_rotation(operator).into_iter().for_each(|it| self.publish_cluster(it));
         }
+    }
+
+    /// Gives `operator` private keys of key epoch 1. Returns the unpublished documents that add them,
+    /// activate them and retire the previous ones.
+    pub fn prepare_rotation(&self, operator: OperatorIndex) -> [Cluster; 3] {
+        let epoch_keys = self.scheduler.sample(EpochKeys::generate);
+        let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
+        let keys = Arc::new(self.get_keys(operator).with_epoch(1, epoch_keys));
+        self.set_keys(&keys);
+        let apply = |cluster: &Cluster, change| {
+            cluster.change_own_entry(&keys, change).expect("the change is valid")
+        };
+        let added = apply(&self.get_cluster(), OperatorChange::AddKeys(public_keys));
+        let activated = apply(&added, OperatorChange::ActivateKeys(1));
+        let retired = apply(&activated, OperatorChange::RetireKeysBefore(1));
+        [added, activated, retired]
     }
 
     /// Returns the private keys of `operator`.

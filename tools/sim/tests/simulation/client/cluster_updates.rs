@@ -48,6 +48,19 @@ fn login_learns_a_full_key_rotation_and_refreshes_the_credential_once() {
     assert_eq!(fixture.client.get_cluster().get_digest(), fixture.get_cluster().get_digest());
 }
 
+#[test]
+fn login_that_ends_before_the_new_cluster_json_arrives_refreshes_the_credential() {
+    let fixture = Fixture::new(0);
+    let [_, activated, _] = fixture.prepare_rotation(OperatorIndex::ALL[4]);
+    fixture.publish_cluster(activated);
+    fixture
+        .delay_requests(|_, request| delay_if(matches!(request, Request::GetCluster), SECOND / 2));
+    fixture.log_in(PASSWORD).0.unwrap();
+    assert_eq!(fixture.client.get_cluster().get_key_epochs(), [0; 5]);
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(list_written_key_epochs(&fixture), [[0, 0, 0, 0, 1]]);
+}
+
 struct StretchCounter(Arc<AtomicUsize>);
 
 impl PlatformHooks for StretchCounter {

@@ -1,6 +1,6 @@
 //! Operators that show different `cluster.json` documents to different parties.
 
-use splitpass_protocol::cluster::{Cluster, EpochKeys, KeyPolicy, OperatorChange};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange};
 use splitpass_sim::equivocation::Equivocation;
 use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
@@ -162,19 +162,8 @@ fn all_nodes_learn_of_a_fork_that_adds_no_key() {
 fn login_succeeds_through_one_operator_that_has_rotated_and_two_that_missed_it() {
     for is_client_current in [false, true] {
         let fixture = Fixture::new(7);
-        let (rotator, mut cluster) = (get_name(1).operator, fixture.get_cluster());
         [2, 3].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
-        let epoch_keys = fixture.scheduler.sample(EpochKeys::generate);
-        let public_keys = epoch_keys.build_public_keys(vec![1, 1]);
-        let keys = Arc::new(fixture.get_keys(rotator).with_epoch(1, epoch_keys));
-        fixture.set_keys(&keys);
-        for change in [
-            OperatorChange::AddKeys(public_keys),
-            OperatorChange::ActivateKeys(1),
-            OperatorChange::RetireKeysBefore(1),
-        ] {
-            cluster = Arc::new(cluster.change_own_entry(&keys, change).unwrap());
-        }
+        let [.., cluster] = fixture.prepare_rotation(get_name(1).operator);
         fixture.get_node(get_name(1)).update_cluster(cluster.get_document()).unwrap();
         fixture.advance_time(10 * SECOND);
         if is_client_current {

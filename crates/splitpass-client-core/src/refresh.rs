@@ -1,0 +1,63 @@
+//! Deals a password again after a login whose credential has an old Argon2 profile or key epoch.
+
+use splitpass_protocol::THRESHOLD;
+use splitpass_protocol::account::{WriteKind, is_outdated};
+use splitpass_protocol::statement::SessionClaims;
+use splitpass_protocol::ticket::Action;
+
+use super::login::Proof;
+use super::operation::Operation;
+use super::write::{Authority, NewPassword, wait_for_cluster_update};
+use super::{Client, DeviceState, Password, Ticket, Username};
+
+impl Client {
+    /// Refreshes the credential in the background, if the operators' `cluster.json` outdates it.
+    ///
+    /// A login can end before that document arrives. A client that stores nothing would then never
+    /// refresh, or restore an old profile, if it decided by its own document.
+    pub(super) fn spawn_refresh(
+        &self,
+        operation: &Operation,
+        username: Username,
+        password: Password,
+        proof: &Proof,
+        claims: &SessionClaims,
+        ticket: Option<&Ticket>,
+    ) {
+        let ticket = ticket.filter(|ticket| ticket.get_action() == Action::Change);
+        let (profile, key_epochs, has_ticket) =
+            (proof.argon2_profile, proof.key_epochs, ticket.is_some());
+        let is_refresh_due = move |client: &Self| {
+            let cluster = client.get_cluster();
+            is_outdated(&cluster, profile, &key_epochs)
+                && (has_ticket || !cluster.get_settings().is_change_ticket_required())
+        };
+        if (operation.list_updated_operators().count() >= THRESHOLD || is_refresh_due(self))
+            && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
+            && let Some(device_key) = proof.unwrap_device_key()
+            && let Some(guard) = self.shared.begin_refresh(operation.account)
+        {
+            let (mut operation, handshake) = (operation.clone(), proof.handshake.clone());
+            let (client, ticket, version) = (self.clone(), ticket.cloned(), claims.version);
+            let refresh = async move {
+                wait_for_cluster_update(&mut operation).await?;
+                if !is_refresh_due(&client) {
+                    return Ok(None);
+                }
+                let mut device = DeviceState::default();
+                device.set_device_key(Some(device_key.clone()));
+                let (username, password) = (&username, &password);
+                let new_password = NewPassword { username, password, device_key, backup: None };
+                let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
+                let (kind, device) = (WriteKind::Refresh, Some(&mut device));
+                client.set_password(new_password, kind, authority, None, device).await.map(Some)
+            };
+            self.spawn(async move {
+                if let Err(error) = refresh.await {
+                    tracing::debug!(%error, "the credential was not refreshed");
+                }
+                drop(guard);
+            });
+        }
+    }
+}
