@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv6Addr, TcpStream};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use splitpass_server::NodeConfig;
 use splitpass_setup::development::Placement;
@@ -15,14 +15,22 @@ use crate::operations::PASSWORD;
 use crate::raw_http::read_metric;
 
 /// Kills `splitpass dev` when it is dropped.
-struct DevProcess(Child);
+pub struct DevProcess(Child);
 
 impl DevProcess {
     fn start(directory: &Path, ports: &PortRange) -> Self {
+        Self::start_with(directory, ports, |command| command)
+    }
+
+    pub fn start_with(
+        directory: &Path,
+        ports: &PortRange,
+        edit: fn(&mut Command) -> &mut Command,
+    ) -> Self {
         let mut command =
             build_command(&["dev", "--argon2", "minimal", "--listen-ip=0.0.0.0", "--dir"]);
         command.arg(directory).args(["--base-port", &ports.get_first_port().to_string()]);
-        let mut process = Self(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut process = Self(edit(&mut command).stdout(Stdio::piped()).spawn().unwrap());
         let mut lines = BufReader::new(process.0.stdout.as_mut().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("5 nodes are ready")));
         process

@@ -9,6 +9,7 @@ mod client_library;
 mod crashes;
 mod datagrams;
 mod dev;
+mod environments;
 mod floods;
 mod https;
 mod import;
@@ -18,6 +19,7 @@ mod node_check;
 mod operations;
 mod peer_port;
 mod priority;
+#[cfg(target_os = "linux")] // It needs `setsid --ctty`.
 mod prompt;
 mod proxies;
 mod raw_http;

@@ -16,7 +16,7 @@ use splitpass_protocol::encoding::encode;
 use splitpass_server::AdminRequest;
 use splitpass_testkit::{TIMEOUT, TestCluster};
 
-use crate::raw_http::start_single_node;
+use crate::raw_http::{read_peak_memory_bytes, start_single_node};
 
 const INTERACTIVE_LANE: u8 = 0;
 const BULK_LANE: u8 = 1;
@@ -83,14 +83,6 @@ fn is_answered(mut stream: Stream, frame: &[u8]) -> bool {
         io::Result::Ok(())
     };
     exchange_frames().is_ok()
-}
-
-/// Returns the highest resident set size that the node has had.
-fn read_peak_memory_bytes(cluster: &TestCluster) -> usize {
-    let process_id = cluster.with_node(1, 1, |process| Ok(process.get_id()));
-    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    value.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
 }
 
 #[test]
