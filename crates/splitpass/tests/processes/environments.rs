@@ -6,11 +6,10 @@ use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use splitpass_client::{Carrier, Client, ClientConfig, NativePlatform};
+use splitpass_client::{Carrier, ClientConfig, create_client};
 use splitpass_protocol::message::Request;
 use splitpass_server::RateLimitConfig;
 use splitpass_setup::development::Placement;
@@ -162,11 +161,7 @@ async fn a_back_end_checks_150_sessions_a_second_from_one_address() {
     cluster.start_operators(&[1, 2, 3, 4, 5]);
     let build_client = |transport| {
         let config = ClientConfig { timeout: TIMEOUT, transport, ..Default::default() };
-        Client::new(
-            cluster.read_cluster(),
-            Arc::new(NativePlatform::new(Default::default())),
-            config,
-        )
+        create_client(cluster.read_cluster(), config).with_storage(None)
     };
     let client = build_client(None);
     client.register("alice", PASSWORD, Default::default()).await.unwrap();
