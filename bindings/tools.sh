@@ -4,7 +4,7 @@
 # Usage: create_python_environment DIRECTORY
 create_python_environment() {
     python3 -m venv "$1"
-    "$1/bin/pip" install --quiet maturin==1.17.3 mypy ruff
+    "$1/bin/pip" install --quiet maturin==1.17.3 mypy==2.5.0 ruff==0.17.9
 }
 
 # Puts uniffi-bindgen, maturin, kotlinc and a JDK on PATH, and sets JNA_JAR and KOTLIN_JAR.

@@ -1,7 +1,7 @@
 // The packed archive outside the checkout, installed and used as `docs/guide/integration.md` says.
 
 import assert from "node:assert/strict";
-import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { copyFileSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { delimiter, dirname, join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -27,6 +27,7 @@ const env = {
   PATH: `${dirname(BINARY)}${delimiter}${process.env.PATH}`,
   XDG_STATE_HOME: createTemporaryDirectory(),
   npm_config_prefer_offline: "true",
+  npm_config_audit: "false",
 };
 const servers = [];
 let browser, basePort, pageUrl;
@@ -39,6 +40,15 @@ async function runShell(block, pattern) {
   if (!pattern) return undefined;
   servers.push(await startServer("bash", ["-c", `exec ${serverLine}`], pattern, { cwd, env }));
   return servers.at(-1).match[0].trim();
+}
+
+/** Runs the guide's `npm install` with the versions in `sdk/package-lock.json`, not the latest. */
+async function installLockedVersions(block) {
+  const lockPath = join(cwd, "package-lock.json");
+  copyFileSync(join(SDK_DIRECTORY, "package-lock.json"), lockPath);
+  const { packages } = JSON.parse(readFileSync(lockPath, "utf8"));
+  const addVersion = (name) => `${name}@${packages[`node_modules/${name}`].version}`;
+  await runShell(block.replace(/\b(express|vite)\b/g, addVersion));
 }
 
 async function signUpAndLogIn(url, username) {
@@ -77,7 +87,7 @@ before(async () => {
     .map(([, , text]) => text);
   assert.deepEqual(others, []);
 
-  await runShell(install);
+  await installLockedVersions(install);
   await runShell(startCluster, /nodes are ready/);
   for (const [, name, text] of blocks) if (name) writeFileSync(join(cwd, name), text);
   pageUrl = await runShell(startApplication, /http:\S+\n/);
