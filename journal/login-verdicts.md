@@ -78,6 +78,18 @@ in its place. For a correct password it is as strict as before.
 To find relatives, a temporary bias gave every scenario one or two liars, mostly with undetectable lies. Four of five clients had a relay,
 a fifth a wrong clock, and half of the logins a timeout of 3 s. After the change 3,000 such seeds passed.
 
+## A claimed quorum was abandoned
+
+Two operators refuse a start for a rate limit, and three reserve. If one claim took 120 ms longer than the others, the client changed its
+timestamp, as it does for any operator that sheds. That discarded three evaluations, and the new starts met the limit: a correct login failed
+and counted as a guess. Any wide-area network has such delays. The simulator has no rate limits, so only a process test on an overloaded machine
+showed it, in 32 of about 190 runs. I first took that for a stalled disk; a trace of each login's replies showed the same sequence in every run that I read.
+
+| Option | Verdict |
+|---|---|
+| Never change the timestamp for a rate limit, which does not depend on it | An overloaded operator's refusal has the same effect |
+| **Keep the timestamp while three evaluations have arrived or are claimed and not overdue** | Chosen. An operator that withholds its claim delays a new timestamp by the request's timeout of 1 s. |
+
 ## Later seeds
 
 20,000 unbiased seeds passed next. Of about 39,000 more at `f8955d7`, two failed. Both were refusals, and neither was a wrong answer.

@@ -45,6 +45,8 @@ pub(super) struct Exchange<T> {
     tags: Vec<(u32, T)>,
     replies: VecDeque<OperatorReply<T>>,
     statuses: [Status; OPERATOR_COUNT],
+    /// Of the last earlier request that had a reply or a hint. A timeout can interrupt its retry.
+    earlier_statuses: [Status; OPERATOR_COUNT],
     /// Since when three operators have replied to their latest requests.
     settled_since: Option<Duration>,
     retry_time: Option<Duration>,
@@ -119,6 +121,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             tags: Vec::new(),
             replies: VecDeque::new(),
             statuses: Default::default(),
+            earlier_statuses: Default::default(),
             settled_since: None,
             retry_time: None,
             backoff: MIN_BACKOFF,
@@ -154,7 +157,11 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             }
             _ => REQUEST_TIMEOUT,
         };
-        *status = Status::Outstanding { sequence, timeout, due_time: now + timeout };
+        let outstanding = Status::Outstanding { sequence, timeout, due_time: now + timeout };
+        match std::mem::replace(status, outstanding) {
+            Status::Outstanding { .. } | Status::Shed(_, None) => {}
+            earlier => self.earlier_statuses[operator.to_offset()] = earlier,
+        }
         self.update_settled_since();
         self.tags.push((sequence, tag));
     }
@@ -357,7 +364,12 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
             let text = match &self.statuses[operator.to_offset()] {
                 Status::NotContacted => "not contacted".to_owned(),
                 Status::Outstanding { .. } | Status::Shed(_, None) => {
-                    self.router.describe_silence(operator)
+                    let silence = self.router.describe_silence(operator);
+                    match &self.earlier_statuses[operator.to_offset()] {
+                        Status::Failed(failure) => format!("{failure}, then {silence}"),
+                        Status::Shed(_, Some(hint)) => format!("{hint}, then {silence}"),
+                        _ => silence,
+                    }
                 }
                 Status::Shed(_, Some(hint)) => hint.to_string(),
                 Status::Answered => "answered".to_owned(),

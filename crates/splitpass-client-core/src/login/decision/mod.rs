@@ -170,7 +170,28 @@ fn is_blocked_by_shedding(state: &State, now: Duration) -> bool {
     // quorum, each context therefore lasts twice as long as all earlier ones together.
     let is_awaited = has_quorum_without(state, failed)
         && now - state.context_time < 2 * (state.context_time - state.start_time);
-    !shedding.is_empty() && !is_awaited && state.rejection.is_none() && !state.is_opened
+    !shedding.is_empty()
+        && !is_awaited
+        && !has_claimed_quorum(state, now)
+        && state.rejection.is_none()
+        && !state.is_opened
+}
+
+/// Returns whether three evaluations that combine have arrived, or are claimed and not yet overdue.
+///
+/// They count as a guess, and under another timestamp these operators may refuse the login too.
+fn has_claimed_quorum(state: &State, now: Duration) -> bool {
+    let get_group = |it: &OperatorState| {
+        let is_pending = it.request.get_due_time().is_some_and(|time| time > now);
+        let offer = it.offer.as_ref()?;
+        match offer.stage {
+            Stage::Evaluated(_) => Some(offer.group),
+            Stage::Claimed if is_pending => Some(offer.group),
+            _ => None,
+        }
+    };
+    let mut groups = state.operators.iter().filter_map(get_group);
+    groups.any(|group| state.list_operators(|it| get_group(it) == Some(group)).count() >= THRESHOLD)
 }
 
 /// Returns the seconds until three operators have capacity, if three have replied and fewer have it.

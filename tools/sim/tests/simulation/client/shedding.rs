@@ -45,3 +45,39 @@ fn overload_backoff_in_progress_ends_when_three_operators_reply() {
     let interval = round_times.lock().windows(2).map(|it| it[1] - it[0]).nth(3).unwrap();
     assert!((SECOND..SECOND + 10 * ROUND_TRIP).contains(&interval), "{interval:?}");
 }
+
+#[test]
+fn two_refusals_do_not_discard_the_claims_of_a_slow_quorum() {
+    let fixture = Fixture::new(2);
+    // With three entries, a start needs a reservation.
+    for _ in 0..3 {
+        assert_eq!(fixture.log_in("wrong").0.err(), Some(ClientError::InvalidCredentials));
+    }
+    fixture.block_on(fixture.client.wait_until_idle());
+    let get_delay = |operator, request: &Request| {
+        let is_claim = matches!(request, Request::Start(start) if start.claim_reservation);
+        delay_if(operator == 3 && is_claim, SECOND / 2)
+    };
+    fixture.intercept(get_delay, |operator, reply| {
+        if operator > 3 {
+            reply.result = Err(Refusal::RateLimited("1 per second".to_owned()));
+        }
+    });
+    fixture.log_in(PASSWORD).0.unwrap();
+    let starts = fixture.list_starts();
+    assert_eq!(starts.iter().filter(|start| start.claim_reservation).count(), 3);
+    assert!(starts.iter().all(|start| start.timestamp == starts[0].timestamp));
+}
+
+#[test]
+fn timeout_during_a_retry_names_the_earlier_refusal() {
+    let fixture = Fixture::new(3);
+    let (scheduler, start_time) =
+        (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time());
+    fixture.intercept(
+        move |_, _| delay_if(scheduler.get_elapsed_time() > start_time + ROUND_TRIP, NEVER),
+        |_, reply| reply.result = Err(Refusal::RateLimited("1 per second".to_owned())),
+    );
+    let message = fixture.log_in(PASSWORD).0.err().unwrap().to_string();
+    assert_eq!(message.matches("1 per second, then no reply").count(), 5, "{message}");
+}
