@@ -365,6 +365,16 @@ impl TestCluster {
         self.run_client(&["login", username, "--operators", operators], &[password])
     }
 
+    /// Adds exactly `count` wrong guesses at each of three `operators`.
+    ///
+    /// It logs in first, because an operator that lacks the last write would count a guess twice.
+    pub fn guess_through(&self, operators: &str, username: &str, password: &str, count: usize) {
+        self.login_through(operators, username, password).assert_result("ok");
+        for _ in 0..count {
+            self.login_through(operators, username, "wrong").assert_result("invalid_credentials");
+        }
+    }
+
     /// Returns `splitpass operator ARGUMENTS` for the directory of `operator`.
     pub fn build_operator_command(&self, operator: u8, arguments: &[&str]) -> Command {
         let mut command = build_command(&["operator"]);

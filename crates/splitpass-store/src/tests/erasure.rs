@@ -82,15 +82,17 @@ fn only_current_rows_remain_in_the_files_after_a_scrub() {
 #[test]
 fn row_that_was_deleted_before_a_restart_leaves_an_idle_store() {
     let mut fixture = Fixture::new();
-    let store = fixture.open_expecting(Intact);
-    write_row(&store, b"a", Some(&build_secret(1, 50))).unwrap();
-    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
-    write_row(&store, b"a", None).unwrap();
-    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
-    drop(store);
-    for subdirectory in ["log", "database"] {
-        assert_eq!(find_secrets(&fixture.options.directory.join(subdirectory)), [1].into());
-    }
+    // The log deletes a short segment once it is free, so the first write may leave no copy there.
+    wait_until(|| {
+        let store = fixture.open_expecting(Intact);
+        for value in [Some(&build_secret(1, 50)[..]), None] {
+            write_row(&store, b"a", value).unwrap();
+            run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+        }
+        drop(store);
+        let directory = &fixture.options.directory;
+        ["log", "database"].iter().all(|name| find_secrets(&directory.join(name)) == [1].into())
+    });
     let _store = open_scrubbing_store(&mut fixture);
     wait_until(|| find_secrets(&fixture.options.directory).is_empty());
 }

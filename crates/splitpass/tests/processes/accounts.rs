@@ -104,9 +104,7 @@ fn writes_and_guess_counts_survive_killing_all_nodes() {
     let cluster = TestCluster::start();
     cluster.register("alice", OLD_PASSWORD).assert_result("ok");
     cluster.register("bob", OLD_PASSWORD).assert_result("ok");
-    for _ in 0..6 {
-        cluster.login_through("1,2,3", "bob", "wrong").assert_result("invalid_credentials");
-    }
+    cluster.guess_through("1,2,3", "bob", OLD_PASSWORD, 6);
     cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
     cluster.kill_all();
     let arguments = ["login", "alice", "--timeout", "0.5"];
@@ -151,9 +149,7 @@ fn device_key_and_recovery_code_admit_the_owner_of_a_throttled_account() {
     let state_directory = cluster.build_path("device");
     let on_device = ["login", "alice", "--state-dir", &state_directory];
     cluster.run_client(&on_device, &[OLD_PASSWORD]).assert_result("ok");
-    for _ in 0..2 {
-        cluster.login_through("1,2,3", "alice", "wrong").assert_result("invalid_credentials");
-    }
+    cluster.guess_through("1,2,3", "alice", OLD_PASSWORD, 2);
     cluster.login("alice", OLD_PASSWORD).assert_result("throttled");
     cluster.run_client(&on_device, &[OLD_PASSWORD]).assert_result("ok");
     let with_code = ["login", "alice", "--with-recovery-code"];

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair, date_time_ymd};
 use splitpass_server::{NodeConfig, PublicCertificateConfig};
-use splitpass_testkit::{TestCluster, get_binary_path, run_command};
+use splitpass_testkit::{TestCluster, get_binary_path, run_command, wait_until};
 
 use crate::raw_http::read_metric;
 
@@ -54,7 +54,7 @@ fn check_refuses_a_public_certificate_that_browsers_refuse_and_a_metric_has_its_
     cluster.start_node(1, 1);
     let series = r#"splitpass_certificate_expiry_timestamp_seconds{certificate="public"}"#;
     assert_eq!(read_metric(&cluster, series), 1_577_836_800.0);
-    assert!(cluster.read_log(1, 1).contains("browsers refuse it"));
+    wait_until("the log has the error", || cluster.read_log(1, 1).contains("browsers refuse it"));
 }
 
 #[test]

@@ -76,8 +76,11 @@ fn build_identify_frame() -> Vec<u8> {
 fn is_answered(mut stream: Stream, frame: &[u8]) -> bool {
     let mut exchange_frames = || {
         stream.write_all(frame)?;
-        let mut header = [KEEPALIVE_FRAME; 13];
+        let mut header = [0; 13];
+        stream.read_exact(&mut header)?;
         while header[0] == KEEPALIVE_FRAME {
+            // The node closes a silent connection, also while its response is pending.
+            stream.write_all(&header)?;
             stream.read_exact(&mut header)?;
         }
         io::Result::Ok(())

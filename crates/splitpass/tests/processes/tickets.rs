@@ -51,9 +51,7 @@ fn every_action_works_with_an_operator_down_which_logs_the_writes_later() {
     let again = ["reset", "alice", "--ticket", &cluster.build_path("ticket")];
     cluster.run_client(&again, &[PASSWORD]).assert_result("invalid_credentials");
 
-    for _ in 0..6 {
-        cluster.login_through("1,2,3", "alice", "wrong").assert_result("invalid_credentials");
-    }
+    cluster.guess_through("1,2,3", "alice", NEW_PASSWORD, 6);
     cluster.login("alice", NEW_PASSWORD).assert_result("throttled");
     let login = run_with_ticket(&cluster, "login", "admit", &[NEW_PASSWORD]).assert_result("ok");
     let mut verify =
