@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryFutureExt;
 use futures::future::{join_all, select_ok};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
+use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
@@ -15,6 +16,9 @@ use crate::probe::{DocumentSource, list_targets, select_reports};
 
 /// How long a command waits for all reachable nodes to learn of an update.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it waits for three operators to be reachable. An update that retires a TLS root closes
+/// the connections under that root.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An operator's directory and a client that holds its administrator's certificate.
@@ -93,7 +97,7 @@ impl AdminSession {
         self.publish_cluster().await?;
         let (cluster, start) = (self.directory.get_cluster(), Instant::now());
         let mut targets = list_targets(cluster, usize::MAX);
-        let mut updated_operators = Vec::new();
+        let (mut updated_operators, mut failed_targets) = (Vec::new(), Vec::new());
         let source = select_source(&self.directory).await;
         loop {
             let mut lagging_targets = Vec::new();
@@ -105,10 +109,15 @@ impl AdminSession {
                         updated_operators.push(target.0)
                     }
                     Ok(_) => lagging_targets.push(target),
-                    Err(_) => {}
+                    Err(_) => failed_targets.push(target),
                 }
             }
             targets = lagging_targets;
+            let has_quorum =
+                updated_operators.iter().copied().collect::<OperatorSet>().count() >= THRESHOLD;
+            if targets.is_empty() && !has_quorum && start.elapsed() < RECONNECTION_TIMEOUT {
+                targets.append(&mut failed_targets);
+            }
             if targets.is_empty() || start.elapsed() > PROPAGATION_TIMEOUT {
                 break;
             }

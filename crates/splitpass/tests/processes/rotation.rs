@@ -152,6 +152,23 @@ fn a_client_that_missed_four_rotations_still_connects() {
 }
 
 #[test]
+fn a_rotation_waits_for_a_third_operator_that_is_briefly_unreachable() {
+    let cluster = TestCluster::start();
+    (3..=5).for_each(|operator| cluster.kill_operator(operator));
+    administer(&cluster, 1, &["rotate", "prepare"]);
+    cluster.run_operator(1, &["rotate", "activate"]).assert_error("only 2 operators");
+    let audit_path = cluster.read_config(1, 1).files.audit_log;
+    let count_updates =
+        || std::fs::read_to_string(&audit_path).unwrap().matches("update_cluster").count();
+    let initial_count = count_updates();
+    std::thread::scope(|scope| {
+        scope.spawn(|| administer(&cluster, 1, &["rotate", "activate"]));
+        wait_until("the command has published cluster.json", || count_updates() > initial_count);
+        cluster.start_operators(&[3]);
+    });
+}
+
+#[test]
 fn renewed_certificates_load_without_a_restart() {
     let cluster = TestCluster::start();
     let path = cluster.read_config(1, 1).files.certificate;
