@@ -73,7 +73,14 @@ fn dev_reuses_its_directory_and_its_nodes_never_outlive_it() {
     drop(process);
     let config = directory.path().join("operator-1/node-1/node.toml");
     assert!(config.with_file_name("data").is_dir());
-    wait_until("the nodes of a killed parent have exited", || count_open_ports(&ports) == 0);
+    // A node closes its ports before it releases the lock on its data directory.
+    let is_unlocked = |operator| {
+        let path = directory.path().join(format!("operator-{operator}/node-1/data/format"));
+        std::fs::File::open(path).unwrap().try_lock().is_ok()
+    };
+    wait_until("the nodes of a killed parent have exited", || {
+        count_open_ports(&ports) == 0 && (1..=5).all(is_unlocked)
+    });
 
     let mut process = DevProcess::start(directory.path(), &ports);
     run_client("login").assert_result("ok");
