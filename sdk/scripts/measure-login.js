@@ -1,13 +1,21 @@
 // Times whole logins against five local nodes with the default Argon2 profile, alternating with those
 // of `@serenity-kit/opaque`, whose server runs in the same thread without a network.
 // Usage: [taskset -c CORES] node measure-login.js [PAGE_COUNT [ENGINE...]]
-// SPLITPASS_DIST and SPLITPASS_BINARY select another build.
+// SPLITPASS_DIST and SPLITPASS_BINARY select another build. NODE_CORES, a list for `taskset -c`, moves
+// the nodes off the client's cores.
 
 import { cpSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
 
-import { ENGINES, ISOLATION_HEADERS, serveDirectory } from "../test/support/browser.js";
+import puppeteer from "puppeteer-core";
+
+import {
+  ISOLATION_HEADERS,
+  locateChromium,
+  locateFirefox,
+  serveDirectory,
+} from "../test/support/browser.js";
 import {
   createTemporaryDirectory,
   PASSWORD,
@@ -15,6 +23,11 @@ import {
   SDK_DIRECTORY,
   TestCluster,
 } from "../test/support/processes.js";
+
+const BROWSER_OPTIONS = {
+  Chromium: () => ({ executablePath: locateChromium(), headless: "shell", args: ["--no-sandbox"] }),
+  Firefox: () => ({ executablePath: locateFirefox(), browser: "firefox" }),
+};
 
 /** Runs in a new page or process. A block is the interval between two ticks of a 4 ms timer. */
 async function measurePage({ entryUrl, peerUrl, cluster, password, typingMs }) {
@@ -84,16 +97,25 @@ async function measureCases(name, runPage) {
   );
 }
 
+/** The nodes inherit `cores` from this thread, and size their thread pools by it. */
+async function startCluster(cores) {
+  if (cores === undefined) return TestCluster.start();
+  const runTaskset = (...args) => runCommand("taskset", ["-pc", ...args, String(process.pid)]);
+  const clientCores = runTaskset().trim().split(" ").at(-1);
+  runTaskset(cores);
+  return TestCluster.start().finally(() => runTaskset(clientCores));
+}
+
 const directory = createTemporaryDirectory();
 const peerPath = join(SDK_DIRECTORY, "node_modules/@serenity-kit/opaque/esm/index.js");
 cpSync(process.env.SPLITPASS_DIST ?? join(SDK_DIRECTORY, "dist"), directory, { recursive: true });
 cpSync(peerPath, join(directory, "peer.js"));
 writeFileSync(join(directory, "package.json"), '{"type": "module"}');
-const cluster = await TestCluster.start();
+const cluster = await startCluster(process.env.NODE_CORES);
 cluster.runClient(["register", "alice"], PASSWORD);
 
 const engineNames =
-  process.argv.length > 3 ? process.argv.slice(3) : ["Node.js", ...Object.keys(ENGINES)];
+  process.argv.length > 3 ? process.argv.slice(3) : ["Node.js", ...Object.keys(BROWSER_OPTIONS)];
 for (const name of engineNames) {
   if (name === "Node.js") {
     const base = pathToFileURL(directory);
@@ -105,13 +127,17 @@ for (const name of engineNames) {
     });
     continue;
   }
-  const browser = await ENGINES[name](cluster);
+  // With `networkEnabled`, the browser would spend the client's cores on reporting each request.
+  const options = { acceptInsecureCerts: true, networkEnabled: false };
+  const browser = await puppeteer.launch({ ...BROWSER_OPTIONS[name](), ...options });
   for (const headers of [ISOLATION_HEADERS, undefined]) {
     const url = await serveDirectory(directory, { headers });
     await measureCases(`${name}${headers ? ", isolated" : ""}`, async (input) => {
-      const page = await browser.openPage(url);
+      const context = await browser.createBrowserContext();
+      const page = await context.newPage();
+      await page.goto(url);
       const urls = { entryUrl: `${url}/browser/index.js`, peerUrl: `${url}/peer.js` };
-      return page.evaluate(measurePage, { ...input, ...urls }).finally(() => page.close());
+      return page.evaluate(measurePage, { ...input, ...urls }).finally(() => context.close());
     });
   }
   await browser.close();

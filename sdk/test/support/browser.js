@@ -15,6 +15,10 @@ const CONTENT_TYPES = {
   ".wasm": "application/wasm",
 };
 
+const locateProgram = (name) => runCommand("which", [name]).trim();
+export const locateChromium = () => process.env.CHROMIUM ?? locateProgram("chromium");
+export const locateFirefox = () => process.env.FIREFOX ?? locateProgram("firefox-esr");
+
 /** Starts headless Chromium. It trusts the public certificate of `cluster`, but no node's own. */
 export function launchBrowser(cluster) {
   const args = [];
@@ -25,7 +29,7 @@ export function launchBrowser(cluster) {
     args.push(`--ignore-certificate-errors-spki-list=${hash}`);
   }
   return chromium.launch({
-    executablePath: process.env.CHROMIUM ?? runCommand("which", ["chromium"]).trim(),
+    executablePath: locateChromium(),
     args,
   });
 }
@@ -44,7 +48,7 @@ export const ENGINES = {
   async Firefox(cluster, extraPrefsFirefox) {
     const browser = await puppeteer.launch({
       browser: "firefox",
-      executablePath: process.env.FIREFOX ?? runCommand("which", ["firefox-esr"]).trim(),
+      executablePath: locateFirefox(),
       acceptInsecureCerts: cluster !== undefined,
       extraPrefsFirefox,
       timeout: TIMEOUT_MS,
