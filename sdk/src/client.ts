@@ -32,6 +32,7 @@ interface Outcome<T> {
 export abstract class BaseClient {
   readonly #runtime: Runtime;
   readonly #storage: DeviceStorage;
+  #prepareStorage: Environment["prepareStorage"];
   #audience?: string;
   #savedDigest = "";
   #lastPreconnect = { username: "", time: 0 };
@@ -50,6 +51,7 @@ export abstract class BaseClient {
   ): Promise<T> {
     const runtime = await createRuntime(environment, options);
     const client = construct(runtime, options.storage ?? environment.createStorage());
+    if (!options.storage) client.#prepareStorage = environment.prepareStorage;
     client.#audience = checkOptionalText("audience", options.audience);
     const savedCluster = await client.#loadItem(CLUSTER_ITEM);
     if (savedCluster) runtime.core.restoreCluster(savedCluster);
@@ -68,6 +70,7 @@ export abstract class BaseClient {
     if (username !== last.username || time > last.time + PRECONNECT_INTERVAL_MS) {
       this.#lastPreconnect = { username, time };
       this.#runtime.core.preconnect(checkText("username", username));
+      this.#prepareStorage?.();
     }
   }
 
@@ -210,6 +213,8 @@ export abstract class BaseClient {
     const earlierWorkerError = host.workerError;
     const operation = start(deviceState ?? new Uint8Array());
     workers.prepareWorkers(core.getArgon2MemoryKib());
+    // After its last reply, a login looks for the backup of a recovery code.
+    this.#prepareStorage?.();
 
     const outcome = await waitForOutcome<T>(operation, signal);
     if (outcome.deviceState) {

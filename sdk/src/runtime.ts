@@ -14,6 +14,8 @@ export interface Environment {
   threads: Threads;
   carriers: Carriers;
   createStorage(): DeviceStorage;
+  /** Starts the slow part of the first access to that storage in the background. */
+  prepareStorage?: () => void;
 }
 
 export interface Runtime {

@@ -132,6 +132,21 @@ for (const [engineName, launch] of Object.entries(ENGINES))
       }
     });
 
+    test("preconnect and the start of a login open the database of the default storage", async () => {
+      // A login that fails reads no backup of a recovery code.
+      for (const call of [
+        ["preconnect", "nobody"],
+        ["login", "nobody", PASSWORD],
+      ]) {
+        const page = await openClientPage();
+        const countDatabases = () =>
+          page.evaluate(async () => (await indexedDB.databases()).length);
+        assert.equal(await countDatabases(), 0);
+        await callClient(page, ...call);
+        await waitUntil(`${call[0]} has created the database`, countDatabases);
+      }
+    });
+
     test("a precompiled module replaces the download", async () => {
       let downloadCount = 0;
       const page = await openClientPage({

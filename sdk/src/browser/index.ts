@@ -2,7 +2,7 @@ import { BaseClient } from "../client.js";
 import type { Environment } from "../runtime.js";
 import type { ClientOptions } from "../types.js";
 import { carriers } from "./carriers.js";
-import { createBrowserStorage } from "./storage.js";
+import { createBrowserStorage, prepareDatabase } from "./storage.js";
 
 export { type ErrorCode, SplitpassError } from "../error.js";
 export type * from "../types.js";
@@ -39,6 +39,7 @@ const environment: Environment = {
 
   carriers,
   createStorage: createBrowserStorage,
+  prepareStorage: prepareDatabase,
 };
 
 export class Client extends BaseClient {

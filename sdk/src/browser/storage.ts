@@ -15,6 +15,11 @@ export function createBrowserStorage(): Required<DeviceStorage> {
   };
 }
 
+/** Makes the browser create or load the database. The next real access reports any error. */
+export function prepareDatabase(): void {
+  runTransaction("readonly", (store) => store.get("")).catch(() => {});
+}
+
 const localItems: Required<DeviceStorage> = {
   get(key) {
     const text = localStorage.getItem(`splitpass/${key}`);
