@@ -132,7 +132,9 @@ async function startNextApplication(context, config) {
   runCommand("node", [next, "build", "--webpack"], options);
   const port = await reservePorts();
   const args = [next, "start", "--hostname=127.0.0.1", `--port=${port}`];
-  context.after((await startServer("node", args, /Ready/, options)).stop);
+  const server = await startServer("node", args, /Ready/, options);
+  // After SIGTERM, Next.js waits forever for a connection that the browser has opened but not used.
+  context.after(() => server.sendSignal("SIGKILL"));
   return `http://127.0.0.1:${port}`;
 }
 

@@ -45,7 +45,6 @@ export async function waitUntil(description, predicate) {
 /** Starts a server process, and waits until its standard output matches `pattern`. */
 export async function startServer(command, args, pattern, options) {
   const child = spawn(command, args, { stdio: ["ignore", "pipe", "inherit"], ...options });
-  const exit = once(child, "exit");
   let output = "";
   child.stdout.on("data", (chunk) => (output += chunk));
   await waitUntil(`${command} prints ${pattern}`, () => {
@@ -57,7 +56,10 @@ export async function startServer(command, args, pattern, options) {
   });
   const stop = async () => {
     child.kill();
-    return (await exit)[0];
+    await waitUntil(`${command} exits`, () => child.exitCode !== null || child.signalCode).finally(
+      () => child.kill("SIGKILL"),
+    );
+    return child.exitCode;
   };
   return { match: output.match(pattern), stop, sendSignal: (signal) => child.kill(signal) };
 }
