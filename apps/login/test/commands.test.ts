@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { once } from "node:events";
 import { statSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 
@@ -145,6 +147,9 @@ describe("the development command", () => {
     await submitForm(page, "Create the account", { "New password": PASSWORD });
     assert.equal(await waitForResult(page), "Save your recovery code");
 
+    // A browser opens connections in advance, and may never send a request on them.
+    await once(connect(port, "localhost").resume(), "connect");
+    assert.ok((await fetch(`http://localhost:${port}/healthz`)).ok);
     assert.equal(await stop(), 0);
     await assert.rejects(fetch(`http://127.0.0.1:${basePort + 2}/readyz`));
   });

@@ -19,6 +19,7 @@ import { createRelayRouter } from "./relay.js";
 import { openService, type Service } from "./service.js";
 
 const MINUTE_MS = 60_000;
+const SHUTDOWN_TIMEOUT_MS = 5000;
 
 /** Starts the service, and returns the function that stops it after its pending work. */
 export async function startServer(config: Config): Promise<() => Promise<void>> {
@@ -29,6 +30,8 @@ export async function startServer(config: Config): Promise<() => Promise<void>> 
   const cleanup = runCleanup(service, stopController.signal);
   return async () => {
     stopController.abort();
+    // `close` alone waits without limit, also for a connection that has never sent a request.
+    setTimeout(() => server.closeAllConnections(), SHUTDOWN_TIMEOUT_MS).unref();
     await Promise.all([cleanup, promisify(server.close.bind(server))()]);
     await service.mailer.close();
     await service.database.destroy();
