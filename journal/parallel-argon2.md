@@ -16,7 +16,7 @@ one shared memory with its own stack pointer, and JavaScript's `Atomics` do the 
 - Both copies are custom sections of the main module, so the `wasm` option still replaces every download.
 - `crossOriginIsolated` was assumed to imply `SharedArrayBuffer`. The test in WebKitGTK showed that it does not.
 
-## Measurements
+## First measurement
 
 `sdk/scripts/measure-login.js` on an idle 32-core EPYC machine: commits 83f531c (old) and 250ce46 (new) alternating, three runs. The new
 one also seals its requests. The five nodes are development builds on the same cores as the client; the peer has no network, and took 207
@@ -38,10 +38,86 @@ to 362 ms. Each figure is a run's median in ms, of 3 to 12 later logins or of on
 A first login on a Chromium page without isolation is about 45 ms slower in all three runs. The cause was not found. On one core the old
 and new ranges overlap, and several new medians are higher. One core is `taskset`, which may not lower a browser's `hardwareConcurrency`.
 
-**Why 40% is missed.** In Chromium one thread hashes in 146 ms and logs in in 195, so about 49 ms are outside the hash. The limit is
-88 ms, and a perfect quarter of the hash is 37, which leaves 2 ms for synchronization. The measured 112 implies a parallel hash of about
-63 ms. Both parts would have to shrink. Not tried: spinning at the twelve barriers in place of sleeping, compiling the curve arithmetic
-for speed (a login with the minimal profile took 19 to 27 ms on a busy machine), and release nodes on other cores.
+These figures suggested that about 49 ms of a login were outside the hash, and that the parallel hash took 63 ms. Both were inferred by
+subtraction, and the phases measured below contradict both.
+
+## Second measurement
+
+Commits 8cd5739 (release 0.1.0, old) and b5c0d06 (new) alternating, three runs, on a 32-core EPYC virtual machine without other work.
+The nodes are release builds on other cores, and the browsers report no network events. Five instances of the script ran concurrently on
+separate cores, so they shared memory bandwidth. The peer's code and timing are unchanged; it took 208 to 425 ms. Each figure is a run's
+median in ms, of 12 to 18 later logins or 4 to 6 first ones. The percentages are of the peer's time in the same pages.
+
+| Case | Later, old | Later, new | First, old | First, new |
+|---|---|---|---|---|
+| Four cores: Node.js | 268, 254, 223 (80, 109, 90%) | 137, 106, 114 (38, 47, 37%) | 354, 302, 300 | 175, 118, 125 |
+| Chromium, isolated | 260, 205, 210 (84, 86, 91%) | 130, 106, 118 (42, 51, 48%) | 323, 238, 205 | 172, 126, 142 |
+| Firefox, isolated | 271, 236, 237 (77, 89, 90%) | 177, 106, 119 (43, 44, 40%) | 379, 318, 303 | 231, 161, 194 |
+| Chromium | 236, 200, 214 (97, 90, 86%) | 167, 180, 208 (79, 85, 82%) | 316, 240, 241 | 251, 210, 235 |
+| Firefox | 278, 208, 259 (91, 84, 93%) | 215, 211, 249 (86, 85, 94%) | 464, 293, 386 | 277, 255, 273 |
+| One core: Node.js | 253, 235, 232 (97, 97, 94%) | 217, 230, 296 (96, 92, 115%) | 359, 263, 259 | 222, 238, 245 |
+| Chromium, isolated | 221, 246, 225 (91, 104, 95%) | 290, 186, 243 (89, 87, 91%) | 261, 245, 241 | 341, 215, 237 |
+| Firefox, isolated | 391, 307, 308 (98, 112, 108%) | 461, 244, 311 (116, 102, 107%) | 553, 422, 396 | 635, 367, 503 |
+| Chromium | 238, 218, 210 (99, 91, 89%) | 268, 192, 215 (94, 87, 96%) | 256, 283, 263 | 305, 217, 240 |
+| Firefox | 457, 280, 287 (108, 104, 101%) | 248, 239, 329 (95, 97, 109%) | 615, 380, 382 | 302, 275, 354 |
+
+On one core the ranges overlap in every row of later logins, so these runs show neither a loss nor its absence. A first login in isolated
+Firefox is probably slower (159, 153 and 173% against 138, 155 and 139%). Firefox reports 32 cores under `taskset`, so it starts four workers.
+A first login in Chromium without isolation is not slower than in release 0.1.0. Commit 83f531c was not measured again, and its 45 ms
+remain unexplained.
+
+**Why 40% is missed.** After each run, a copy of the script recorded the times of sends, replies and worker messages. The table has the
+range of the three medians in ms, for later logins and, in parentheses, for first ones.
+
+| Phase | Node.js | Chromium, isolated | Firefox, isolated |
+|---|---|---|---|
+| Until the first request: blinding, key shares, five HPKE contexts | 8-10 (11-16) | 6 (10-14) | 6-7 (6-10) |
+| Round one and combining | 3-4 (5-6) | 7-8 (9-10) | 11-12 (12-14) |
+| Argon2id | 73-86 (80-83) | 76-80 (80-103) | 77-82 (110-130) |
+| Envelope and five handshakes | 3-4 (4-5) | 3 (5) | 3-4 (3-4) |
+| Round two | 2-3 (4) | 8-9 (10) | 10-13 (9-12) |
+| Signatures and storage | 5 (7) | 3 (4-6) | 4 (3-4) |
+| The peer's login | 219-247 | 203-226 | 262-286 |
+| A later login's share of it | 42-45% | 48-53% | 40-45% |
+
+The hash alone is 27 to 39% of the peer's time. On that machine four threads are only about twice as fast as one (a login with one thread,
+less the other phases). On a second, loaded machine they are 3.4 to 3.7 times as fast: the segments took 287 to 312 ms in all with either
+thread count, the slowest segment of each slice added up to 80 to 88 ms, and all twelve barriers cost 2 ms. So synchronization is not the
+cause there. Virtual cores that share a physical core, or references to another core's cache, may explain the first machine; neither was
+tested. Firefox's slower first hash is also unexplained.
+
+### The method's share
+
+None of this is a gain for users. Each row adds to the one before, on reserved cores of the loaded machine. The figures are three runs'
+medians of later logins in ms, with the sum of the two rounds in parentheses.
+
+| Method | Node.js | Chromium, isolated | Firefox, isolated |
+|---|---|---|---|
+| Development nodes on the client's cores | 189, 162, 132 (7, 6, 6) | 217, 168, 141 (45, 31, 31) | 328, 197, 244 (96, 53, 87) |
+| Release nodes | 199, 126, 131 (6, 5, 6) | 216, 138, 162 (45, 28, 37) | 284, 196, 236 (77, 63, 83) |
+| On other cores | 126, 109, 142 (5, 4, 5) | 147, 121, 164 (32, 22, 31) | 207, 187, 252 (75, 58, 88) |
+| No network events to the browser's driver | 127, 109, 120 (5, 5, 5) | 117, 124, 133 (18, 17, 23) | 157, 160, 161 (33, 27, 30) |
+
+The nodes' build and placement were expected to matter most. In browsers the driver's network events did.
+
+### Changes tried
+
+One at a time, on the loaded machine, in ms. Its noise exceeds most gains, so each row names the phase that it affects.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| IndexedDB opens at `preconnect` and at an operation's start: a first login's last phase in Chromium | 20, 16, 18 | 5, 6, 8 | Yes, for 114 bytes |
+| The same in Firefox | 12, 10, 13 | 7, 9, 9 | |
+| The same, a whole first login in Chromium; in Firefox, where the hash varied | 167, 177, 203; 198, 210, 196 | 136, 170, 175; 191, 256, 280 | |
+| Spinning for 0.5, 4 or 50 ms at a barrier: the hash, median of 15, in two runs | 80; 84 | 81, 79, 77; 88, 86, 83 | No |
+| `curve25519-dalek` at `opt-level` 3: the first and fourth phases in Node.js | 12.0, 13.3, 12.2 | 10.2, 10.3, 10.7 | No: 348,571 bytes against 333,642 |
+| The same at `opt-level = "s"` | 12.0, 13.3, 12.2 | 12.8, 13.6, 12.6 | No |
+| The kernel's own crate at `opt-level` 3, with `wasm-opt -Oz`: the hash on one thread; on four | 330; 84 | 294; 83 | No: 0.6 KB smaller, but in another run `opt-level` 3 alone gave 352 against 348 |
+| An LLVM unrolling threshold that removes two `memory.fill` calls per block | 330; 84 | 305; 119 | No: also 11 KB larger |
+
+In Node.js every login saves its new priority token with two `fsync` calls, inside the 5 ms of the last phase. On a saturated disk that
+phase took 237 to 508 ms. Saving in the background was not built: a program that exits at once would lose the token, and a late write could
+replace a newer device key.
 
 ## Workers without shared memory
 
