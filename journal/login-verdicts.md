@@ -81,14 +81,14 @@ a fifth a wrong clock, and half of the logins a timeout of 3 s. After the change
 ## A claimed quorum was abandoned
 
 Two operators refuse a start for a rate limit, and three reserve. If one claim took 120 ms longer than the others, the client changed its
-timestamp, as it does for any operator that sheds. That discarded three evaluations, and the new starts met the limit: a correct login failed
+timestamp, as it did for any operator that shed. That discarded three evaluations, and the new starts met the limit: a correct login failed
 and counted as a guess. Any wide-area network has such delays. The simulator has no rate limits, so only a process test on an overloaded machine
 showed it, in 32 of about 190 runs. I first took that for a stalled disk; a trace of each login's replies showed the same sequence in every run that I read.
 
 | Option | Verdict |
 |---|---|
-| Never change the timestamp for a rate limit, which does not depend on it | An overloaded operator's refusal has the same effect |
-| **Keep the timestamp while three evaluations have arrived or are claimed and not overdue** | Chosen. An operator that withholds its claim delays a new timestamp by the request's timeout of 1 s. |
+| Keep the timestamp while three evaluations have arrived or are claimed and not overdue (commit 81ad8ee) | 200 of 200 runs passed. A review by a language model found that two malicious operators could prolong that in turns, and that the rule it restricted was obsolete. |
+| **Never change the timestamp for a refusal** | Chosen. Nodes once shed by timestamp, and now rank by the packet's shedding tag, so a new timestamp only discarded evaluations. Both rules are deleted. |
 
 ## Later seeds
 

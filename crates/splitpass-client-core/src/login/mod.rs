@@ -156,12 +156,11 @@ impl Login {
             epochs: operation.epochs,
             owner_key: public_keys.last().copied(),
         };
-        let now = operation.get_platform().get_monotonic_time();
         Self {
             state: State {
                 owner_keys: public_keys,
                 requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
-                ..State::new(operation.get_operators(), context, now)
+                ..State::new(operation.get_operators(), context)
             },
             handshake,
             attempt: AttemptId::derive(
@@ -258,7 +257,7 @@ impl Login {
 
     fn retry(&mut self, retry: Retry) {
         self.state.phase = Phase::Waiting;
-        let (now, operation) = (self.exchange.get_time(), &mut self.exchange.operation);
+        let operation = &mut self.exchange.operation;
         operation.sync |= retry.needs_sync;
         operation.select_epochs(retry.is_epoch_refused);
         let (epochs, owner_key) = (operation.epochs, self.state.owner_keys.last().copied());
@@ -266,7 +265,7 @@ impl Login {
         let mut operators = retry.operators;
         if retry.needs_timestamp || context != self.state.context {
             let timestamp = operation.estimate_time();
-            self.state.replace_context(Context { timestamp, ..context }, now);
+            self.state.replace_context(Context { timestamp, ..context });
             operators = self.state.contacted;
         }
         for operator in operators.iter() {

@@ -18,9 +18,6 @@ pub(super) struct State {
     pub operators: [OperatorState; OPERATOR_COUNT],
     pub phase: Phase,
     pub context: Context,
-    /// When the login began, and when `context` did.
-    pub start_time: Duration,
-    pub context_time: Duration,
     /// Whether the timestamp of `context` is close to the operators' time.
     pub is_timestamp_fresh: bool,
     /// The next context uses the last. The others are tried if the login is throttled.
@@ -88,7 +85,7 @@ pub(super) enum Reply {
     },
     /// The guess limit is full, but logins in progress may free a part.
     Busy,
-    /// The operator sheds this timestamp or limits this source.
+    /// The operator is overloaded, or limits this source.
     Overloaded,
     ClockSkew,
     StaleEpochs,
@@ -128,14 +125,12 @@ pub(super) struct Rejection {
 }
 
 impl State {
-    pub fn new(contacted: OperatorSet, context: Context, now: Duration) -> Self {
+    pub fn new(contacted: OperatorSet, context: Context) -> Self {
         Self {
             contacted,
             operators: Default::default(),
             phase: Phase::Waiting,
             context,
-            start_time: now,
-            context_time: now,
             is_timestamp_fresh: true,
             owner_keys: Vec::new(),
             requires_all_answers: false,
@@ -216,8 +211,8 @@ impl State {
     }
 
     /// Discards the answers, which do not combine with those under `context`.
-    pub fn replace_context(&mut self, context: Context, now: Duration) {
-        (self.context, self.context_time) = (context, now);
+    pub fn replace_context(&mut self, context: Context) {
+        self.context = context;
         self.operators.iter_mut().for_each(|operator| operator.offer = None);
     }
 }

@@ -151,47 +151,11 @@ fn select_retry(state: &State, now: Duration) -> Retry {
     Retry {
         operators: if needs_all { due } else { due - state.list_evaluated() },
         needs_sync,
-        // The timestamp is the login's rank among those that wait, so it is kept while it is fresh.
-        needs_timestamp: !state.is_timestamp_fresh || is_blocked_by_shedding(state, now),
+        // A new timestamp loses the login's rank among those that wait, and discards evaluations
+        // that already count as a guess.
+        needs_timestamp: !state.is_timestamp_fresh,
         is_epoch_refused,
     }
-}
-
-/// Returns whether operators shed the current timestamp and the others are not awaited longer.
-fn is_blocked_by_shedding(state: &State, now: Duration) -> bool {
-    let shedding = state.list_operators(|it| {
-        it.reply == Some(Reply::Overloaded)
-            && matches!(it.request, RequestStatus::Idle | RequestStatus::Shed)
-    });
-    let failed = state.list_operators(|it| {
-        it.request.get_due_time().is_none() && it.get_current_reply() != Some(Reply::Accepted)
-    });
-    // A new timestamp discards a slow operator's answer. While the others could still make a
-    // quorum, each context therefore lasts twice as long as all earlier ones together.
-    let is_awaited = has_quorum_without(state, failed)
-        && now - state.context_time < 2 * (state.context_time - state.start_time);
-    !shedding.is_empty()
-        && !is_awaited
-        && !has_claimed_quorum(state, now)
-        && state.rejection.is_none()
-        && !state.is_opened
-}
-
-/// Returns whether three evaluations that combine have arrived, or are claimed and not yet overdue.
-///
-/// They count as a guess, and under another timestamp these operators may refuse the login too.
-fn has_claimed_quorum(state: &State, now: Duration) -> bool {
-    let get_group = |it: &OperatorState| {
-        let is_pending = it.request.get_due_time().is_some_and(|time| time > now);
-        let offer = it.offer.as_ref()?;
-        match offer.stage {
-            Stage::Evaluated(_) => Some(offer.group),
-            Stage::Claimed if is_pending => Some(offer.group),
-            _ => None,
-        }
-    };
-    let mut groups = state.operators.iter().filter_map(get_group);
-    groups.any(|group| state.list_operators(|it| get_group(it) == Some(group)).count() >= THRESHOLD)
 }
 
 /// Returns the seconds until three operators have capacity, if three have replied and fewer have it.

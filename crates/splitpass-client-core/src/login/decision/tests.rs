@@ -49,8 +49,7 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
         (0..owner_key_count).map(|it| SigningKey::from_seed(&[it; 32]).get_public_key()).collect();
     let owner_key = owner_keys.last().copied();
     let context = Context { timestamp: Timestamp(0), epochs: None, owner_key };
-    let mut state =
-        State { owner_keys, ..State::new(OperatorSet::from_fn(|_| true), context, Duration::ZERO) };
+    let mut state = State { owner_keys, ..State::new(OperatorSet::from_fn(|_| true), context) };
     for (operator, script) in OperatorIndex::ALL.into_iter().zip(scripts) {
         let own = state.get_operator_mut(operator);
         (own.request, own.reply) = match script {
@@ -340,7 +339,7 @@ fn rejection_is_throttled_if_an_absent_operator_is_at_its_guess_limit() {
 fn rejection_under_an_earlier_context_counts_only_at_the_timeout() {
     for (phase, expected) in [(Phase::Waiting, WAIT), (Phase::Expired, INVALID)] {
         let mut state = build_rejected([Unreachable, Unreachable], 0);
-        state.replace_context(Context { timestamp: Timestamp(1), ..state.context }, Duration::ZERO);
+        state.replace_context(Context { timestamp: Timestamp(1), ..state.context });
         assert_eq!(select_at(&State { phase, ..state }, 9000), expected, "{phase:?}");
     }
 }
@@ -411,18 +410,10 @@ fn timeout_soon_after_a_full_limit_is_throttled() {
 }
 
 #[test]
-fn shed_timestamp_is_replaced_unless_the_others_may_still_make_three() {
-    let slow_third = [SHEDS, EVALUATES, EVALUATES, Silent, Unreachable];
-    for (scripts, time_ms, expected) in [
-        (slow_third, 2999, false),
-        (slow_third, 3000, true),
-        ([SHEDS, SHEDS, EVALUATES, Silent, Unreachable], 1000, true),
-        ([BUSY; 5], 3000, false),
-    ] {
-        let state = State { context_time: Duration::from_secs(1), ..build_state(scripts, 0) };
-        let retry = select_retry(&state, Duration::from_millis(time_ms));
-        assert_eq!(retry.needs_timestamp, expected, "{scripts:?}, {time_ms}");
-    }
+fn retry_at_overloaded_operators_keeps_the_timestamp_and_the_evaluations() {
+    let scripts = [SHEDS, SHEDS, SHEDS, EVALUATES, EVALUATES];
+    let expected = Retry { operators: build_set(&[1, 2, 3]), ..Retry::default() };
+    assert_eq!(select_in(Phase::RetryDue, build_state(scripts, 0)), Action::Retry(expected));
 }
 
 #[test]
