@@ -130,13 +130,20 @@ pub fn check(history: &mut History) -> Report {
         }
         let operations: Vec<_> = (operations.iter())
             .filter(|operation| !obligations.may_be_false_rejection(operation))
+            .copied()
+            .collect();
+        let with_rejections: Vec<_> = (operations.iter())
             .map(|operation| match obligations.is_unproven_rejection(operation) {
                 true => Operation { outcome: Outcome::Rejected, ..*operation },
                 false => *operation,
             })
             .collect();
-        if let Err(detail) = linearizability::check_account(parameters, &operations) {
-            add_violation(Promise::Linearizability, detail);
+        if let Err(detail) = linearizability::check_account(parameters, &with_rejections) {
+            // If the clients' own results have an order, a correct password was refused, not rejected.
+            match linearizability::check_account(parameters, &operations) {
+                Ok(()) => add_violation(Promise::Availability, detail),
+                Err(detail) => add_violation(Promise::Linearizability, detail),
+            }
         }
         report.obligation_count += obligation_count;
     }
