@@ -1,7 +1,7 @@
 //! Malicious operators permit a wrong result only within the threat model's limits.
 
 use splitpass_history::OutageKind::Unreachable;
-use splitpass_history::Outcome::{Abandoned, Rejected, Throttled};
+use splitpass_history::Outcome::{Abandoned, Rejected, Throttled, Unavailable};
 use splitpass_history::Promise::{Availability, Linearizability, Revocation};
 use splitpass_history::{Action, History, Outage};
 
@@ -86,5 +86,17 @@ fn malicious_operator_throttles_only_a_wrong_password() {
     {
         let rows = [(Action::Login { password }, Throttled, 10, 11)];
         assert_eq!(list_broken_promises(build_malicious_history(&rows, malicious_count)), expected);
+    }
+}
+
+#[test]
+fn refusal_of_a_password_that_proves_correct_later_violates_availability() {
+    for (outcome, expected) in [(Unavailable, Availability), (Rejected, Linearizability)] {
+        let rows = [
+            (CHANGE, Abandoned, 1, 2),
+            (OLD_LOGIN, outcome, 100, 110),
+            (OLD_LOGIN, succeed(1), 120, 121),
+        ];
+        assert_eq!(list_broken_promises(build_malicious_history(&rows, 1)), [expected]);
     }
 }
