@@ -128,11 +128,9 @@ pub fn check(history: &mut History) -> Report {
         {
             add_violation(promise, detail);
         }
-        let operations: Vec<_> = (operations.iter())
-            .filter(|operation| !obligations.may_be_false_rejection(operation))
-            .copied()
-            .collect();
-        let with_rejections: Vec<_> = (operations.iter())
+        // `obligations` identifies an operation by its address, so it must not be given a copy.
+        let judged = operations.iter().filter(|it| !obligations.may_be_false_rejection(it));
+        let with_rejections: Vec<_> = (judged.clone())
             .map(|operation| match obligations.is_unproven_rejection(operation) {
                 true => Operation { outcome: Outcome::Rejected, ..*operation },
                 false => *operation,
@@ -140,7 +138,7 @@ pub fn check(history: &mut History) -> Report {
             .collect();
         if let Err(detail) = linearizability::check_account(parameters, &with_rejections) {
             // If the clients' own results have an order, a correct password was refused, not rejected.
-            match linearizability::check_account(parameters, &operations) {
+            match linearizability::check_account(parameters, &judged.copied().collect::<Vec<_>>()) {
                 Ok(()) => add_violation(Promise::Availability, detail),
                 Err(detail) => add_violation(Promise::Linearizability, detail),
             }
