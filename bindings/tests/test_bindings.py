@@ -10,12 +10,16 @@ A party is a function that runs one command and returns its output, or "invalid_
 import json
 import os
 import random
+import re
 import socket
 import subprocess
 import tempfile
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -53,6 +57,24 @@ def setUpModule() -> None:
 
 def read_file(name: str) -> str:
     return Path("cluster", name).read_text()
+
+
+def count_records(config_path: Path) -> str:
+    (address,) = re.findall(r'^metrics = "(.+)"', config_path.read_text(), re.MULTILINE)
+    with closing(HTTPConnection(address, timeout=TIMEOUT_MS / 1000)) as connection:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    return metrics.split("\nsplitpass_records ")[1].split()[0]
+
+
+def wait_for_replication() -> None:
+    """A registration ends at three operators. At any other, an early guess can cost two entries."""
+    config_paths = [Path(f"cluster/operator-{index}/node-1/node.toml") for index in range(1, 6)]
+    deadline = time.monotonic() + TIMEOUT_MS / 1000
+    while len(set(map(count_records, config_paths))) > 1:
+        if time.monotonic() > deadline:
+            raise TimeoutError("the operators have different numbers of records")
+        time.sleep(0.025)
 
 
 def create_client(audience: str = "default") -> Client:
@@ -180,6 +202,7 @@ class BindingsTest(unittest.TestCase):
     def test_saved_device_key_admits_the_owner_to_a_throttled_account(self) -> None:
         owner, guesser = create_client(), create_client()
         owner.register("dave", PASSWORD)
+        wait_for_replication()
         # The part of the default limit that is open to devices without a key or a ticket.
         for _ in range(6):
             self.assertRaises(ERRORS.InvalidCredentials, guesser.login, "dave", NEW_PASSWORD)

@@ -229,6 +229,7 @@ for (const [engineName, launch] of Object.entries(ENGINES))
 
     test("a throttled reply is readable across origins, and the recovery code admits a new device", async () => {
       const { recovery_code: recoveryCode } = cluster.runClient(["register", "erin"], PASSWORD);
+      await cluster.waitForReplication();
       const page = await openClientPage();
       let result;
       for (let count = 0; count <= 20 && result?.code !== "throttled"; count++) {

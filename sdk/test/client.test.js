@@ -211,6 +211,7 @@ test("the device key is saved privately, in the CLI's format", async () => {
   const [name] = readdirSync(join(directory, cluster.document.cluster_id));
   assert.equal(statSync(join(directory, cluster.document.cluster_id, name)).mode & 0o777, 0o600);
 
+  await cluster.waitForReplication();
   let error;
   for (let count = 0; count <= 20 && error?.code !== "throttled"; count++) {
     error = await client.login("dave", `wrong password ${count}`).catch((error) => error);

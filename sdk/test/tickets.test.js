@@ -66,6 +66,7 @@ test("a reset ticket works once and shows in tokens, and an erase ticket deletes
 
 test("an admit ticket lets a new device in to a throttled account", async () => {
   await client.register("dave", PASSWORD, issue("dave", "register"));
+  await cluster.waitForReplication();
   const device = await createDevice();
   for (let index = 0; index < 6; index++) {
     await assert.rejects(device.login("dave", "wrong"), REJECTION);

@@ -92,6 +92,7 @@ test(
     };
 
     assert.equal((await callAfterErasure("register", true)).version, 1);
+    await cluster.waitForReplication();
     let guessCount = 0;
     await waitUntil(
       "guesses throttle the account",

@@ -174,6 +174,13 @@ export class TestCluster {
     return Promise.all([1, 2, 3, 4, 5].map(readMetric));
   }
 
+  /** A registration ends at three operators. At any other, an early guess can cost two entries. */
+  waitForReplication() {
+    const isReplicated = async () =>
+      new Set(await this.readMetrics("splitpass_records")).size === 1;
+    return waitUntil("all operators have the same number of records", isReplicated);
+  }
+
   /** Runs a client command on a new device, with `lines` as its input, and returns its JSON. */
   runClient(args, ...lines) {
     const state = ["--state-dir", createTemporaryDirectory(), `--timeout=${TIMEOUT_MS / 1000}`];
