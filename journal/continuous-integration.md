@@ -41,3 +41,35 @@ now reports the page's URL and text.
 
 A job now prints its result and its counts. The output of a failed run ends with the tails of the failed jobs' logs and the names of
 the failed tests. A test that hangs fails under its name, before the CI system's own limit.
+
+## A second failure, and a search by repetition
+
+The next run failed `three_operators_replace_the_keys_that_one_has_lost`, which had passed in every whole run before. With 48 copies in
+parallel it failed 22 of 192 times. **A few whole runs cannot show that 340 tests each fail less than once in a thousand.** So every test
+that depends on real time ran as its own process, in random order, 48 to 72 at once and each in a new network namespace, at a load average of 250 to 560.
+
+| Test | Failures | Cause | Fixed in |
+|---|---|---|---|
+| `three_operators_replace_the_keys_` | 22 of 192 | [A refresh raced the fetch of `cluster.json`](refresh-rate.md#a-client-with-an-old-clusterjson) | The client |
+| `logins_over_the_limit_cost_no_guess_budget_` | 4 of 18 | [A claimed quorum was abandoned](login-verdicts.md#a-claimed-quorum-was-abandoned) | The client |
+| The same | 1 of 18 | A timeout during a retry lost the refusal from the error | The client |
+| `a_client_that_missed_four_rotations_` | 1 of 21 | A retirement closes peer connections, and the command took one failed query for an operator that is down | `rotate` |
+| `dev_reuses_its_directory_` | 3 of 21 | A node closes its ports before it unlocks its data directory | The test |
+| `writes_and_guess_counts_survive_`, and one of the bindings | 1 of 17, and 1 of 40 | An operator that lacks the registration counts a guess at two versions | The tests that count guesses |
+| `check_refuses_a_public_certificate_` | 1 of 18 | Another thread writes the log | The test |
+| `an_admin_frame_from_another_operators_` | 1 of 17 | Probably the test's silence of 4 s during a backup; it now answers keepalives | The test |
+| `row_that_was_deleted_before_a_restart_` | 1 of 17 | Probably the deletion of a short log segment before the test looked into it | The test |
+| `bundlers.test.js` hung | 3 of 15 | Next.js waits after SIGTERM for a connection that Chromium opened and never used | The test, and the login service, which had the same fault |
+
+Five of these were faults of the product. After the fixes, 11,295 runs of the Rust tests passed, 32 or 33 of each.
+
+Wrong guesses and what remains:
+
+- I took failures under load for stalls of the disk. Most were races that a wide-area network also produces.
+- Load hides other races. The double count failed 67 of 1,209 runs with the data in memory, and none of 1,347 on the loaded disk.
+- "Logs out here, and then everywhere" passed 150 more runs, so its cause is still unknown. Two of 33 runs of that suite timed out in a
+  sign-up, at the same moment and with six files at once. That setting was reverted.
+- The short `chaos` run failed 16 of 20 times at that load, and passed 23 of 23 with four copies on a machine with spare cores. Five of the failures
+  reported violations of linearizability. I could examine one, and six more from later starved runs. All were timeouts of a correct password, which the checker
+  had treated as rejections. It now reports those under availability.
+- My first version of that change gave copies to code that identifies an operation by its address, and lost one violation of 1,364. No test noticed; a comparison of both checkers on twelve histories did.

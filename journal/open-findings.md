@@ -24,6 +24,9 @@ approval, and a thief with the password could void the genuine one between the f
 | Mark the use in the certified state | It changes the authorization, and needs operators to agree on which key signed. |
 | **It ends with the recovery key** | Chosen. Every operator sees the use, and the order is that of the precedence: a code outranks a password. |
 
+One case remains. Operators authorize a digest of the new value, so a modified client can use an approval to set the old recovery key again, and then
+use the approval once more before it expires. Its holder already has the account, and the owner's reset by code still ends the approval.
+
 ## A start that is withheld until after a write
 
 The operator never saw the login, and its peers confirm it only for the replaced version. A refresh, which follows a login within a
