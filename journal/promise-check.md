@@ -1,5 +1,49 @@
 # Promise checks
 
+## Fifth check, at `24f5269`
+
+This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It reused the
+[fourth check's](#fourth-check-at-b4205f3) driver, checker and settings, and added rate limits and clients that store nothing. All runs
+shared ten cores with other jobs, at load averages of 40 to 200. Every run is reported. No run had a wrong result.
+
+| Build | Run | Command line | Background | Findings |
+|---|---|---|---|---|
+| `c5e1945` | 24 faults | 15,315 | 31,602 | 2 logins throttled after five wrong passwords |
+| `24f5269` | 24 faults | 15,307 | 31,602 | 0 |
+| `24f5269` | 9 rotations; owners keep the first `cluster.json` and store nothing | 8,525 | 2,427 | 0 |
+| `24f5269` | 6,000 stuffing attempts a second against two cores | 3,913 | 19,483 | 0. It served 86% of the logins during the flood. |
+| `24f5269` | 3,000 retrying logins a second against two cores, one node paused for 6 s | 3,419 | 135,489 | 0. It served 48%. |
+
+On each of the two throttled accounts, two of the five wrong passwords overlapped a write. An attempt counts once per version, so that can
+make seven entries where six are open. This is an upper bound from the record; the nodes' entries were not read.
+
+| Promise | Evidence from the command line at `24f5269`, under faults and rotations |
+|---|---|
+| Durability | 1,812 acknowledged writes. None of 11,781 uses of a current password, 804 current sessions or 156 current recovery codes was rejected. |
+| Revocation | `verify` accepted none of 838 logins held across a write. None of 907 uses of a revoked password succeeded, nor of 12 revoked codes. |
+| Availability | None of 16,182 operations with three operators up was refused as unavailable; 4,270 of them overlapped a fault. |
+| Guess limit | With the floods, at most 10 of 10 for an outsider and for an unknown name, 13 of 13 with an `admit` ticket, and 15 of 18 with a stolen device key. |
+| Sessions and tickets | None of 94 replayed logins was accepted, nor of 110 used or misdirected tickets. |
+| Secrecy | The fault run's 343 MiB of data, debug logs and client state held none of 5,923 passwords, 721 codes or 7,380 session keys as text. |
+
+**Floods.** All 4,680 logins of the generator's returning devices succeeded, as did the command line's 357 during the floods. So did every
+correct login with the default timeout that began 1 s after a flood. Accounts that got only correct passwords kept 3 to 6 of their 6 open attempts.
+
+**Refreshes.** Each operator in turn activated new keys. Then 100 accounts logged in once each, from clients with the first `cluster.json`
+and no state, three times with one node paused. At under 27 logins a second, all 500 were refreshed at `c5e1945` and at `24f5269`, and 491 at
+`b4205f3`. Without that pacing 492 were at `c5e1945` and 458 at `b4205f3`; nodes then may ask only some logins to refresh.
+
+**Rate limits.** Twenty clients at one address logged in for 45 s, while operator 3 was stopped for 300 ms of every 350 ms. Operators 4 and 5
+had half of the others' limit. At 20 starts a second, none of 1,315 logins failed at `c5e1945`, and 2 of 1,290 at `b4205f3`. At 10 a second, 18 of 657
+were `unavailable` at `24f5269`, and 19 of 642 at `b4205f3`. Every account kept all 6 attempts in all four runs. So this workload does not
+distinguish the builds, and it is no evidence for the fix of [the abandoned quorum](login-verdicts.md).
+
+**Controls.** The checker detected 44 to 50 of 50 edits of each kind in the fault run's record, except that it detected 38 of 50 rejections
+changed to successes: the other 12 overlapped a write. It also detected all 50 refusals of a returning device in a flood, one guess over
+each bound, and one attempt removed from each of 20 rate-limited accounts.
+
+**Not checked:** as in the fourth check, except for rate limits. Sign-up by grant and withheld starts were not repeated.
+
 ## Fourth check, at `b4205f3`
 
 This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It read and extended the
