@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use splitpass_crypto::{Element, VerifyingKey, validate_element};
 use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::cluster::{KeyPolicy, SignatureError};
 use splitpass_protocol::message::{Refusal, Response, WriteOutcome, WriteRequest};
 use splitpass_protocol::session::LEASE_DURATION;
-use splitpass_protocol::statement::Authorization;
+use splitpass_protocol::statement::{Authorization, Certified};
 use splitpass_protocol::{AccountId, Epochs};
 
 use super::driver::drive_instance;
@@ -32,7 +33,8 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
     // exists, and otherwise repeats the request until the expiry, from which an abort is proposed.
     let has_retired_signer = verify_authorization(node, &authorization, node.get_time()).is_err();
     if has_retired_signer {
-        verify_authorization(node, &authorization, authorization.statement.expiry)?;
+        verify_authorization(node, &authorization, authorization.statement.expiry)
+            .map_err(|refusal| find_unknown_key(node, &authorization).unwrap_or(refusal))?;
     }
     let read_position = || -> Result<(Record, Epochs), Refusal> {
         let guard = node.lock_account(&instance.account);
@@ -74,6 +76,17 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         wait_for_leases(node, &instance.account, instance.version).await?;
     }
     Ok(Response::Write { outcome, epochs })
+}
+
+/// Returns a refusal that the client retries, if a signer's key is newer than this node's `cluster.json`.
+/// The node may have been cut off during a rotation.
+fn find_unknown_key(node: &Node, authorization: &Certified<Authorization>) -> Option<Refusal> {
+    let cluster = node.get_cluster();
+    authorization.signatures.iter().find_map(|signature| {
+        let error = cluster.get_verifying_key(signature, KeyPolicy::Historical).err()?;
+        matches!(error, SignatureError::UnknownKeyEpoch(..))
+            .then(|| Refusal::NotReady(error.to_string()))
+    })
 }
 
 /// Waits until no application can accept, without asking, a session that this operator signed for

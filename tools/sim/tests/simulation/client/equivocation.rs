@@ -175,3 +175,18 @@ fn login_succeeds_through_one_operator_that_has_rotated_and_two_that_missed_it()
         fixture.log_in(PASSWORD).0.unwrap();
     }
 }
+
+#[test]
+fn write_waits_for_a_third_operator_that_has_yet_to_learn_a_signers_key() {
+    let fixture = Fixture::new(7);
+    fixture.pause(get_name(3));
+    let [_, activated, _] = fixture.prepare_rotation(get_name(1).operator);
+    fixture.get_node(get_name(1)).update_cluster(activated.get_document()).unwrap();
+    fixture.advance_time(10 * SECOND);
+    assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs()[0], 1);
+    [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    fixture.resume(get_name(3));
+    assert_eq!(get_node_cluster(&fixture, 3).get_key_epochs(), [0; 5]);
+    let client = fixture.configure_client(|config| config.operators.truncate(3));
+    fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
+}
