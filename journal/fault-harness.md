@@ -84,6 +84,7 @@ so each cause below was shown by a test or a new run, and I cannot assign all 32
 | "No reply" to requests that need HTTPS, and "192 requests to it are in progress" | The harness. A proxy stopped accepting at 960 connections per operator. The client's limit had become one per node, and its pool keeps idle connections for a minute. | At the bound, the proxy closes an idle connection | In each of three instrumented runs, a proxy was at its bound in 126 to 147 seconds in which its operator had no fault |
 | The harness ran out of descriptors | Probably connection attempts to such a proxy. An attempt outlasts a request that a pooled connection has served, and had no timeout. | A timeout of 10 s | `connection_attempt_ends_if_the_server_never_accepts` |
 | "The proof or signature does not verify" during `rotate retire --immediately` | A signer retired its key before the write was proposed. Nodes called that invalid, and the client gave up with an unknown outcome. | Nodes ask for a retry, and abort the write at its expiry | `write_is_authorized_again_if_its_signers_retire_their_keys_before_the_proposal` |
+| The same message in a later run, at `24f5269`, 0.3 s after a partition ended | The client had only three operators, and one had been cut off during another's rotation. A simulator test of that gives the same message. | A node that does not know a signer's key asks for a retry | `write_waits_for_a_third_operator_that_has_yet_to_learn_a_signers_key` |
 | An unknown outcome, with all five operators silent | Only a write's first try got 4 s for a lease. I found this by reading; the test gives the same message as the runs. | The first three tries do | `write_that_is_aborted_shortly_before_the_timeout_still_outlasts_a_lease` |
 | Seed 37 hung in `add-node` | The operator's only node was dead, and every other node in its directory's `cluster.json` had been replaced. No command could take a newer file. | `splitpass operator --cluster FILE`, which the error names and the harness then uses | `an_administrator_that_knows_only_replaced_nodes_continues_with_a_newer_cluster_json` |
 

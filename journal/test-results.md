@@ -10,6 +10,8 @@
 | `287af40`, `667e437` | 139,948 seeds from 5,000,000 and 6,000,000 | 6 failed, five with a false rejection: see [login-verdicts.md](login-verdicts.md#six-failures-in-140000-seeds) |
 | `f8955d7` | 39,125 seeds | 8956 and 92675 failed. The same file has their causes. |
 | `bdd85e9` | Fifteen runs of `chaos --operations 70000 --rate 700`, seeds 50 to 64 | 32 such refusals in 786,198 operations that had to be served. [fault-harness.md](fault-harness.md#the-32-refusals-on-the-sealed-transport) has the causes, and that of the hang. |
+| `f8955d7` | Ten runs of `chaos --operations 100000 --rate 700`, seeds 37, 52, 55, 59, 61 and 101 to 105 | No violation in 753,615 operations that had to be served, under 1,015 faults |
+| `b4205f3` | Seeds 0 to 99,999 | All passed but 84300. It failed by an error of the checker, and passes since `2c90de0`, which changes no product code. |
 
 Many of those 29 were writes that met `rotate retire --immediately`. The likely cause was the lease: it makes a client repeat a committed write, and
 nodes refused the repetition once a signer of its authorization had retired its key. A simulator test reproduces that, and nodes now report the outcome. Before, 15 of the 29 named an invalid signature. Two of 32 later refusals still
