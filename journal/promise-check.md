@@ -1,5 +1,14 @@
 # Promise checks
 
+## Short repeat, at `a79cf93`
+
+A language model that wrote none of the code repeated part of the fifth check, with 12 faults, 6 rotations and one flood of 6,000 stuffing
+attempts a second; this is neither a person's review nor an audit. The checker found no violation in 20,275 command-line and 38,288 background
+operations: on the command line, 1,653 writes were acknowledged, none of 707 uses of a revoked password succeeded, no guess bound was exceeded,
+and none of 11,407 operations with three operators up under faults and rotations was refused as unavailable. The flood's run served all 2,340
+logins of the generator's returning devices, and 79% of the background logins during the flood, at a load average near 100. In three rotations, a node that had
+missed the new keys became one of only three, but `24f5269` also had no violation under that fault, so these runs are no evidence for the retry that `a79cf93` adds.
+
 ## Fifth check, at `24f5269`
 
 This is a check by a language model that wrote none of the code. It is neither a person's review nor an audit. It reused the
