@@ -1,4 +1,4 @@
-# Creates the data directory of node 1 of a NEW cluster. Never run it to replace a lost volume.
+# Creates the data directory of node 1 of a new cluster. A node that replaces a lost volume does not need it.
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -1,20 +1,11 @@
 # Node 1 of one operator. For another node, replace every "node-1". docs/guide/kubernetes.md has the steps.
-apiVersion: v1
-kind: PersistentVolumeClaim
-metadata:
-  name: splitpass-node-1
-spec:
-  accessModes: [ReadWriteOncePod]
-  resources:
-    requests: { storage: 100Gi }
----
-# It starts with no replica, so that a new cluster's node-init.yaml can run first.
+# Use `kubectl apply --server-side`: a client-side apply confuses TCP and UDP ports with one number.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: splitpass-node-1
 spec:
-  replicas: 0
+  replicas: 1
   serviceName: splitpass-node-1
   selector:
     matchLabels: { app.kubernetes.io/instance: splitpass-node-1 }
