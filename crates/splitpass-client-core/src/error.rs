@@ -2,7 +2,6 @@
 
 use splitpass_crypto::CryptoError;
 use splitpass_protocol::THRESHOLD;
-use splitpass_protocol::encoding::FORMAT_VERSION;
 use splitpass_protocol::message::MAX_AUDIENCE_BYTES;
 use splitpass_protocol::ticket::TicketError;
 
@@ -34,7 +33,9 @@ pub enum ClientError {
     #[error("no {THRESHOLD} operators completed the request ({0})")]
     Unavailable(String),
     /// The operators and this client have no format in common.
-    #[error("unknown format version {0}; this client uses version {FORMAT_VERSION}")]
+    #[error(
+        "unknown format version {0}; the releases of this client and the operators are incompatible"
+    )]
     UnknownFormatVersion(u8),
     /// The write was sent but not acknowledged. The operators decide it within seconds.
     #[error("the write may or may not take effect ({detail})")]

@@ -250,7 +250,9 @@ impl Failure {
     pub fn get_unknown_version(&self) -> Option<u8> {
         match self {
             Self::Refused(Refusal::UnknownFormatVersion(version))
-            | Self::Undecodable(DecodeError::UnknownVersion(version)) => Some(*version),
+            | Self::Undecodable(DecodeError::UnknownVersion { found: version, .. }) => {
+                Some(*version)
+            }
             _ => None,
         }
     }

@@ -14,8 +14,13 @@ const EXTENSION_TAG: u8 = 2;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     /// The value was written by a release with another format.
-    #[error("unknown format version {0}; this release reads version {FORMAT_VERSION}")]
-    UnknownVersion(u8),
+    #[error("unknown format version {found}; this release reads version {supported}")]
+    UnknownVersion {
+        /// The value's first byte.
+        found: u8,
+        /// The version that this release reads for this kind of value.
+        supported: u8,
+    },
     /// The value is truncated, has trailing bytes or holds an invalid field.
     #[error("malformed encoding: {0}")]
     Malformed(String),
@@ -35,7 +40,7 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
         Some((&FORMAT_VERSION, body)) => {
             borsh::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))
         }
-        Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
+        Some((&found, _)) => Err(DecodeError::UnknownVersion { found, supported: FORMAT_VERSION }),
         None => Err(DecodeError::Malformed("the input is empty".to_owned())),
     }
 }

@@ -359,7 +359,9 @@ impl Request {
 impl From<DecodeError> for Refusal {
     fn from(error: DecodeError) -> Self {
         match error {
-            DecodeError::UnknownVersion(version) => Self::UnknownFormatVersion(version),
+            DecodeError::UnknownVersion { found: version, .. } => {
+                Self::UnknownFormatVersion(version)
+            }
             DecodeError::Malformed(_) => Self::InvalidRequest(error.to_string()),
         }
     }

@@ -229,7 +229,7 @@ impl dyn Store {
 impl From<StoreError> for Refusal {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::Decode(DecodeError::UnknownVersion(version)) => {
+            StoreError::Decode(DecodeError::UnknownVersion { found: version, .. }) => {
                 Self::UnknownFormatVersion(version)
             }
             _ => Self::NotReady(error.to_string()),

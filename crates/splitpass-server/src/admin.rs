@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
+use splitpass_node::login::AttemptReport;
 use splitpass_protocol::cluster::ClusterDocument;
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
@@ -52,6 +53,8 @@ pub enum AdminRequest {
     /// Asks any node for its `cluster.json` through this one, because other operators' peer ports
     /// are closed to an administrator. Answered by [`AdminResponse::Cluster`].
     GetPeerCluster(OperatorIndex, NodeId),
+    /// The node must own the account. Answered by [`AdminResponse::Attempts`].
+    GetAttempts(AccountId),
 }
 
 /// The response to an [`AdminRequest`].
@@ -63,6 +66,8 @@ pub enum AdminResponse {
     Status(NodeStatus),
     /// The newest `cluster.json` that the node has accepted.
     Cluster(Box<ClusterDocument>),
+    /// See [`AdminRequest::GetAttempts`].
+    Attempts(AttemptReport),
 }
 
 /// A node's readiness, and the progress of takeovers and key rotation.
@@ -145,6 +150,11 @@ async fn serve_request(
             let document = server.node.fetch_peer_document(operator, address, PEER_TIMEOUT).await?;
             return Ok(AdminResponse::Cluster(document));
         }
+        AdminRequest::GetAttempts(account) => {
+            let report = server.node.report_attempts(&account)?;
+            tracing::info!(target: "audit", %account, "listed an account's attempts");
+            return Ok(AdminResponse::Attempts(report));
+        }
         AdminRequest::UpdateCluster(document) => {
             server.node.update_cluster(&document)?;
             server.refresh_tls_roots();
@@ -194,6 +204,7 @@ impl AdminRequest {
         match self {
             Self::GetStatus | Self::GetCluster | Self::GetPeerCluster(..) => None,
             Self::UpdateCluster(_) => Some("update_cluster"),
+            Self::GetAttempts(_) => Some("get_attempts"),
             Self::Reload => Some("reload"),
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),

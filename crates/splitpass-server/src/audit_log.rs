@@ -2,7 +2,8 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -41,6 +42,8 @@ enum Command {
 struct State {
     needs_reopen: AtomicBool,
     dropped_count: AtomicU64,
+    /// Lines that are in the queue or in the write in progress.
+    unwritten_count: AtomicU64,
     /// The start of the write or sync in progress, and the error of its latest try.
     operation: Mutex<Option<(Instant, Option<String>)>>,
 }
@@ -82,6 +85,11 @@ impl AuditLog {
         self.state.dropped_count.load(SeqCst)
     }
 
+    /// Returns the number of lines that would be lost if the process ended now.
+    pub(crate) fn get_unwritten_count(&self) -> u64 {
+        self.state.unwritten_count.load(SeqCst)
+    }
+
     /// Implements [`splitpass_node::Environment::write_audit_event`].
     pub(crate) fn write_event(
         self: &Arc<Self>,
@@ -112,7 +120,9 @@ impl AuditLog {
 
 impl Write for &AuditLog {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.state.unwritten_count.fetch_add(1, SeqCst);
         if self.commands.try_send(Command::Append(line.to_vec())).is_err() {
+            self.state.unwritten_count.fetch_sub(1, SeqCst);
             self.state.dropped_count.fetch_add(1, SeqCst);
         }
         Ok(line.len())
@@ -134,14 +144,15 @@ impl Writer {
             let (mut lines, mut waiters) = (Vec::new(), Vec::new());
             for command in first.into_iter().chain(commands.try_iter()).take(MAX_BATCH_LINES) {
                 match command {
-                    Command::Append(line) => lines.extend(line),
+                    Command::Append(line) => lines.push(line),
                     Command::Sync(waiter) => waiters.push(waiter),
                 }
             }
             is_dirty |= !lines.is_empty();
             let needs_sync =
                 is_dirty && (!waiters.is_empty() || sync_time.elapsed() >= SYNC_INTERVAL);
-            self.write_until_success(&lines, needs_sync);
+            self.write_until_success(&lines.concat(), needs_sync);
+            self.state.unwritten_count.fetch_sub(lines.len() as u64, SeqCst);
             if needs_sync {
                 (sync_time, is_dirty) = (Instant::now(), false);
                 let dropped_count = self.state.dropped_count.load(SeqCst);
@@ -193,7 +204,24 @@ impl Writer {
     }
 }
 
+/// Returns the process's standard output or error if `path` names it and it is no regular file.
+///
+/// Opening `/dev/stdout` again fails for a socket, and for a pipe that another user created.
+pub(crate) fn find_standard_stream(path: &Path) -> Option<File> {
+    let target = path.metadata().ok().filter(|metadata| !metadata.is_file())?;
+    let is_target = |file: &File| {
+        file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (target.dev(), target.ino()))
+    };
+    [io::stdout().as_fd(), io::stderr().as_fd()]
+        .into_iter()
+        .filter_map(|descriptor| descriptor.try_clone_to_owned().map(File::from).ok())
+        .find(is_target)
+}
+
 fn open_file(path: &Path) -> io::Result<File> {
+    if let Some(stream) = find_standard_stream(path) {
+        return Ok(stream);
+    }
     let is_new = !path.exists();
     let file = File::options().append(true).create(true).mode(0o600).open(path)?;
     if let Some(directory) = path.parent().filter(|_| is_new) {

@@ -2,10 +2,12 @@
 
 use std::io;
 use std::net::TcpListener;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use rustix::fs::{Access, access};
 
+use crate::audit_log::find_standard_stream;
 use crate::files::{Credentials, load_cluster};
 use crate::{NodeConfig, ServerError};
 
@@ -25,7 +27,8 @@ pub fn check_config(config: &NodeConfig) -> Result<(), ServerError> {
     let data_path = files.data_directory.ancestors().find(|path| path.exists());
     let data_path = data_path.unwrap_or(&files.data_directory);
     check_directory(data_path).map_err(ServerError::for_file(data_path))?;
-    for path in [&files.audit_log, &files.high_water_mark] {
+    let audit_path = find_standard_stream(&files.audit_log).is_none().then_some(&files.audit_log);
+    for path in audit_path.into_iter().chain([&files.high_water_mark]) {
         check_output_file(path).map_err(ServerError::for_file(path))?;
     }
     // The port may belong to the running node, or need a capability that only the service has.
@@ -48,6 +51,9 @@ fn check_directory(path: &Path) -> io::Result<()> {
 fn check_output_file(path: &Path) -> io::Result<()> {
     match path.parent() {
         _ if path.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
+        _ if path.metadata().is_ok_and(|metadata| metadata.file_type().is_socket()) => {
+            Err(io::Error::other("it is a socket, which cannot be opened as a file"))
+        }
         Some(directory) if !path.exists() => check_directory(directory),
         _ => Ok(access(path, Access::WRITE_OK)?),
     }

@@ -210,6 +210,13 @@ impl NodeConfig {
         for address in [&mut config.listen.client, &mut config.listen.peer] {
             *address = crate::sockets::adapt_wildcard(*address);
         }
+        for origin in &mut config.cors_origins {
+            *origin = serialize_origin(origin).ok_or_else(|| {
+                ServerError::for_file(path)(format!(
+                    "cors_origins: {origin:?} is not \"*\" or scheme://host[:port] without a path"
+                ))
+            })?;
+        }
         config.validate().map_err(ServerError::for_file(path))?;
         Ok(config)
     }
@@ -268,12 +275,7 @@ impl NodeConfig {
                 return Err(format!("listen: {second} and {first} use the same port"));
             }
         }
-        match self.cors_origins.iter().find(|origin| !is_valid_origin(origin)) {
-            Some(origin) => Err(format!(
-                "cors_origins: {origin:?} is not \"*\" or a lowercase scheme://host[:port] without a path"
-            )),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 
@@ -355,18 +357,17 @@ pub(crate) const fn require_nonzero<const VALUE: u32>() -> NonZeroU32 {
     const { NonZeroU32::new(VALUE).expect("VALUE is not zero") }
 }
 
-/// Browsers send origins in this form, so any other would never match.
-fn is_valid_origin(origin: &str) -> bool {
-    let is_valid_part = |part: &str| {
-        let is_valid_byte = |byte: u8| {
-            byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"-+._:[]".contains(&byte)
-        };
-        !part.is_empty() && part.bytes().all(is_valid_byte)
-    };
-    origin == "*"
-        || origin
-            .split_once("://")
-            .is_some_and(|(scheme, host)| is_valid_part(scheme) && is_valid_part(host))
+/// Returns `text` as a browser sends it in the `Origin` header, or `None` if it is not an origin.
+fn serialize_origin(text: &str) -> Option<String> {
+    if text == "*" {
+        return Some(text.to_owned());
+    }
+    let url = url::Url::parse(text).ok()?;
+    // `Url::origin` is opaque for the schemes of extensions and web views, which browsers do send.
+    let port = url.port().map(|port| format!(":{port}")).unwrap_or_default();
+    let origin = format!("{}://{}{port}", url.scheme(), url.host_str()?);
+    let is_whole_url = matches!(url.as_str().strip_prefix(&origin), Some("" | "/"));
+    (is_whole_url && !origin.contains('*')).then_some(origin)
 }
 
 #[cfg(test)]
@@ -406,6 +407,31 @@ peer = "127.0.0.1:7001"
     }
 
     #[test]
+    fn origins_are_serialized_as_browsers_send_them() {
+        for (text, expected) in [
+            ("*", Some("*")),
+            ("https://a.example:443", Some("https://a.example")),
+            ("http://a.example:80/", Some("http://a.example")),
+            ("http://a.example:443", Some("http://a.example:443")),
+            ("HTTPS://A.Example:08443", Some("https://a.example:8443")),
+            ("https://bücher.example", Some("https://xn--bcher-kva.example")),
+            ("http://[0:0:0:0:0:0:0:1]:3000", Some("http://[::1]:3000")),
+            ("capacitor://localhost", Some("capacitor://localhost")),
+            ("a.example", None),
+            ("localhost:3000", None),
+            ("null", None),
+            ("https://*.a.example", None),
+            ("https://a.example:65536", None),
+            ("https://user@a.example", None),
+            ("https://a.example?query", None),
+        ] {
+            let (config, _) = load_text(&format!("cors_origins = [\"{text}\"]\n{MINIMAL_TEXT}"));
+            let origins = config.ok().map(|config| config.cors_origins.concat());
+            assert_eq!(origins.as_deref(), expected, "{text}");
+        }
+    }
+
+    #[test]
     fn errors_name_the_key_and_the_file() {
         for (text, key) in [
             (MINIMAL_TEXT.replace("audit_log", "audit_lgo"), "audit_lgo"),
@@ -413,7 +439,10 @@ peer = "127.0.0.1:7001"
             (format!("{MINIMAL_TEXT}[limits]\nidle_timeout_ms = 0"), "idle_timeout_ms"),
             (MINIMAL_TEXT.replace("operator = 2", "operator = 6"), "operator"),
             (MINIMAL_TEXT.replace("\"high-water", "\"data/high-water"), "high_water_mark"),
-            (format!("cors_origins = [\"https://a.example/\"]\n{MINIMAL_TEXT}"), "cors_origins"),
+            (
+                format!("cors_origins = [\"https://a.example/login\"]\n{MINIMAL_TEXT}"),
+                "cors_origins",
+            ),
         ] {
             let (config, path) = load_text(&text);
             let message = config.unwrap_err().to_string();

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use splitpass_crypto::Zeroizing;
 use splitpass_node::ownership::initialize_store;
+use splitpass_node::takeover::declare_new_cluster;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_store::{DiskStore, StoreOptions};
 
@@ -20,8 +21,15 @@ pub(crate) struct Credentials {
     pub(crate) identity: TlsIdentity,
 }
 
-/// Creates the data directory of a node of a new cluster.
+/// Creates the data directory of a node of a new cluster. The node serves a partition once three
+/// peers confirm that it is unused, and otherwise rebuilds it.
 pub fn initialize_data_directory(config: &NodeConfig) -> Result<(), ServerError> {
+    Ok(DiskStore::initialize(&build_store_options(config), declare_new_cluster)?)
+}
+
+/// Creates a data directory that serves without asking any peer. The caller has just generated the
+/// keys of all five operators, so no data can exist.
+pub fn initialize_development_directory(config: &NodeConfig) -> Result<(), ServerError> {
     let cluster = load_cluster(config)?;
     Ok(DiskStore::initialize(&build_store_options(config), |store| {
         initialize_store(store, &cluster, config.operator, config.node)

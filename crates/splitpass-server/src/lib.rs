@@ -40,7 +40,9 @@ pub use self::config::{
     PublicCertificateConfig, RateLimitConfig, StorageConfig,
 };
 pub use self::error::ServerError;
-pub use self::files::{force_rebuild, initialize_data_directory, read_private_file};
+pub use self::files::{
+    force_rebuild, initialize_data_directory, initialize_development_directory, read_private_file,
+};
 pub use self::peer::PeerClient;
 pub use self::server::run;
 pub use self::sockets::reserve_descriptors;

@@ -73,7 +73,8 @@ pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
         Arc::clone(&audit_log),
     ));
     if let Err(error) = runtimes.background.block_on(audit_log.sync()) {
-        tracing::error!(%error, "the last audit lines are lost");
+        let line_count = audit_log.get_unwritten_count();
+        tracing::error!(%error, line_count, "the last audit lines are lost");
     }
     runtimes.stop();
     result

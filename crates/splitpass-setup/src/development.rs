@@ -12,7 +12,7 @@ use splitpass_protocol::cluster::{
     Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key, encode_relay_key,
 };
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
-use splitpass_server::{NodeConfig, initialize_data_directory};
+use splitpass_server::{NodeConfig, initialize_development_directory};
 
 use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
 use crate::directory::CLUSTER_FILE;
@@ -171,7 +171,7 @@ impl DevelopmentDirectory {
             if let Placement::Loopback(_) = options.placement {
                 for node in cluster.get_operator(operator).iter_nodes() {
                     let config = NodeConfig::load(&self.get_config_path(operator, node.id))?;
-                    initialize_data_directory(&config)?;
+                    initialize_development_directory(&config)?;
                 }
             }
             Ok(())

@@ -84,7 +84,7 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
 pub(crate) fn create_empty_directory(path: &Path) -> Result<()> {
     create_private_directory(path)?;
     ensure!(
-        path.read_dir().with_context(|| path.display().to_string())?.next().is_none(),
+        splitpass_store::list_entries(path).with_context(|| path.display().to_string())?.is_empty(),
         "{} is not empty; existing keys are never replaced",
         path.display()
     );

@@ -17,6 +17,12 @@ use crate::OperatorDirectory;
 use crate::ceremony::EntryFile;
 use crate::files::{Access, FORMAT_VERSION, encode_json, read_json_with_keys, write_file};
 
+/// What a cluster loses by requiring `change` tickets. Operators cannot tell a refresh from a change.
+pub const CHANGE_TICKET_NOTICE: &str = "Because change tickets are required, a login refreshes its \
+    account only if the application gives it a change ticket. Other accounts keep their shares and \
+    Argon2 cost until their password changes, so a key rotation does not protect them and \
+    `operator rotate erase` cannot delete their old keys.";
+
 const ASSOCIATED_DATA: &[u8] = b"splitpass/1/sealed-enumeration-key";
 
 /// The contents of a proposal file. It holds nothing secret.
@@ -92,8 +98,11 @@ impl Proposal {
                 // The JSON omits an absent member, whose removal the signers must see too.
                 new_values.entry("tickets").or_insert(serde_json::Value::Null);
                 let changes = new_values.iter().filter(|(key, value)| old_values[key] != **value);
+                let is_refresh_lost = update.settings.is_change_ticket_required()
+                    && !cluster.get_settings().is_change_ticket_required();
                 Ok(changes
                     .map(|(key, value)| format!("{key}: {} -> {value}", old_values[key]))
+                    .chain(is_refresh_lost.then(|| CHANGE_TICKET_NOTICE.to_owned()))
                     .collect())
             }
             Update::Replacement(update) => {

@@ -1,5 +1,6 @@
 //! The files of a data directory, its lock and its format version.
 
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
@@ -75,9 +76,9 @@ impl DataDirectory {
             .with_path(path)
     }
 
-    /// Fails if `path` has any entry.
+    /// Fails if [`list_entries`] finds any in `path`.
     pub(crate) fn check_empty(path: &Path) -> Result<(), DiskError> {
-        match fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
+        match list_entries(path).is_ok_and(|names| !names.is_empty()) {
             true => Err(DiskError::NotEmpty(path.to_owned())),
             false => Ok(()),
         }
@@ -121,6 +122,12 @@ impl Drop for DataDirectory {
 /// Returns whether `path` is a data directory, and not that of an unfinished backup.
 pub fn is_complete_backup(path: &Path) -> bool {
     path.join(FORMAT_FILE).is_file() && !path.join(INCOMPLETE_FILE).exists()
+}
+
+/// Returns the names in the directory `path`, without the `lost+found` that a new file system has.
+pub fn list_entries(path: &Path) -> io::Result<Vec<OsString>> {
+    let names = fs::read_dir(path)?.map(|entry| Ok(entry?.file_name()));
+    names.filter(|name| !name.as_ref().is_ok_and(|name| name == "lost+found")).collect()
 }
 
 /// Opens or creates a file that only its owner can read.

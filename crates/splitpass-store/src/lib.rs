@@ -21,7 +21,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use self::directory::is_complete_backup;
+pub use self::directory::{is_complete_backup, list_entries};
 pub use self::error::DiskError;
 pub use self::log::format as log_format;
 pub use self::options::StoreOptions;

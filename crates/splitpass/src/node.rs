@@ -8,6 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_server::{AdminRequest, AdminResponse, NodeConfig, PeerClient};
 use splitpass_setup::files::read_cluster;
+use splitpass_store::list_entries;
+
+/// The subdirectory of the data directory in which `node restore` prepares its copy.
+const STAGING_DIRECTORY: &str = "restoring";
 
 /// The options of `splitpass serve`.
 #[derive(clap::Args)]
@@ -22,7 +26,7 @@ pub struct ServeArguments {
 /// A command for one node.
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
-    /// Create the data directory of a node of a new cluster. Never run it to replace a lost disk
+    /// Create the data directory of a node of a new cluster. If the peers hold data, the node rebuilds
     Init(ConfigFile),
     /// Check node.toml, cluster.json, the keys, the certificates and the database file
     Check(ConfigFile),
@@ -35,7 +39,7 @@ pub enum NodeCommand {
         /// The directory to create
         destination: PathBuf,
     },
-    /// Copy a backup to the missing data directory. The node catches up before it serves
+    /// Copy a backup to the empty or missing data directory. The node catches up before it serves
     Restore {
         #[command(flatten)]
         config: ConfigFile,
@@ -128,7 +132,8 @@ fn administer_local_node(config: &NodeConfig, request: AdminRequest) -> Result<A
     })
 }
 
-/// Prepares the copy under another name, so that a crash leaves a complete data directory or none.
+/// Prepares the copy in a subdirectory, so that a crash leaves no partial file in use. The data
+/// directory itself may be a mount point, which cannot be renamed.
 fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
     let destination = &config.files.data_directory;
     ensure!(
@@ -137,11 +142,15 @@ fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
         backup.display()
     );
     ensure!(
-        !destination.exists(),
-        "{} exists; stop the node and move it away first",
+        !destination.exists()
+            || list_entries(destination)
+                .with_context(|| destination.display().to_string())?
+                .iter()
+                .all(|name| name == STAGING_DIRECTORY),
+        "{} is not empty; stop the node and move its contents away first",
         destination.display()
     );
-    let staging_path = destination.with_added_extension("restoring");
+    let staging_path = destination.join(STAGING_DIRECTORY);
     let copy_files = || {
         if staging_path.exists() {
             fs::remove_dir_all(&staging_path)?;
@@ -150,20 +159,23 @@ fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
         let mut staging_config = config.clone();
         staging_config.files.data_directory.clone_from(&staging_path);
         splitpass_server::force_rebuild(&staging_config)?;
-        anyhow::Ok(fs::rename(&staging_path, destination)?)
+        for name in list_entries(&staging_path)? {
+            fs::rename(staging_path.join(&name), destination.join(&name))?;
+        }
+        fs::remove_dir(&staging_path)?;
+        anyhow::Ok(fs::File::open(destination)?.sync_all()?)
     };
     copy_files().with_context(|| format!("cannot restore {}", backup.display()))
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(destination)?;
-    for entry in source.read_dir()? {
-        let entry = entry?;
-        let path = destination.join(entry.file_name());
-        if entry.file_type()?.is_dir() {
-            copy_directory(&entry.path(), &path)?;
+    for name in list_entries(source)? {
+        let (source_path, path) = (source.join(&name), destination.join(&name));
+        if source_path.is_dir() {
+            copy_directory(&source_path, &path)?;
         } else {
-            fs::copy(entry.path(), &path)?;
+            fs::copy(source_path, &path)?;
         }
         fs::File::open(&path)?.sync_all()?;
     }

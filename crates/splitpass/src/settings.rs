@@ -39,7 +39,7 @@ pub struct SettingsChanges {
     #[arg(long, value_name = "SECONDS")]
     token_lifetime: Option<u32>,
     /// List a registrar, or replace its actions: register, admit, recovery-code, change, reset, erase
-    /// [default: the first four at setup, and later register alone]
+    /// [default for a new registrar: the first four]
     #[arg(long, value_name = "PUBLIC_KEY[=ACTION,...]", value_parser = parse_registrar)]
     add_registrar: Vec<(PublicSigningKey, Option<Vec<Action>>)>,
     /// Whether every write by password or recovery code also needs a ticket [initially: false]
@@ -63,9 +63,6 @@ impl InitialSettings {
         defaults.guess_window_s = self.guess_window.unwrap_or(defaults.guess_window_s);
         if let Some(profile) = self.changes.argon2 {
             defaults.argon2_profiles = vec![profile];
-        }
-        for (key, _) in &self.changes.add_registrar {
-            defaults.put_registrar(*key, &Action::INITIAL);
         }
         self.changes.apply(defaults)
     }
@@ -95,7 +92,7 @@ impl SettingsChanges {
         }
         for (key, actions) in &self.add_registrar {
             if actions.is_some() || !settings.registrars.contains(key) {
-                settings.put_registrar(*key, actions.as_deref().unwrap_or(&[Action::Register]));
+                settings.put_registrar(*key, actions.as_deref().unwrap_or(&Action::INITIAL));
             }
         }
         if let Some(is_required) = self.require_change_ticket
@@ -139,4 +136,26 @@ fn parse_registrar(text: &str) -> Result<(PublicSigningKey, Option<Vec<Action>>)
 fn parse_application(text: &str) -> Result<(String, Element)> {
     let (audience, key) = text.rsplit_once('=').context("expected AUDIENCE=PUBLIC_KEY")?;
     Ok((audience.to_owned(), key.parse()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use splitpass_crypto::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn a_new_registrar_gets_the_same_actions_at_setup_and_later() {
+        let key = SigningKey::generate(&mut rand::rng()).get_public_key();
+        let matches = InitialSettings::augment_args(clap::Command::new("test")).get_matches_from([
+            "test",
+            "--add-registrar",
+            &key.to_string(),
+        ]);
+        let options = InitialSettings::from_arg_matches(&matches).unwrap();
+        let initial_settings = options.apply(Settings::default()).unwrap();
+        assert_eq!(initial_settings.get_actions(&key), Action::INITIAL);
+        assert_eq!(options.changes.apply(Settings::default()).unwrap(), initial_settings);
+    }
 }

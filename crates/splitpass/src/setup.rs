@@ -24,7 +24,7 @@ const BACKUP_PROFILE: Argon2Profile =
 /// A step of setup.
 #[derive(clap::Subcommand)]
 pub enum SetupCommand {
-    /// Step 1, each operator: generate keys, and an entry file to publish
+    /// Step 1, each operator: generate keys, and an entry file for whoever assembles cluster.json
     Init {
         #[command(flatten)]
         directory: OperatorPath,
@@ -136,7 +136,10 @@ pub fn run(command: SetupCommand) -> Result<()> {
             let path =
                 ceremony::generate_keys(&directory.path, operator, nodes, &node_template.load()?)?;
             println!("Fingerprint: {}", ceremony::read_fingerprint(&path)?);
-            println!("Send {} to the other operators.", path.display());
+            println!(
+                "Send {} to whoever runs `setup assemble`, or `operator propose-replacement`.",
+                path.display()
+            );
         }
         SetupCommand::Assemble { entries, output, settings } => {
             let cluster =
@@ -216,6 +219,9 @@ fn parse_operator(text: &str) -> Result<OperatorIndex> {
 
 fn print_cluster(cluster: &Cluster) -> Result<()> {
     println!("Settings: {}", serde_json::to_string_pretty(cluster.get_settings())?);
+    if cluster.get_settings().is_change_ticket_required() {
+        println!("{}", splitpass_setup::CHANGE_TICKET_NOTICE);
+    }
     println!("Cluster identifier: {}", cluster.get_id());
     Ok(())
 }

@@ -17,7 +17,8 @@ use crate::{Node, NodeParameters, StoreOrigin};
 /// How long [`Node::accept_data_loss`] is valid, so that it never applies to a later incident.
 pub const LOSS_CONSENT_LIFETIME: Duration = Duration::from_secs(3600);
 
-/// Marks the empty store of a node of a new cluster as complete for all its partitions.
+/// Marks an empty store as complete for all its partitions. It is only for a process that has just
+/// generated all five operators' keys; an operator uses [`crate::takeover::declare_new_cluster`].
 pub fn initialize_store(
     store: &dyn Store,
     cluster: &Cluster,

@@ -37,6 +37,8 @@ pub enum PeerRequest {
         /// See [`PeerResponse::Probe`].
         is_leaving: bool,
     },
+    /// Sent at a node's first start. Answered by [`PeerResponse::Usage`].
+    GetUsage(Partition),
 }
 
 /// The response to a [`PeerRequest`].
@@ -68,6 +70,11 @@ pub enum PeerResponse {
     },
     /// The request needs no answer.
     Done,
+    /// See [`PeerRequest::GetUsage`].
+    Usage {
+        /// Whether the receiver holds a record, an instance or a claim of the sender's operator.
+        is_used: bool,
+    },
 }
 
 /// A request for one page of a partition's rows.

@@ -5,6 +5,7 @@
 mod damage;
 mod fence;
 mod messages;
+mod new_cluster;
 mod pass;
 mod precopy;
 mod release;
@@ -22,8 +23,9 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
 pub use self::messages::{ExportRequest, PeerRequest, PeerResponse};
+pub use self::new_cluster::declare_new_cluster;
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
-use super::{Node, NodeParameters, PeerError};
+use super::{Node, NodeParameters, PeerError, StoreOrigin};
 use crate::ownership::{heartbeat, position};
 
 pub(super) struct State {
@@ -38,6 +40,9 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        if parameters.store_origin == StoreOrigin::Suspect {
+            new_cluster::delete_declaration(&*parameters.store)?;
+        }
         Ok(Self {
             takeovers: pass::Takeovers::default(),
             detection_times: damage::DetectionTimes::default(),
@@ -70,6 +75,7 @@ pub(super) async fn handle_peer_request(
         PeerRequest::SetLeaving { partitions, is_leaving } => {
             source::set_leaving(node, sender, partitions, is_leaving)
         }
+        PeerRequest::GetUsage(partition) => new_cluster::report_usage(node, sender, partition),
         PeerRequest::AnnounceClaim(claim) => {
             heartbeat::record_relayed_claims(node, &[claim]).map(|()| PeerResponse::Done)
         }
@@ -92,6 +98,8 @@ async fn run_maintenance(node: Arc<Node>) {
             spawn_exclusive(&node, |state| &state.is_moving_data, release::run_pass);
         } else if node.is_ready() {
             node.store.confirm_complete();
+            // The next round repeats a deletion that the store refuses.
+            new_cluster::delete_declaration(&*node.store).ok();
         }
         node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
     }

@@ -22,7 +22,7 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 pub(super) use self::precopy::probe_peers;
-use super::{PeerRequest, PeerResponse, call, fence, precopy};
+use super::{PeerRequest, PeerResponse, call, fence, new_cluster, precopy};
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim, SourceRule};
 use crate::{Node, PeerError};
@@ -101,6 +101,10 @@ pub(super) fn list_missing_partitions(node: &Node) -> Vec<Partition> {
 pub(super) async fn run_pass(node: Arc<Node>) {
     if !is_at_own_address(&node).await {
         tracing::warn!(node = node.id.0, "this node's address does not reach this process");
+        return;
+    }
+    if let Err(error) = new_cluster::start_unused_partitions(&node).await {
+        tracing::warn!(%error, "the start of a new cluster's partitions will be retried");
         return;
     }
     // Two operators that claim one partition at the same time each need all three others, so they

@@ -192,7 +192,7 @@ fn encode_message(message: &impl BorshSerialize) -> Vec<u8> {
 fn decode_message<T: BorshDeserialize>(mut bytes: &[u8]) -> Result<T, DecodeError> {
     match <(u8, T)>::deserialize(&mut bytes) {
         Ok((LINK_VERSION, message)) => Ok(message),
-        Ok((version, _)) => Err(DecodeError::UnknownVersion(version)),
+        Ok((found, _)) => Err(DecodeError::UnknownVersion { found, supported: LINK_VERSION }),
         Err(error) => Err(DecodeError::Malformed(error.to_string())),
     }
 }

@@ -185,7 +185,7 @@ pub(super) fn decode_packet<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Deco
         Some((&PACKET_VERSION, mut body)) => {
             T::deserialize(&mut body).map_err(|error| DecodeError::Malformed(error.to_string()))
         }
-        Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
+        Some((&found, _)) => Err(DecodeError::UnknownVersion { found, supported: PACKET_VERSION }),
         None => Err(DecodeError::Malformed("the packet is empty".to_owned())),
     }
 }
@@ -239,6 +239,7 @@ mod tests {
         let mut bytes = build_packet().encode(MAX_REQUEST_PACKET_BYTES + 1);
         assert!(matches!(RequestPacket::decode(&bytes), Err(DecodeError::Malformed(_))));
         bytes[0] = 1;
-        assert_eq!(RequestPacket::decode(&bytes[..100]), Err(DecodeError::UnknownVersion(1)));
+        let message = RequestPacket::decode(&bytes[..100]).unwrap_err().to_string();
+        assert_eq!(message, "unknown format version 1; this release reads version 2");
     }
 }

@@ -75,6 +75,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("outgoing_partitions", "Moved partitions that are not yet deleted", recovery.outgoing_partition_count as u64),
         ("storage_healthy", "Whether the last log write and checkpoint succeeded", store.is_healthy.into()),
         ("audit_log_healthy", "Whether the audit log can be written", server.audit_log.check_health().is_ok().into()),
+        ("audit_log_unwritten_lines", "Audit lines that are only in memory", server.audit_log.get_unwritten_count()),
         ("damaged_ranges", "Key ranges that await the replacement of a corrupt row", store.damaged_range_count),
         ("database_corrupt", "Whether a page of the LMDB file is corrupt", store.has_corrupt_page.into()),
         ("log_queue_depth", "Write batches that await a group commit", store.written_position.saturating_sub(store.durable_position)),

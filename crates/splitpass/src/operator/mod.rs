@@ -1,5 +1,6 @@
 //! `splitpass operator`: commands that an administrator runs in the operator's directory.
 
+mod attempts;
 mod data_loss;
 mod registrar;
 mod reshard;
@@ -62,6 +63,8 @@ enum OperatorCommand {
     Upgrade,
     /// Issue new certificates to the nodes and the administrator, under the same TLS root
     RenewCertificates,
+    /// Show the failed logins that count against one account at this operator
+    ShowAttempts(attempts::AttemptArguments),
     /// Approve one password reset. The user needs the approvals of three operators
     ApproveReset {
         /// The account's username
@@ -142,6 +145,9 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             directory.write_derived_files()?;
             print_copy_instructions(&directory);
             Ok(())
+        }
+        OperatorCommand::ShowAttempts(options) => {
+            attempts::show_attempts(open_session().await?, options).await
         }
         OperatorCommand::ApproveReset { username, reset_key, lifetime } => {
             let username = Username::parse(&username)?;

@@ -230,3 +230,37 @@ fn replace_fifth_operator(has_old_keys: bool, prepare: impl FnOnce(&TestCluster)
     run_command(&mut old_command, "").assert_error("certificate is unusable");
     cluster
 }
+
+#[test]
+fn an_operator_sees_the_attempts_of_one_account() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let show_attempts = |arguments: &[&str]| {
+        let arguments = [&["show-attempts", "--json"], arguments].concat();
+        cluster.run_operator(1, &arguments).assert_success().parse_json()
+    };
+    let report = show_attempts(&["Alice"]);
+    assert!(report["is_registered"] == true && report["has_capacity"]["open"] == true, "{report}");
+    assert_eq!(report["attempt_count"], 0);
+
+    // A free username has no device key, so all of its attempts are in the open part.
+    for _ in 0..6 {
+        cluster.login_through("1,2,3", "bob", PASSWORD).assert_result("invalid_credentials");
+    }
+    cluster.login_through("1,2,3", "bob", PASSWORD).assert_result("throttled");
+    let account = show_attempts(&["bob"])["account"].as_str().unwrap().to_owned();
+    let report = show_attempts(&["--account", &account]);
+    assert!(report["is_registered"] == false && report["attempt_count"] == 6, "{report}");
+    let expected_capacity = serde_json::json!({ "open": false, "ticket": true, "owner": true });
+    assert_eq!(report["has_capacity"], expected_capacity);
+    let attempt = &report["attempts"][0];
+    assert!(
+        attempt["class"] == "open" && attempt["expires_in_s"].as_u64() > Some(3000),
+        "{report}"
+    );
+    let output = cluster.run_operator(4, &["show-attempts", "bob"]).assert_success();
+    assert!(output.stdout.contains("Operator 4 counts 0 of 12 attempts"), "{output:?}");
+    let audit_text = std::fs::read_to_string(cluster.read_config(1, 1).files.audit_log).unwrap();
+    assert!(audit_text.contains("get_attempts"), "{audit_text}");
+    cluster.run_operator(1, &["show-attempts", "--account", "12"]).assert_error("--account");
+}

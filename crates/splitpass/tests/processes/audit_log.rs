@@ -1,8 +1,12 @@
 //! The audit log on a full disk, and after a rotation.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::process::Stdio;
 
-use splitpass_testkit::{Signal, TestCluster, wait_until};
+use splitpass_testkit::{Signal, TIMEOUT, TestCluster, wait_until};
 
 use crate::raw_http::{read_metric, start_single_node};
 
@@ -18,6 +22,8 @@ fn without_the_audit_log_audited_actions_fail_and_logins_continue() {
     let is_healthy = || read_metric(&cluster, "splitpass_audit_log_healthy") == 1.0;
     wait_until("the metric reports the failure", || !is_healthy());
     cluster.login("alice", PASSWORD).assert_result("ok");
+    let count_unwritten_lines = || read_metric(&cluster, "splitpass_audit_log_unwritten_lines");
+    wait_until("the start and the registration are counted", || count_unwritten_lines() >= 2.0);
 
     let reset_key = splitpass_crypto::SigningKey::generate(&mut rand::rng()).get_public_key();
     let approval = ["approve-reset", "alice", "--reset-key", &reset_key.to_string()];
@@ -35,6 +41,7 @@ fn without_the_audit_log_audited_actions_fail_and_logins_continue() {
     wait_until("the audit log recovers", is_healthy);
     cluster.run_operator(1, &approval).assert_success();
     cluster.run_client(&["reset", "alice"], &secrets).assert_result("ok");
+    wait_until("every line is written", || count_unwritten_lines() == 0.0);
     let text = fs::read_to_string(&path).unwrap();
     for message in ["node started", "committed a write", "approved a reset", "authorized a reset"] {
         assert!(text.contains(message), "{message}: {text}");
@@ -53,4 +60,46 @@ fn sighup_reopens_a_renamed_audit_log() {
         fs::read_to_string(&path).is_ok_and(|text| text.contains("reloaded"))
     });
     assert!(!fs::read_to_string(old_path).unwrap().contains("reloaded"));
+}
+
+#[test]
+fn a_node_that_stops_on_a_full_disk_logs_the_number_of_lost_lines() {
+    let cluster = start_single_node(|config| config.files.audit_log = "/dev/full".into());
+    cluster.stop_node(1, 1);
+    let log = cluster.read_log(1, 1);
+    let line = log.lines().find(|line| line.contains("audit lines are lost")).unwrap();
+    let line_count =
+        serde_json::from_str::<serde_json::Value>(line).unwrap()["line_count"].as_u64();
+    assert!(line_count >= Some(2), "the start and the stop are lost: {line}");
+}
+
+#[test]
+fn the_audit_log_can_be_a_standard_output_that_is_a_socket() {
+    let cluster = TestCluster::create(Default::default());
+    cluster.edit_config(1, 1, |config| config.files.audit_log = "/dev/stdout".into());
+    let (reader, writer) = UnixStream::pair().unwrap();
+    reader.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let get_socket = || OwnedFd::from(writer.try_clone().unwrap());
+    assert!(
+        cluster
+            .build_node_command(1, 1, &["check"])
+            .stdout(get_socket())
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    let mut command = cluster.build_command(&["serve", "--stop-at-end-of-input", "--config"]);
+    command.arg(cluster.get_config_path(1, 1)).stdin(Stdio::piped()).stdout(get_socket());
+    let mut node = command.spawn().unwrap();
+    let mut lines = BufReader::new(reader).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("node started")));
+    cluster.run_node_command(1, 1, &["reload"]).assert_success();
+    assert!(lines.any(|line| line.contains("reloaded")));
+    assert!(node.wait().unwrap().success());
+
+    let path = cluster.build_path("audit.socket");
+    let _listener = UnixListener::bind(&path).unwrap();
+    cluster.edit_config(1, 1, |config| config.files.audit_log = path.into());
+    cluster.run_node_command(1, 1, &["check"]).assert_error("it is a socket");
 }

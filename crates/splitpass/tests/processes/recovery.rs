@@ -25,7 +25,16 @@ fn start_with_account() -> TestCluster {
 fn change_password_at_first_three(cluster: &TestCluster) {
     cluster.stop_node(4, 1);
     cluster.stop_node(5, 1);
+    change_password(cluster);
+}
+
+fn change_password(cluster: &TestCluster) {
     cluster.run_client(&["passwd", "alice"], &[OLD_PASSWORD, NEW_PASSWORD]).assert_result("ok");
+}
+
+/// Creates `path` with the contents of a new file system.
+fn create_volume(path: &Path) {
+    fs::create_dir_all(path.join("lost+found")).unwrap();
 }
 
 /// Starts the stopped operator 1 beside only 4 and 5, which hold the old password, and requires that
@@ -155,6 +164,54 @@ fn wiped_directory_is_rebuilt() {
     change_password_at_first_three(&cluster);
     cluster.wipe_node(1, 1);
     assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn initialized_directory_is_rebuilt_if_peers_hold_data() {
+    let cluster = TestCluster::create(Default::default());
+    // Operators 4 and 5 never meet the first store of operator 1, so they hold no position of it.
+    cluster.start_operators(&[1, 2, 3]);
+    cluster.register("alice", OLD_PASSWORD).assert_result("ok");
+    cluster.stop_node(1, 1);
+    cluster.start_operators(&[4, 5]);
+    cluster.login_through("2,4,5", "alice", OLD_PASSWORD).assert_result("ok");
+    cluster.stop_node(4, 1);
+    cluster.stop_node(5, 1);
+    cluster.start_node(1, 1);
+    change_password(&cluster);
+
+    let files = cluster.read_config(1, 1).files;
+    cluster.wipe_node(1, 1);
+    fs::remove_file(files.high_water_mark).unwrap();
+    create_volume(&files.data_directory);
+    cluster.run_node_command(1, 1, &["init"]).assert_success();
+    assert_rebuild_from_three_peers(&cluster);
+}
+
+#[test]
+fn backup_and_restore_accept_new_volumes_and_no_other_contents() {
+    let cluster = start_with_account();
+    let backup_path = cluster.build_path("backup");
+    create_volume(Path::new(&backup_path));
+    cluster.run_node_command(1, 1, &["backup", &backup_path]).assert_success();
+    cluster.stop_node(1, 1);
+    let restore = || cluster.run_node_command(1, 1, &["restore", &backup_path]);
+    restore().assert_error("is not empty");
+
+    let data_directory = cluster.read_config(1, 1).files.data_directory;
+    // A plain directory, a volume, and what an interrupted restore leaves.
+    for subdirectory in ["", "lost+found", "restoring/database"] {
+        cluster.wipe_node(1, 1);
+        fs::create_dir_all(data_directory.join(subdirectory)).unwrap();
+        restore().assert_success();
+        assert_eq!(data_directory.join("lost+found").exists(), subdirectory == "lost+found");
+        let [restored_bytes, backup_bytes] = [&data_directory, Path::new(&backup_path)]
+            .map(|path| fs::read(path.join("database/data.mdb")).unwrap());
+        assert!(restored_bytes == backup_bytes, "the database differs from the backup");
+    }
+    cluster.start_node(1, 1);
+    assert!(read_metric(&cluster, "takeovers_total") > Some(0));
+    cluster.login_through("1,2,3", "alice", OLD_PASSWORD).assert_result("ok");
 }
 
 #[test]

@@ -201,3 +201,25 @@ fn setup_refuses_substituted_missing_and_repeated_files() {
         first.read_file("contribution-1.json")
     );
 }
+
+#[test]
+fn setup_says_what_required_change_tickets_cost() {
+    let (ports, provider) = (PortRange::reserve().unwrap(), Machine::new());
+    let operators = generate_keys(&ports, &provider);
+    let key = provider.run("setup registrar-key registrar.key", "").assert_success().stdout;
+    let options = format!("--add-registrar {} --require-change-ticket true", key.trim());
+    let assembly = provider.run(&format!("setup assemble {ENTRIES} {options}"), "");
+    provider.send_file("cluster.json", &operators);
+    for output in [assembly, operators[0].contribute()] {
+        assert!(output.assert_success().stdout.contains(splitpass_setup::CHANGE_TICKET_NOTICE));
+    }
+}
+
+#[test]
+fn setup_accepts_a_new_volume_as_the_operator_directory() {
+    let machine = Machine::new();
+    fs::create_dir_all(machine.get_path("operator/lost+found")).unwrap();
+    let line = "setup init --dir operator --operator 1 --node a.invalid:443";
+    machine.run(line, "").assert_success();
+    machine.run(line, "").assert_error("is not empty");
+}

@@ -126,7 +126,8 @@ fn three_operators_set_the_actions_and_require_change_tickets() {
         propose("register,change").assert_success().stdout.contains(r#""require_change":true"#)
     );
     for operator in [2, 3] {
-        cluster.run_operator(operator, &["sign", &path, "--yes"]).assert_success();
+        let output = cluster.run_operator(operator, &["sign", &path, "--yes"]).assert_success();
+        assert!(output.stdout.contains(splitpass_setup::CHANGE_TICKET_NOTICE), "{output:?}");
     }
     cluster.run_operator(3, &["apply", &path]).assert_success();
 

@@ -4,6 +4,7 @@ mod clock;
 mod corruption;
 mod fencing;
 mod loss;
+mod new_cluster;
 mod outdated_clients;
 mod peers;
 mod rebuild;

@@ -1,0 +1,76 @@
+//! One account's attempts, as this operator's administrators see them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use splitpass_protocol::AccountId;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::Table;
+
+use super::attempts::{AttemptLog, Class, Entry, Limits, Usage};
+use crate::Node;
+use crate::records::LoginRecord;
+
+/// What counts against one account's guess limit at one operator.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct AttemptReport {
+    /// Whether the account has a password. A free username is limited in the same way.
+    pub is_registered: bool,
+    /// Whether the operator would answer another attempt.
+    pub has_capacity: Capacity,
+    /// The unconfirmed attempts, latest first.
+    pub attempts: Vec<AttemptSummary>,
+}
+
+/// Whether the guess limit admits another attempt, by what its sender can prove.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Capacity {
+    /// Nothing.
+    pub open: bool,
+    /// An `admit` ticket.
+    pub ticket: bool,
+    /// The device key or the recovery code.
+    pub owner: bool,
+}
+
+/// One wrong or unfinished login.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct AttemptSummary {
+    /// The part of the limit that it occupies, named as the field of [`Capacity`].
+    pub class: String,
+    /// The account's version at the time.
+    pub version: u64,
+    /// Seconds since its latest answer.
+    pub age_s: u64,
+    /// Seconds until it stops counting.
+    pub expires_in_s: u64,
+}
+
+impl Node {
+    /// Returns the attempts of `account`, which the node must serve.
+    pub fn report_attempts(&self, account: &AccountId) -> Result<AttemptReport, Refusal> {
+        let limits = Limits::new(self.get_cluster().get_settings());
+        let guard = self.lock_account(account);
+        guard.check_serving()?;
+        let record: Option<LoginRecord> = self.store.read(Table::Logins, &account.0)?;
+        let generation = record.and_then(|record| record.account).map(|live| live.generation);
+        let log = AttemptLog::load(self, account)?;
+
+        let usage = Usage::new(&log.list_counted(None, &limits), generation.unwrap_or(0));
+        let [open, ticket, owner] = [Class::Open, Class::Ticket, Class::Owner]
+            .map(|class| limits.has_capacity(class, &usage));
+        let summarize_entry = |entry: &Entry| AttemptSummary {
+            class: format!("{:?}", entry.class).to_lowercase(),
+            version: entry.key.version,
+            age_s: entry.get_age(&limits, self.get_aging_stamp()).as_secs(),
+            expires_in_s: entry.get_expiry().saturating_sub(self.get_aging_time()).as_secs(),
+        };
+        let mut attempts: Vec<_> = log.get_entries().iter().map(summarize_entry).collect();
+        attempts.sort_by_key(|attempt| attempt.age_s);
+        Ok(AttemptReport {
+            is_registered: generation.is_some(),
+            // Every proof may also use the open part.
+            has_capacity: Capacity { open, ticket: open || ticket, owner: open || owner },
+            attempts,
+        })
+    }
+}
