@@ -13,6 +13,7 @@ pub mod load;
 pub mod preload;
 pub mod report;
 mod shard;
+pub mod stall;
 
 pub use accounts::AccountSet;
 pub use cluster_file::ClusterFile;

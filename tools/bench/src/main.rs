@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use splitpass_bench::{audit, chaos, check, load, preload, report};
+use splitpass_bench::{audit, chaos, check, load, preload, report, stall};
 use splitpass_compare::node;
 
 /// Load generator and benchmarks for Splitpass.
@@ -19,6 +19,8 @@ enum Command {
     Load(Box<load::Arguments>),
     /// Combine the result files of the generators of one run.
     Merge(report::merge::Arguments),
+    /// Stop and resume node processes as the reference scenario does.
+    Stall(stall::Arguments),
     /// Run random operations on real processes under random faults, and check the history.
     Chaos(chaos::Arguments),
     /// Try to confirm a password offline with the keys, data and logs of some operators.
@@ -42,6 +44,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
         Command::Load(arguments) => load::run(*arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
+        Command::Stall(arguments) => stall::run(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Check(arguments) => check::run(arguments),

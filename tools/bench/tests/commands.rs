@@ -68,6 +68,30 @@ fn runs_with_changes_repeat_against_one_preload() {
 }
 
 #[test]
+fn emulated_network_delays_every_round_and_loses_datagrams() {
+    let cluster = TestCluster::start();
+    assert_preload(&cluster, "--accounts 30 --seed 1", 30, 0);
+    let run_with_network = |network: &str, arguments: &str| {
+        let workload =
+            "account_count = 30\nseed = 1\nsteps = [{ duration_s = 1, login_rate = 10 }]";
+        std::fs::write(cluster.build_path("w.toml"), format!("{workload}\n{network}")).unwrap();
+        let output = run_bench(&cluster, &format!("load --json --workload w.toml {arguments}"));
+        output.assert_success().parse_json()
+    };
+    // The third nearest operator determines the latency.
+    let network = "network.round_trip_ms = [[0, 0], [0, 0], [60, 70], [90, 90], [90, 90]]";
+    for (transport, round_trip_count) in [("datagram", 2.0), ("https", 4.0)] {
+        let summary =
+            run_with_network(network, &format!("--transport {transport} {TIMEOUT_OPTION}"));
+        assert_all_ok(&summary, 10);
+        assert!(summary["p50_ms"].as_f64() >= Some(60.0 * round_trip_count), "{summary}");
+    }
+    let summary =
+        run_with_network("network.loss_fraction = 1", "--transport datagram --timeout-ms 300");
+    assert_eq!(summary["operations"]["login"]["results"]["unavailable"], 10);
+}
+
+#[test]
 fn a_bulk_preload_resumes_and_gives_every_operator_real_accounts() {
     let options = ClusterOptions { node_counts: [1, 2, 3, 1, 2], ..ClusterOptions::default() };
     let cluster = TestCluster::start_with(options);
@@ -139,6 +163,16 @@ fn two_generators_share_a_mixed_workload_while_an_operator_is_paused() {
         assert_all_ok(&summary["operations"][kind], count);
     }
     assert_eq!(summary["missing_generator_count"], 0);
+    let lags = [0, 1]
+        .map(|index| summary["generators"][index]["worst_interval_lag_p99_ms"].as_f64().unwrap());
+    for max_lag_ms in [0.0, lags[0], lags[1]] {
+        let output =
+            run_bench(&cluster, &format!("merge 0.json.gz 1.json.gz --max-lag-ms {max_lag_ms}"));
+        let summary = output.assert_success().parse_json();
+        let punctual_count = lags.iter().filter(|lag| **lag <= max_lag_ms).count();
+        assert_eq!(summary["without_lagging"]["ok_count"], 80 * punctual_count);
+        assert_eq!(summary["ok_count"], 160);
+    }
     let guess_count = summary["history"]["max_window_guess_count"].as_u64().unwrap();
     assert!((1..=20).contains(&guess_count), "{summary}");
     let svg = std::fs::read_to_string(cluster.build_path("run.svg")).unwrap();

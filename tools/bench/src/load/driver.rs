@@ -19,6 +19,7 @@ use splitpass_sim::hooks::HookedPlatform;
 use splitpass_verifier::OfflineVerifier;
 use tokio_util::task::TaskTracker;
 
+use super::network::NetworkEmulator;
 use super::platform::{
     ABANDONMENT, StretchHooks, Stretching, create_loopback_platform, create_platform,
 };
@@ -33,6 +34,9 @@ const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
 pub(super) struct Driver {
     /// By relay and source address, then by [`Stretching`].
     clients: Vec<[ClientParts; 3]>,
+    /// Prepares the run, without the emulated network.
+    setup_client: Client,
+    emulator: Arc<NetworkEmulator>,
     connections: Connections,
     /// The background work of fresh clients.
     cleanups: TaskTracker,
@@ -83,6 +87,7 @@ impl Driver {
             .map(|index| create_loopback_platform(workload.connections, max_socket_count, index))
             .pad_using(1, |_| Arc::clone(&native))
             .collect();
+        let emulator = NetworkEmulator::new(cluster, workload.network, workload.connections);
         let hold_time = Duration::from_millis(workload.hold_ms.into());
         let create_clients = |(relay, source): (Option<&String>, &Arc<dyn Platform>)| {
             let config = ClientConfig {
@@ -97,7 +102,11 @@ impl Driver {
                     let platform: Arc<dyn Platform> =
                         Arc::new(HookedPlatform { inner: Arc::clone(source), hooks });
                     (
-                        Client::new(Arc::clone(cluster), Arc::clone(&platform), config.clone()),
+                        Client::new(
+                            Arc::clone(cluster),
+                            emulator.wrap_platform(&platform),
+                            config.clone(),
+                        ),
                         config.clone(),
                         platform,
                     )
@@ -105,28 +114,32 @@ impl Driver {
             )
         };
         let relays = workload.relays.iter().map(Some).pad_using(1, |_| None);
-        let guesser = Guesser::new(Arc::clone(cluster), Arc::clone(&native));
-        let stuffers = sources.iter().map(|it| Guesser::new(Arc::clone(cluster), Arc::clone(it)));
+        let create_guesser =
+            |source| Guesser::new(Arc::clone(cluster), emulator.wrap_platform(source));
+        let clients: Vec<_> = relays.cartesian_product(&sources).map(create_clients).collect();
+        let (_, config, platform) = &clients[0][Stretching::Held as usize];
         Self {
-            clients: relays.cartesian_product(&sources).map(create_clients).collect(),
+            setup_client: Client::new(Arc::clone(cluster), Arc::clone(platform), config.clone()),
+            clients,
             connections: workload.connections,
             cleanups: TaskTracker::new(),
-            stuffers: stuffers.collect(),
-            guesser,
+            stuffers: sources.iter().map(create_guesser).collect(),
+            guesser: create_guesser(&native),
+            emulator,
             native,
             application_key: ExchangeKey::generate(&mut rand::rng()),
         }
     }
 
-    pub(super) fn get_long_lived_client(&self) -> &Client {
-        &self.clients[0][Stretching::Held as usize].0
+    pub(super) fn get_setup_client(&self) -> &Client {
+        &self.setup_client
     }
 
     /// Logs `user` in before the run, so that its device has the state of a returning one.
     pub(super) async fn log_in_first(&self, mut user: User) -> Result<User> {
         let clock = Clock { start: Instant::now(), start_us: 0 };
         let Completion { operation, detail } =
-            self.log_in(clock, &mut user, 0, Stretching::Held).await;
+            self.log_in_with(&self.setup_client, clock, &mut user, 0).await;
         ensure!(
             matches!(operation.outcome, Outcome::Ok { .. }),
             "the first login of the returning device of {} failed: {detail}",
@@ -142,6 +155,19 @@ impl Driver {
         password: PasswordId,
         stretching: Stretching,
     ) -> Completion {
+        let client = self.select_client(stretching);
+        let completion = self.log_in_with(&client, clock, user, password).await;
+        self.track_cleanup(&client);
+        completion
+    }
+
+    async fn log_in_with(
+        &self,
+        client: &Client,
+        clock: Clock,
+        user: &mut User,
+        password: PasswordId,
+    ) -> Completion {
         let operation = user.begin_operation(clock, Action::Login { password });
         let (username, password) = (user.get_username(), user.build_password(password));
         let nonce = Nonce(rand::random());
@@ -150,7 +176,6 @@ impl Driver {
             nonce: Some(nonce),
             application_key: Some(self.application_key.get_public_key()),
         };
-        let client = &self.select_client(stretching);
         let result = client
             .login(
                 &username,
@@ -159,7 +184,6 @@ impl Driver {
                 LoginOptions { device: user.device.as_mut(), ..Default::default() },
             )
             .await;
-        self.track_cleanup(client);
         let result = match result {
             Ok(session) => (self.verify_session(client, &session, &username, &nonce))
                 .map_err(|error| (Outcome::Invalid, error.to_string())),
@@ -240,9 +264,11 @@ impl Driver {
         let (client, config, platform) = &clients[stretching as usize];
         match self.connections {
             Connections::Reused => client.clone(),
-            Connections::Fresh => {
-                Client::new(client.get_cluster(), Arc::clone(platform), config.clone())
-            }
+            Connections::Fresh => Client::new(
+                client.get_cluster(),
+                self.emulator.wrap_platform(platform),
+                config.clone(),
+            ),
         }
     }
 

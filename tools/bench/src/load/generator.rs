@@ -73,7 +73,7 @@ impl Generator {
         let change_count = schedule.count_arrivals(Kind::Change);
         let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
         let indices = 0..((change_count as f64 * fraction) as u64 + 2).min(change_count);
-        let (client, accounts) = (driver.get_long_lived_client(), AccountSet::generate());
+        let (client, accounts) = (driver.get_setup_client(), AccountSet::generate());
         let concurrency = max_concurrency.min(REGISTRATION_CONCURRENCY * thread_count);
         runtime.block_on(register_accounts(
             client,
@@ -142,7 +142,10 @@ impl Generator {
         });
 
         let mut report = run.report.lock().clone();
+        let lag = Latencies::compute(&report.scheduling_lag, 0..usize::MAX);
         report.generators.push(GeneratorUsage {
+            lag_p99_ms: lag.p99_ms,
+            worst_interval_lag_p99_ms: lag.worst_interval_p99_ms,
             shard,
             start_time_ms: start_us / 1000,
             thread_count: runtime.metrics().num_workers() as u32,

@@ -3,6 +3,7 @@
 mod changes;
 mod driver;
 mod generator;
+mod network;
 mod operations;
 mod platform;
 mod schedule;
@@ -20,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 pub use self::generator::Generator;
 pub(crate) use self::platform::create_platform;
 pub use self::workload::{
-    Botnet, Connections, Mix, Popularity, Returning, Step, Transport, Workload,
+    Botnet, Connections, Mix, Network, Popularity, Returning, Step, Transport, Workload,
 };
 use crate::report::Summary;
 use crate::{ClusterFile, Shard};

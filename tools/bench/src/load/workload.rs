@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpass_protocol::OPERATOR_COUNT;
 
 /// The longest run: one day.
 const MAX_DURATION_S: u64 = 86_400;
 /// The highest rate of any kind of operation, per second.
 const MAX_RATE: f64 = 1e7;
+
+/// The longest emulated round trip or jitter.
+const MAX_DELAY_MS: f64 = 10_000.0;
 
 /// A whole run. Rates and counts are totals over all generators. `docs/internals/benchmarks.md` lists the keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +47,22 @@ pub struct Workload {
     pub returning: Returning,
     /// The number of loopback addresses that operations come from, or 0 for the default one.
     pub source_count: u16,
+    /// What the generator adds to the real network.
+    pub network: Network,
+}
+
+/// Emulated delay and loss. Each client draws its round trips uniformly from `[minimum, maximum]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Network {
+    /// The round trip to each operator.
+    pub round_trip_ms: [[f64; 2]; OPERATOR_COUNT],
+    /// The round trip to the relays. Their links to the nodes are not delayed.
+    pub relay_round_trip_ms: [f64; 2],
+    /// Each round trip takes a random extra of up to this much.
+    pub jitter_ms: f64,
+    /// The fraction of packets that are lost, in each direction.
+    pub loss_fraction: f64,
 }
 
 /// A value of `--transport`.
@@ -143,6 +163,7 @@ impl Default for Workload {
             relays: Vec::new(),
             returning: Returning::default(),
             source_count: 0,
+            network: Network::default(),
             timeout_ms: 10_000,
             hold_ms: 0,
             steps: Vec::new(),
@@ -189,7 +210,7 @@ impl Workload {
 
     /// Checks that `generator_count` generators can run the workload.
     pub fn validate(&self, generator_count: u32) -> Result<()> {
-        let Self { account_count, popularity, mix, botnet, returning, .. } = self;
+        let Self { account_count, popularity, mix, botnet, returning, network, .. } = self;
         let duration_s = self.compute_duration().as_secs();
         ensure!(
             duration_s <= MAX_DURATION_S
@@ -215,10 +236,21 @@ impl Workload {
             ("botnet.guesses_per_hour", botnet.guesses_per_hour, MAX_RATE * 3600.0),
             ("botnet.focus_fraction", botnet.focus_fraction, 1.0),
             ("botnet.owner_login_rate", botnet.owner_login_rate, MAX_RATE),
+            ("network.jitter_ms", network.jitter_ms, MAX_DELAY_MS),
+            ("network.loss_fraction", network.loss_fraction, 1.0),
         ]) {
             ensure!(
                 (0.0..=maximum).contains(&value),
                 "{name} is {value}; it must be 0 to {maximum}"
+            );
+        }
+        for [minimum, maximum] in
+            network.round_trip_ms.into_iter().chain([network.relay_round_trip_ms])
+        {
+            ensure!(
+                0.0 <= minimum && minimum <= maximum && maximum <= MAX_DELAY_MS,
+                "network has the round trip [{minimum}, {maximum}]; it must be ascending, from 0 to \
+                 {MAX_DELAY_MS} ms"
             );
         }
         ensure!(
@@ -294,6 +326,7 @@ mod tests {
             (TEXT.replace("= 5", "= nan"), "login_rate"),
             (TEXT.replace("= 2", "= 0"), "steps"),
             (format!("mix.typo_fraction = 1.5\n{TEXT}"), "typo_fraction"),
+            (format!("network.relay_round_trip_ms = [9, 1]\n{TEXT}"), "round trip [9, 1]"),
             (format!("popularity.busy_fraction = 0.1\n{TEXT}"), "busy_account_count"),
             (format!("botnet.guesses_per_hour = 1\n{TEXT}"), "botnet.account_count"),
             (format!("botnet = {{ guesses_per_hour = 1, account_count = 5 }}\n{TEXT}"), "least 11"),

@@ -20,11 +20,11 @@ use splitpass_history::{History, Outage};
 use splitpass_protocol::OperatorIndex;
 
 pub use self::histogram::Histogram;
-pub use self::summary::{Latencies, Summary};
+pub use self::summary::{Latencies, PunctualSummary, Summary};
 use crate::Shard;
 use crate::load::Workload;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MAX_JSON_BYTES: u64 = 1 << 30;
 /// The most messages that a report keeps of each sort.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -62,6 +62,10 @@ pub struct GeneratorUsage {
     pub thread_count: u32,
     /// Its user and system time during the schedule.
     pub cpu_time_s: f64,
+    /// The 99th percentile of its [`Report::scheduling_lag`].
+    pub lag_p99_ms: f64,
+    /// The same in its worst five seconds.
+    pub worst_interval_lag_p99_ms: f64,
 }
 
 /// The purpose of an operation.

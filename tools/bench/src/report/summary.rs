@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 
-use super::{Histogram, Kind, Report};
+use super::{GeneratorUsage, Histogram, Kind, Report};
 
 /// The length of the sliding interval whose worst quantiles are reported.
 const INTERVAL_S: usize = 5;
@@ -31,6 +31,11 @@ pub struct Summary {
     pub operations: BTreeMap<Kind, KindSummary>,
     /// From the scheduled time of an operation to its start. It is part of each latency.
     pub scheduling_lag: Latencies,
+    /// Each generator's lag and cost.
+    pub generators: Vec<GeneratorUsage>,
+    /// The logins of the generators that did not lag. Only `merge` computes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub without_lagging: Option<PunctualSummary>,
     /// The generators whose results are included.
     pub generator_count: usize,
     /// The generators of the run whose results are not included.
@@ -43,6 +48,18 @@ pub struct Summary {
     pub wrong_results: Vec<String>,
     /// See [`Report::failures`].
     pub failures: Vec<String>,
+}
+
+/// The logins of the generators whose lag stayed within a limit.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct PunctualSummary {
+    /// The limit on [`GeneratorUsage::worst_interval_lag_p99_ms`].
+    pub max_lag_ms: f64,
+    /// The generators within it.
+    pub generator_count: usize,
+    /// Their logins with the correct password.
+    #[serde(flatten)]
+    pub logins: Latencies,
 }
 
 /// Quantiles over a period, in milliseconds from the scheduled time.
@@ -149,6 +166,8 @@ impl Summary {
             steps: steps.collect(),
             operations: operations.collect(),
             scheduling_lag: compute_total(&report.scheduling_lag),
+            generators: generators.clone(),
+            without_lagging: None,
             generator_count: generators.len(),
             missing_generator_count: shard_count.saturating_sub(generators.len()),
             generator_cpu_us_per_login: (cpu_time_s * 1e6 / logins.scheduled_count as f64).round(),
@@ -189,6 +208,12 @@ impl fmt::Display for Summary {
             writeln!(formatter, "{:<24}{latencies}  {results:?}", format!("{kind:?}"))?;
         }
         writeln!(formatter, "{:<24}{}", "Scheduling lag", self.scheduling_lag)?;
+        if let Some(PunctualSummary { max_lag_ms, generator_count, logins }) = self.without_lagging
+        {
+            let note =
+                format!("{generator_count} generators whose lag stayed within {max_lag_ms} ms");
+            writeln!(formatter, "{:<24}{logins}  {note}", "Login, without lagging")?;
+        }
         for step in self.steps.iter().filter(|_| self.steps.len() > 1) {
             let StepSummary { start_s, login_rate, goodput_per_s, latencies } = step;
             let title = format!("From {start_s} s, {login_rate:.0}/s");
