@@ -63,6 +63,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A new write was signed with retired keys. Unless the node was down, paused or cut off during a rotation, it may be forged: see the audit log."
+      - alert: SplitpassSharesMissing
+        expr: splitpass_missing_shares > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node lacks its share of some accounts, so they tolerate one failed operator fewer. See `splitpass operator status`."
       - alert: SplitpassRegistrarAtCap
         expr: increase(splitpass_ticket_cap_refusals_total[1h]) > 0
         labels: { severity: critical }

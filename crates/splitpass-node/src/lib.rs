@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`takeover`] | Rebuilds and resharding |
 //! | [`login`], [`paxos`] | Logins and the guess limit; deciding writes |
+//! | [`shares`] | Recovering the shares that this node cannot open |
 //! | [`repair`] | Fetching the records that this node missed |
 //! | [`records`] | Certified records and their storage |
 //! | [`ownership`] | Partitions, the clock and heartbeats |
@@ -22,6 +23,7 @@ mod peer;
 mod pending_resets;
 pub mod records;
 pub mod repair;
+pub mod shares;
 pub mod takeover;
 mod tickets;
 
@@ -207,6 +209,9 @@ impl Node {
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }
+            Request::GetShareStatus => Ok(Response::ShareStatus {
+                missing_percent: self.count_shares().get_missing_percent(),
+            }),
             Request::GetStatus => Ok(Response::Status {
                 is_ready: self.is_ready(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -9,7 +9,7 @@ use splitpass_protocol::encoding::{DecodeError, decode, encode};
 use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::{OperatorIndex, Partition};
 
-use super::{Hop, NetworkError, Node, login, ownership, paxos, repair, takeover};
+use super::{Hop, NetworkError, Node, login, ownership, paxos, repair, shares, takeover};
 
 /// A request from another node. The response is a `Result` of the named type and [`Refusal`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,8 @@ pub enum PeerRequest {
     Ownership(ownership::PeerRequest),
     /// As `Forward`, to the node that last claimed the partition. It is never forwarded again.
     ForwardToHolder(Box<Request>),
+    /// Answered by [`shares::PeerResponse`].
+    Shares(shares::PeerRequest),
 }
 
 /// How a transport should schedule a [`PeerRequest`].
@@ -54,7 +56,7 @@ impl PeerRequest {
             },
             Self::Login(_) | Self::Write(_) => Interactive,
             Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
-            Self::Repair(_) => Bulk,
+            Self::Repair(_) | Self::Shares(_) => Bulk,
             Self::Takeover(Takeover::ExportInstances(_) | Takeover::ExportAttempts(_)) => Bulk,
             Self::Ownership(
                 ownership::PeerRequest::ExchangeCluster(_) | ownership::PeerRequest::GetCluster,
@@ -123,6 +125,9 @@ impl Node {
             }
             Ok(PeerRequest::Takeover(request)) => {
                 encode(&takeover::handle_peer_request(self, sender, request).await)
+            }
+            Ok(PeerRequest::Shares(request)) => {
+                encode(&shares::handle_peer_request(self, sender, request).await)
             }
             Err(error) => encode_refusal(error.into()),
         }

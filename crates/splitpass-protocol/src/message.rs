@@ -54,6 +54,8 @@ pub enum Request {
     /// As `Start`, but a new attempt gets only a reservation, which costs no guess budget. A node
     /// serves a start in this way if other operators are likely to refuse it.
     Reserve(StartRequest),
+    /// Answered by [`Response::ShareStatus`]. Release 0.2.0 refuses it as invalid.
+    GetShareStatus,
 }
 
 /// What a login is for.
@@ -218,6 +220,11 @@ pub enum Response {
         /// The version of the node's program.
         version: String,
     },
+    /// The progress of the node's share recovery.
+    ShareStatus {
+        /// The part of its accounts whose share it lacks, rounded up.
+        missing_percent: u8,
+    },
 }
 
 /// The answer to a [`StartRequest`].
@@ -351,7 +358,7 @@ impl Request {
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),
             Self::CheckSession(certified) => Some(certified.statement.account),
-            Self::GetCluster | Self::GetStatus => None,
+            Self::GetCluster | Self::GetStatus | Self::GetShareStatus => None,
         }
     }
 }

@@ -11,7 +11,8 @@ use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
 use splitpass_node::login::AttemptReport;
-use splitpass_protocol::cluster::ClusterDocument;
+use splitpass_node::shares::ShareCounts;
+use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
@@ -55,6 +56,8 @@ pub enum AdminRequest {
     GetPeerCluster(OperatorIndex, NodeId),
     /// The node must own the account. Answered by [`AdminResponse::Attempts`].
     GetAttempts(AccountId),
+    /// Asks any node through this one. Answered by [`AdminResponse::ShareCounts`].
+    CountShares(OperatorIndex, NodeId),
 }
 
 /// The response to an [`AdminRequest`].
@@ -68,6 +71,8 @@ pub enum AdminResponse {
     Cluster(Box<ClusterDocument>),
     /// See [`AdminRequest::GetAttempts`].
     Attempts(AttemptReport),
+    /// See [`AdminRequest::CountShares`].
+    ShareCounts(ShareCounts),
 }
 
 /// A node's readiness, and the progress of takeovers and key rotation.
@@ -141,19 +146,27 @@ async fn serve_request(
         AdminRequest::GetStatus => return Ok(AdminResponse::Status(get_status(server))),
         AdminRequest::GetCluster => return Ok(get_cluster()),
         AdminRequest::GetPeerCluster(operator, node) => {
-            if (operator, node) == (server.config.operator, server.config.node) {
+            let Some(address) = find_other_node(server, operator, node)? else {
                 return Ok(get_cluster());
-            }
-            let cluster = server.node.get_cluster();
-            let address = (cluster.get_operator(operator).get_node(node))
-                .ok_or_else(|| format!("operator {operator} has no node {}", node.0))?;
-            let document = server.node.fetch_peer_document(operator, address, PEER_TIMEOUT).await?;
+            };
+            let document =
+                server.node.fetch_peer_document(operator, &address, PEER_TIMEOUT).await?;
             return Ok(AdminResponse::Cluster(document));
         }
         AdminRequest::GetAttempts(account) => {
             let report = server.node.report_attempts(&account)?;
             tracing::info!(target: "audit", %account, "listed an account's attempts");
             return Ok(AdminResponse::Attempts(report));
+        }
+        AdminRequest::CountShares(operator, node) => {
+            return Ok(AdminResponse::ShareCounts(
+                match find_other_node(server, operator, node)? {
+                    Some(address) => {
+                        server.node.fetch_share_counts(operator, &address, PEER_TIMEOUT).await?
+                    }
+                    None => server.node.count_shares(),
+                },
+            ));
         }
         AdminRequest::UpdateCluster(document) => {
             server.node.update_cluster(&document)?;
@@ -181,6 +194,19 @@ async fn serve_request(
     Ok(AdminResponse::Done)
 }
 
+/// Returns the address of `node`, or `None` if it is this one.
+fn find_other_node(
+    server: &Server,
+    operator: OperatorIndex,
+    node: NodeId,
+) -> Result<Option<NodeAddress>, String> {
+    if (operator, node) == (server.config.operator, server.config.node) {
+        return Ok(None);
+    }
+    let address = server.node.get_cluster().get_operator(operator).get_node(node).cloned();
+    address.map(Some).ok_or_else(|| format!("operator {operator} has no node {}", node.0))
+}
+
 fn get_status(server: &Server) -> NodeStatus {
     let cluster = server.node.get_cluster();
     let recovery = server.node.get_recovery_statistics();
@@ -202,7 +228,10 @@ impl AdminRequest {
     /// Returns the request's name in the audit log, or `None` if it changes and reveals nothing.
     fn get_audited_action(&self) -> Option<&'static str> {
         match self {
-            Self::GetStatus | Self::GetCluster | Self::GetPeerCluster(..) => None,
+            Self::GetStatus
+            | Self::GetCluster
+            | Self::GetPeerCluster(..)
+            | Self::CountShares(..) => None,
             Self::UpdateCluster(_) => Some("update_cluster"),
             Self::GetAttempts(_) => Some("get_attempts"),
             Self::Reload => Some("reload"),
@@ -221,5 +250,7 @@ mod tests {
     fn message_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<AdminRequest>("version-2/admin-request");
         splitpass_fixtures::check_encoding::<AdminResponse>("version-2/admin-response");
+        splitpass_fixtures::check_encoding::<AdminRequest>("version-3/admin-request");
+        splitpass_fixtures::check_encoding::<AdminResponse>("version-3/admin-response");
     }
 }

@@ -83,6 +83,14 @@ impl Proposal {
         write_file(path, Access::Public, &encode_json(self))
     }
 
+    /// Returns the operator whose entry the proposal replaces, or `None` if it changes settings.
+    pub fn get_replaced_operator(&self) -> Option<OperatorIndex> {
+        match &self.update {
+            Update::Settings(_) => None,
+            Update::Replacement(update) => Some(update.operator),
+        }
+    }
+
     /// Returns the number of operators that have signed.
     pub fn get_signature_count(&self) -> usize {
         self.signatures.len()

@@ -37,7 +37,7 @@ impl DataDirectory {
         let text = String::from_utf8_lossy(&bytes);
         match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
             Some(FORMAT_VERSION) => {}
-            Some(version) if version != 1 => {
+            Some(version) if !(1..FORMAT_VERSION).contains(&version) => {
                 return Err(DiskError::UnknownFormatVersion {
                     directory: path.to_owned(),
                     version,

@@ -28,5 +28,6 @@ pub use self::options::StoreOptions;
 pub use self::statistics::StoreStatistics;
 pub use self::store::DiskStore;
 
-/// The version of the files in a data directory. Version 1 lacks only the damaged ranges.
-pub const FORMAT_VERSION: u32 = 2;
+/// The version of the files in a data directory. Each one reads the earlier ones as they are: version 2
+/// added damaged ranges, and version 3 the status of an invalid share.
+pub const FORMAT_VERSION: u32 = 3;

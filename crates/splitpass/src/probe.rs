@@ -16,6 +16,11 @@ const MAX_CONCURRENT_QUERIES: usize = 128;
 /// Nodes pass updates on within seconds, so a few of each operator are enough to find them all.
 const SAMPLED_NODE_COUNT: usize = 3;
 
+/// An error that may end by itself, because nodes did not answer.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
 /// A node of any operator.
 pub type Target<'a> = (OperatorIndex, &'a NodeAddress);
 
@@ -49,7 +54,11 @@ pub async fn query_nodes(
     .await
 }
 
-async fn query_targets<T>(targets: &[Target<'_>], query: impl AsyncFn(&Target<'_>) -> T) -> Vec<T> {
+/// Runs `query` for all `targets`, and returns its results in the same order.
+pub async fn query_targets<T>(
+    targets: &[Target<'_>],
+    query: impl AsyncFn(&Target<'_>) -> T,
+) -> Vec<T> {
     let mut results: Vec<_> = futures::stream::iter(targets.iter().enumerate())
         .map(async |(index, target)| (index, query(target).await))
         .buffer_unordered(MAX_CONCURRENT_QUERIES)
@@ -114,11 +123,9 @@ impl DocumentSource {
         cluster: &Cluster,
     ) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
         let views = self.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
-        ensure!(
-            !views.is_empty(),
-            "no node of any operator is reachable; if the nodes in cluster.json have been replaced, \
-             get a newer copy from an operator and pass it as --cluster"
-        );
+        let message = "no node of any operator is reachable; if the nodes in cluster.json have been \
+                       replaced, get a newer copy from an operator and pass it as --cluster";
+        ensure!(!views.is_empty(), Unavailable(message.to_owned()));
         let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
         for (operator, view) in &views {
             match merged.merge(view.get_document()) {

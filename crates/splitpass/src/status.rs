@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::message::{Reply, Request, Response};
+use splitpass_protocol::message::{Refusal, Reply, Request, Response};
 use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
 use splitpass_setup::files::write_cluster;
 
@@ -18,7 +18,7 @@ pub struct StatusArguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// Fail unless three operators are ready
+    /// Fail unless three operators are ready and none lacks shares
     #[arg(long)]
     check: bool,
 }
@@ -35,7 +35,7 @@ struct ClusterStatus {
 #[derive(Serialize)]
 struct OperatorStatus {
     index: OperatorIndex,
-    /// Whether every node that owns a partition is ready.
+    /// Whether every node that owns a partition is ready and has all its shares.
     ready: bool,
     key_epoch: u32,
     nodes: Vec<NodeStatus>,
@@ -46,6 +46,10 @@ struct NodeStatus {
     id: NodeId,
     address: String,
     ready: bool,
+    /// The part of its accounts whose share the node lacks, rounded up. Absent if the node did not
+    /// reply, or runs release 0.2.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    missing_share_percent: Option<u8>,
     /// Absent if the node did not reply.
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<String>,
@@ -67,7 +71,13 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     } else {
         print_table(&status);
     }
-    ensure!(status.ready || !arguments.check, "fewer than {THRESHOLD} operators are ready");
+    if arguments.check {
+        for OperatorStatus { index, nodes, .. } in &status.operators {
+            let has_shares = nodes.iter().all(|node| node.missing_share_percent <= Some(0));
+            ensure!(has_shares, "operator {index} lacks shares");
+        }
+        ensure!(status.ready, "fewer than {THRESHOLD} operators are ready");
+    }
     Ok(())
 }
 
@@ -100,10 +110,13 @@ pub async fn update_cluster(file: ClusterFile) -> Result<()> {
 
 /// Also returns the highest revision of `cluster.json` that a node reported.
 async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
-    let replies =
-        query_nodes(cluster, &list_targets(cluster, usize::MAX), &Request::GetStatus).await;
+    let targets = list_targets(cluster, usize::MAX);
+    let (replies, share_replies) = futures::join!(
+        query_nodes(cluster, &targets, &Request::GetStatus),
+        query_nodes(cluster, &targets, &Request::GetShareStatus)
+    );
     let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
-    let mut replies = replies.into_iter();
+    let mut replies = std::iter::zip(replies, share_replies);
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {
         let entry = cluster.get_operator(index);
         let nodes: Vec<_> =
@@ -117,16 +130,35 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
     (ClusterStatus { cluster_id, revision, ready, operators }, newest_revision.unwrap_or(0))
 }
 
-fn describe_node((node, reply): (&NodeAddress, Result<Reply>)) -> NodeStatus {
-    let read_status = || match reply?.result? {
-        Response::Status { is_ready, version } => Ok((is_ready, version)),
-        _ => bail!("the reply is not a status"),
+fn describe_node(
+    (node, (reply, share_reply)): (&NodeAddress, (Result<Reply>, Result<Reply>)),
+) -> NodeStatus {
+    let read_status = || {
+        let Response::Status { is_ready, version } = reply?.result? else {
+            bail!("the reply is not a status");
+        };
+        match share_reply?.result {
+            Ok(Response::ShareStatus { missing_percent }) => {
+                Ok((is_ready, version, Some(missing_percent)))
+            }
+            Err(Refusal::InvalidRequest(_)) => Ok((is_ready, version, None)),
+            Err(refusal) => Err(refusal.into()),
+            Ok(_) => bail!("the reply is not a share status"),
+        }
     };
-    let (version, error) = match read_status() {
-        Ok((true, version)) => (Some(version), None),
-        Ok((false, version)) => (Some(version), Some("running, but not ready".to_owned())),
-        Err(error) => (None, Some(format!("{error:#}"))),
+    let (version, missing_share_percent, error) = match read_status() {
+        Ok((is_ready, version, percent)) => {
+            let error = match percent {
+                _ if !is_ready => Some("running, but not ready".to_owned()),
+                Some(percent @ 1..) => {
+                    Some(format!("lacks its share of {percent}% of the accounts"))
+                }
+                _ => None,
+            };
+            (Some(version), percent, error)
+        }
+        Err(error) => (None, None, Some(format!("{error:#}"))),
     };
     let (id, address) = (node.id, node.client_address.clone());
-    NodeStatus { id, address, ready: error.is_none(), version, error }
+    NodeStatus { id, address, ready: error.is_none(), missing_share_percent, version, error }
 }

@@ -10,6 +10,9 @@ use splitpass_protocol::{AccountId, Epochs};
 use crate::Node;
 use crate::records::LoginRecord;
 
+/// The fraction of missing shares in a smaller group would tell too much about its members.
+const MIN_GROUP_ACCOUNT_COUNT: u64 = 64;
+
 /// What an evaluation needs of a real or fake credential.
 pub(super) struct EvaluationInput {
     pub share: Share,
@@ -47,20 +50,35 @@ pub fn compute_version_tag(keys: &OperatorKeys, oprf_context: &[u8], ke1: &Ke1) 
 /// Returns this operator's share. Deriving a fake one and decrypting a real one differ by about a
 /// microsecond: see `journal/fake-credential-timing.md`.
 pub(super) fn open_credential(
+    node: &Node,
     cluster: &Cluster,
     keys: &OperatorKeys,
     account: &AccountId,
     record: &LoginRecord,
 ) -> Result<EvaluationInput, Refusal> {
+    let build_refusal = || Refusal::NotReady("the operator lacks its share".to_owned());
     let Some(credential) = &record.account else {
+        if is_fake_share_missing(node, keys, account) {
+            return Err(build_refusal());
+        }
         let fake =
             FakeCredential::derive(keys.get_enumeration_key(), &account.0, keys.get_operator());
         let argon2_profile = cluster.get_settings().current_argon2_profile;
         return Ok(EvaluationInput { share: fake.share, record: fake.record, argon2_profile });
     };
-    let share = credential.decrypt_share(keys, account).ok_or_else(|| {
-        Refusal::NotReady(format!("the share of version {} does not open", record.version))
-    })?;
+    let share = credential.decrypt_share(keys, account).ok_or_else(build_refusal)?;
     let header = &credential.header;
     Ok(EvaluationInput { share, record: header.record, argon2_profile: header.argon2_profile })
+}
+
+/// Selects the same fraction of unknown accounts as of the real ones near them whose share is missing,
+/// so that a refusal does not show that an account exists.
+fn is_fake_share_missing(node: &Node, keys: &OperatorKeys, account: &AccountId) -> bool {
+    if !node.records.index.has_missing_shares() {
+        return false;
+    }
+    let group = node.records.index.find_group(account, MIN_GROUP_ACCOUNT_COUNT);
+    let hash = keys.get_enumeration_key().compute_mac("splitpass/3/missing-share", &[&account.0]);
+    let rank = u64::from(u32::from_le_bytes(std::array::from_fn(|offset| hash.0[offset])));
+    (rank * group.count_accounts()) >> u32::BITS < group.count_missing_shares()
 }

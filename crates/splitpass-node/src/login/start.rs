@@ -156,6 +156,7 @@ impl Start<'_> {
             self.node.store.check_writable()?;
         }
         let input = credential::open_credential(
+            self.node,
             &self.cluster,
             &self.keys,
             &self.account,

@@ -5,16 +5,16 @@ use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use splitpass_crypto::Digest;
+use splitpass_protocol::Partition;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{StoreError, Table};
-use splitpass_protocol::{AccountId, Partition};
 
 use super::login_record::reencrypt_shares;
+use super::shares::keep_held_share;
 use super::signatures::report_retired_signatures;
-use super::storage::{RecordBatch, RecordRow, read_record, read_version};
-use super::summary::ShareStatus;
+use super::storage::{RecordBatch, RecordRow, read_version};
 use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
 use crate::Node;
 
@@ -88,33 +88,6 @@ pub(crate) async fn adopt_in_chunks(
     Ok(adopted_count)
 }
 
-/// Tries again to open a share that did not open at adoption, when its key may not have been loaded.
-pub(crate) fn reopen_share(node: &Node, account: &AccountId) -> Result<(), StoreError> {
-    let read_unreadable_row = || {
-        RecordRow::read(node, account)
-            .map(|row| row.filter(|row| row.get_share_status() == Some(ShareStatus::Unreadable)))
-    };
-    if read_unreadable_row()?.is_none() {
-        return Ok(());
-    }
-    let record = {
-        let _guard = node.lock_account(account);
-        read_record(node, account)?
-    };
-    let PreparedRecord { row, login, .. } =
-        prepare_records(node, &node.get_cluster(), &[(&record, record.state.compute_digest())])
-            .remove(0);
-    let _guard = node.lock_account(account);
-    let mut changes = RecordBatch::new(node);
-    if let Some(held) = read_unreadable_row()?
-        && held.get_version() == row.get_version()
-        && held.get_share_status() != row.get_share_status()
-    {
-        changes.replace_record(account, Some(&held), Some((&row, &login)));
-    }
-    changes.commit()
-}
-
 /// Deletes the records and undecided instances of `partition`, which this node does not serve.
 pub(crate) async fn delete_partition(
     node: &Arc<Node>,
@@ -166,8 +139,7 @@ pub(crate) fn prepare_records<'a>(
     let credentials = records.iter().map(|(record, _)| {
         (&record.account, record.state.live.as_ref().map(|live| &live.credential))
     });
-    let shares =
-        reencrypt_shares(cluster.get_id(), &node.get_keys(), &credentials.collect::<Vec<_>>());
+    let shares = reencrypt_shares(cluster, &node.get_keys(), &credentials.collect::<Vec<_>>());
     let prepared = records.iter().zip(shares).map(|(&(record, digest), share)| {
         let (row, login) = RecordRow::split_record(node, record, digest, share);
         PreparedRecord { record, row, login }
@@ -196,7 +168,10 @@ fn store_records(
             continue;
         }
         log_provider_writes(node, record);
-        changes.replace_record(account, held.as_ref(), Some((row, login)));
+        let merged =
+            held.as_ref().and_then(|held| keep_held_share(node, account, held, row, login));
+        let rows = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
+        changes.replace_record(account, held.as_ref(), Some(rows));
         let undecided = AcceptorState::read(node, account)?;
         if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
             changes.batch.delete(Table::Instances, &account.0);

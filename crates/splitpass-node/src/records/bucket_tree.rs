@@ -23,7 +23,8 @@ impl BucketTree {
         entries.map(|(number, _)| *number as u16).collect()
     }
 
-    pub(crate) fn set_bucket(&mut self, number: u16, bucket: &Bucket) {
+    /// Returns the bucket that `bucket` replaces.
+    pub(crate) fn set_bucket(&mut self, number: u16, bucket: &Bucket) -> Bucket {
         let previous = self.get_bucket(number);
         for (level, entries) in self.0.iter_mut().enumerate() {
             let key = u32::from(number) >> (level * GROUP_BITS);
@@ -34,6 +35,24 @@ impl BucketTree {
                 entries.remove(&key);
             }
         }
+        previous
+    }
+
+    /// Returns the total of the smallest group around bucket `number` that has `min_account_count`
+    /// accounts, or else the total of all buckets.
+    pub(crate) fn find_group(&self, number: u16, min_account_count: u64) -> Bucket {
+        let mut groups = (self.0.iter().enumerate()).filter_map(|(level, entries)| {
+            entries.get(&(u32::from(number) >> (level * GROUP_BITS)))
+        });
+        let group = groups.find(|it| it.count_accounts() >= min_account_count);
+        group.cloned().unwrap_or_else(|| self.sum_ranges(&[BucketRange::ALL]))
+    }
+
+    /// Returns the total of `ranges`.
+    pub(crate) fn sum_ranges(&self, ranges: &[BucketRange]) -> Bucket {
+        let mut total = Bucket::default();
+        self.visit_ranges(ranges, |bucket| total.add_bucket(bucket));
+        total
     }
 
     /// Calls `visit` with entries, about 100 per range at most, that together cover `ranges` exactly.
@@ -72,9 +91,9 @@ mod tests {
     #[test]
     fn range_total_equals_the_sum_of_its_buckets_and_visits_few_entries() {
         let mut tree = BucketTree::default();
-        (0..=u16::MAX).for_each(|number| tree.set_bucket(number, &build_bucket(number, 1)));
-        (0..=u16::MAX).step_by(7).for_each(|it| tree.set_bucket(it, &build_bucket(it, 2)));
-        (4000..4400).for_each(|number| tree.set_bucket(number, &Bucket::default()));
+        (0..=u16::MAX).for_each(|number| drop(tree.set_bucket(number, &build_bucket(number, 1))));
+        (0..=u16::MAX).step_by(7).for_each(|it| drop(tree.set_bucket(it, &build_bucket(it, 2))));
+        (4000..4400).for_each(|number| drop(tree.set_bucket(number, &Bucket::default())));
 
         let bounds = [0, 1, 15, 16, 17, 255, 256, 4095, 4096, 4390, 32_767, 65_534, u16::MAX];
         for (index, first) in bounds.into_iter().enumerate() {

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{Digest, PublicSigningKey, Share, compute_digest};
+use splitpass_crypto::{Digest, PublicSigningKey, Share, SymmetricKey, compute_digest};
 use splitpass_protocol::account::{Credential, CredentialHeader};
-use splitpass_protocol::cluster::OperatorKeys;
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorKeys};
 use splitpass_protocol::context::build_share_context;
 use splitpass_protocol::encoding::{read_extension, write_extension};
-use splitpass_protocol::{AccountId, ClusterId, Subject};
+use splitpass_protocol::{AccountId, OperatorIndex, Subject};
 
 use super::History;
+use super::summary::ShareStatus;
 
 /// The value in `Table::Logins`: what a login needs of a committed record.
 #[derive(Clone, Debug, Default)]
@@ -39,8 +40,17 @@ pub struct LoginCredential {
     pub header: CredentialHeader,
     /// The digest of `header`.
     pub credential_digest: Digest,
-    /// This operator's share under its storage key, or `None` if the sealed share did not open.
+    /// This operator's share under its storage key, or `None` if the node lacks it.
     pub encrypted_share: Option<Vec<u8>>,
+}
+
+/// What a node has of its operator's share of one credential. See [`ShareStatus`].
+#[derive(Clone)]
+pub(crate) enum LocalShare {
+    /// The share under the storage key.
+    Encrypted(Vec<u8>),
+    Missing,
+    Invalid,
 }
 
 impl BorshSerialize for LoginRecord {
@@ -68,14 +78,64 @@ impl LoginCredential {
     }
 }
 
+impl LocalShare {
+    /// Encrypts `share` under the storage key. One `nonce` must never have two different shares.
+    pub(crate) fn encrypt(
+        keys: &OperatorKeys,
+        account: &AccountId,
+        credential_digest: &Digest,
+        share: &Share,
+        nonce: &[u8; SymmetricKey::NONCE_LENGTH],
+    ) -> Self {
+        let associated_data = build_associated_data(account, credential_digest);
+        let key = keys.get_storage_key();
+        let ciphertext = key.encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
+        Self::Encrypted([&nonce[..], &ciphertext].concat())
+    }
+
+    /// Returns what a share is if it is sealed to `key_epoch` and `keys` do not open it.
+    ///
+    /// The client is at fault only if it named an epoch that does not exist, or the node has the
+    /// listed key. A key from a superseded branch of `cluster.json` can have the same epoch.
+    pub(crate) fn from_failure(cluster: &Cluster, keys: &OperatorKeys, key_epoch: u32) -> Self {
+        let entry = cluster.get_operator(keys.get_operator());
+        let listed_keys = entry.get_keys(key_epoch, KeyPolicy::Listed).ok();
+        let has_listed_key = (keys.get_sealing_key(key_epoch).zip(listed_keys))
+            .is_some_and(|(key, listed)| key.get_public_key() == listed.sealing_key);
+        let is_invalid = has_listed_key || key_epoch > entry.get_newest_key_epoch();
+        if is_invalid { Self::Invalid } else { Self::Missing }
+    }
+
+    pub(super) fn get_status(
+        &self,
+        header: &CredentialHeader,
+        operator: OperatorIndex,
+    ) -> ShareStatus {
+        match self {
+            Self::Encrypted(_) => {
+                ShareStatus::Opened { key_epoch: header.key_epochs[operator.to_offset()] }
+            }
+            Self::Missing => ShareStatus::Unreadable,
+            Self::Invalid => ShareStatus::Invalid,
+        }
+    }
+
+    pub(super) fn into_ciphertext(self) -> Option<Vec<u8>> {
+        match self {
+            Self::Encrypted(ciphertext) => Some(ciphertext),
+            Self::Missing | Self::Invalid => None,
+        }
+    }
+}
+
 /// Opens each credential's share for the operator of `keys` and encrypts it under the storage key.
 ///
-/// The result is `None` for an absent credential, and for a share that does not open.
+/// The result is [`LocalShare::Missing`] for an absent credential.
 pub(crate) fn reencrypt_shares(
-    cluster_id: &ClusterId,
+    cluster: &Cluster,
     keys: &OperatorKeys,
     credentials: &[(&AccountId, Option<&Credential>)],
-) -> Vec<Option<Vec<u8>>> {
+) -> Vec<LocalShare> {
     let (operator, offset) = (keys.get_operator(), keys.get_operator().to_offset());
     let mut batches = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for (index, (account, credential)) in credentials.iter().enumerate() {
@@ -83,30 +143,30 @@ pub(crate) fn reencrypt_shares(
         let digest = header.compute_digest();
         let (jobs, outputs) = batches.entry(header.key_epochs[offset]).or_default();
         jobs.push((
-            build_share_context(cluster_id, account, operator, &digest),
+            build_share_context(cluster.get_id(), account, operator, &digest),
             &sealed_shares[offset],
         ));
-        outputs.push((index, build_associated_data(account, &digest)));
+        outputs.push((index, digest));
     }
-    let mut encrypted_shares = vec![None; credentials.len()];
+    let mut local_shares = vec![LocalShare::Missing; credentials.len()];
     for (key_epoch, (jobs, outputs)) in batches {
-        let Some(sealing_key) = keys.get_sealing_key(key_epoch) else { continue };
-        let shares = sealing_key.open_shares(&jobs);
-        for (((context, sealed_share), (index, associated_data)), share) in
-            jobs.iter().zip(outputs).zip(&shares)
-        {
-            encrypted_shares[index] = share.as_ref().ok().and_then(|share| {
-                // The context and the sealed share determine the plaintext, so equal nonces have
-                // equal inputs.
-                let nonce = compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, context]);
-                let (nonce, key) = (nonce.0.first_chunk()?, keys.get_storage_key());
-                let ciphertext =
-                    key.encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
-                Some([&nonce[..], &ciphertext].concat())
-            });
+        let key = keys.get_sealing_key(key_epoch);
+        let mut shares = key.into_iter().flat_map(|key| key.open_shares(&jobs));
+        for ((context, sealed_share), (index, digest)) in jobs.iter().zip(outputs) {
+            local_shares[index] = match shares.next() {
+                Some(Ok(share)) => {
+                    // The context and the sealed share determine the plaintext, so equal nonces have
+                    // equal inputs.
+                    let hash =
+                        compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, context]);
+                    let nonce = std::array::from_fn(|offset| hash.0[offset]);
+                    LocalShare::encrypt(keys, credentials[index].0, &digest, &share, &nonce)
+                }
+                _ => LocalShare::from_failure(cluster, keys, key_epoch),
+            };
         }
     }
-    encrypted_shares
+    local_shares
 }
 
 /// Binds an encrypted share to its row, so that a copy in another row does not decrypt.

@@ -6,6 +6,7 @@ pub(crate) mod feed;
 mod history;
 pub(crate) mod login_record;
 mod record;
+pub(crate) mod shares;
 pub(crate) mod signatures;
 mod state;
 pub(crate) mod storage;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use splitpass_protocol::{AccountId, OPERATOR_COUNT};
 
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
+use super::login_record::LocalShare;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use super::{
     AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
@@ -20,7 +22,7 @@ use super::{
 use crate::{Node, NodeParameters};
 
 /// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordRow {
     version: u64,
     digest: Digest,
@@ -34,6 +36,8 @@ pub(crate) struct RecordRow {
 /// The node's digests and the end of its feed, as last written to the store.
 pub(crate) struct Index {
     buckets: Mutex<BucketTree>,
+    /// The total of [`Bucket::count_missing_shares`], which logins read without the lock.
+    missing_share_count: AtomicU64,
     /// Held while writing, so that the feed's order is the log's order.
     feed_end: Mutex<FeedCursor>,
 }
@@ -82,14 +86,12 @@ impl RecordRow {
         node: &Node,
         record: &Record,
         digest: Digest,
-        encrypted_share: Option<Vec<u8>>,
+        share: LocalShare,
     ) -> (Self, LoginRecord) {
         let Record { state, write_certificate, abort_certificate, .. } = record.clone();
         let AccountState { version, predecessor, recent_writes, live, history } = state;
         let shares = live.as_ref().map(|LiveAccount { credential, .. }| {
-            let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
-            let opened = encrypted_share.as_ref().map(|_| ShareStatus::Opened { key_epoch });
-            (opened.unwrap_or(ShareStatus::Unreadable), credential.sealed_shares)
+            (share.get_status(&credential.header, node.operator), credential.sealed_shares)
         });
         let account = live.map(|live| LoginCredential {
             subject: live.subject,
@@ -97,7 +99,7 @@ impl RecordRow {
             recovery_key: live.recovery_key,
             credential_digest: live.credential.header.compute_digest(),
             header: live.credential.header,
-            encrypted_share,
+            encrypted_share: share.into_ciphertext(),
         });
         let row = Self {
             version,
@@ -144,6 +146,14 @@ impl RecordRow {
 
     pub(crate) fn get_share_status(&self) -> Option<ShareStatus> {
         self.shares.as_ref().map(|(status, _)| *status)
+    }
+
+    /// Puts `share` into this row and into `login`, the other row of the same record.
+    pub(crate) fn set_share(&mut self, node: &Node, login: &mut LoginRecord, share: LocalShare) {
+        if let (Some((status, _)), Some(credential)) = (&mut self.shares, &mut login.account) {
+            *status = share.get_status(&credential.header, node.operator);
+            credential.encrypted_share = share.into_ciphertext();
+        }
     }
 }
 
@@ -224,7 +234,13 @@ impl Index {
             }
         }
         let feed_end = FeedCursor::load_end(parameters)?;
-        Ok(Self { buckets: Mutex::new(buckets), feed_end: Mutex::new(feed_end) })
+        let missing_share_count =
+            buckets.sum_ranges(&[BucketRange::ALL]).count_missing_shares().into();
+        Ok(Self {
+            buckets: Mutex::new(buckets),
+            missing_share_count,
+            feed_end: Mutex::new(feed_end),
+        })
     }
 
     pub(crate) fn get_feed_end(&self) -> FeedCursor {
@@ -238,11 +254,19 @@ impl Index {
         total
     }
 
-    /// Returns the number of registered accounts in `ranges` by the state of this operator's share.
-    pub(crate) fn count_shares(&self, ranges: &[BucketRange]) -> BTreeMap<ShareStatus, u32> {
-        let mut total = Bucket::default();
-        self.buckets.lock().visit_ranges(ranges, |bucket| total.add_bucket(bucket));
-        total.share_counts
+    /// Returns the total of the buckets in `ranges`.
+    pub(crate) fn sum_ranges(&self, ranges: &[BucketRange]) -> Bucket {
+        self.buckets.lock().sum_ranges(ranges)
+    }
+
+    /// Returns, without locking, whether any share in the store awaits recovery.
+    pub(crate) fn has_missing_shares(&self) -> bool {
+        self.missing_share_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// See [`BucketTree::find_group`].
+    pub(crate) fn find_group(&self, account: &AccountId, min_account_count: u64) -> Bucket {
+        self.buckets.lock().find_group(get_bucket(account), min_account_count)
     }
 }
 
@@ -306,7 +330,13 @@ impl<'a> RecordBatch<'a> {
             *feed_end = new_end;
         }
         let mut buckets = index.buckets.lock();
-        self.buckets.iter().for_each(|(number, bucket)| buckets.set_bucket(*number, bucket));
+        for (number, bucket) in &self.buckets {
+            let previous_count = buckets.set_bucket(*number, bucket).count_missing_shares();
+            let difference = bucket.count_missing_shares().wrapping_sub(previous_count);
+            if difference != 0 {
+                index.missing_share_count.fetch_add(difference, Ordering::Relaxed);
+            }
+        }
         Ok(())
     }
 }
@@ -325,7 +355,9 @@ mod tests {
         splitpass_fixtures::check_extended_encoding::<LoginRecord>("row-login", "history");
         splitpass_fixtures::check_encoding::<RecordRow>("version-1/row-record");
         splitpass_fixtures::check_encoding::<RecordRow>("version-2/row-record");
+        splitpass_fixtures::check_encoding::<RecordRow>("version-3/row-record");
         splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
+        splitpass_fixtures::check_encoding::<Bucket>("version-3/row-digest");
         splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");
         splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("version-1/row-feed");
     }

@@ -39,11 +39,16 @@ pub(crate) struct Bucket {
     pub(crate) share_counts: BTreeMap<ShareStatus, u32>,
 }
 
-/// Whether this operator's sealed share of a credential opened.
+/// Whether this operator holds its share of a credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ShareStatus {
+    /// The login row has it. `key_epoch` is the one to which the client sealed it.
     Opened { key_epoch: u32 },
+    /// The node lacks the key to which it is sealed, and has yet to recover it. Format versions 1
+    /// and 2 also store this in place of `Invalid`.
     Unreadable,
+    /// The client dealt no share that this operator's keys could open.
+    Invalid,
 }
 
 pub(crate) fn get_bucket(account: &AccountId) -> u16 {
@@ -51,6 +56,8 @@ pub(crate) fn get_bucket(account: &AccountId) -> u16 {
 }
 
 impl BucketRange {
+    pub(crate) const ALL: Self = Self { first: 0, last: u16::MAX };
+
     /// Returns the buckets of `partition`, which must be below `partition_count`.
     pub fn from_partition(partition: Partition, partition_count: u16) -> Self {
         let accounts = partition.get_account_range(partition_count);
@@ -148,6 +155,16 @@ impl Bucket {
     ) -> Self {
         let share_counts = share.into_iter().map(|status| (status, 1)).collect();
         Self { summary: Summary::from_record(account, version), share_counts }
+    }
+
+    /// Returns the number of registered accounts.
+    pub(crate) fn count_accounts(&self) -> u64 {
+        self.share_counts.values().copied().map(u64::from).sum()
+    }
+
+    /// Returns the number of shares that await recovery.
+    pub(crate) fn count_missing_shares(&self) -> u64 {
+        self.share_counts.get(&ShareStatus::Unreadable).map_or(0, |count| u64::from(*count))
     }
 
     pub(crate) fn add_bucket(&mut self, other: &Self) {

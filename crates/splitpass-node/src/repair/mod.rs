@@ -101,7 +101,7 @@ pub struct RepairStatistics {
     pub record_count: u64,
     /// Registered accounts by the epoch of the HPKE key that this operator's share is sealed to.
     pub account_counts_by_key_epoch: BTreeMap<u32, u64>,
-    /// Registered accounts whose sealed share this operator cannot open.
+    /// Registered accounts whose share this operator lacks, because it is missing or invalid.
     pub unreadable_share_count: u64,
     /// Records adopted from any source.
     pub adopted_count: u64,
@@ -151,13 +151,19 @@ impl State {
 }
 
 impl Node {
-    /// Returns the record counts and the counters of repair.
-    pub fn get_repair_statistics(&self) -> RepairStatistics {
+    /// Returns the buckets of the partitions that this node serves.
+    pub(crate) fn list_served_ranges(&self) -> Vec<BucketRange> {
         let partition_count = self.get_cluster().get_settings().partition_count;
         let mut ranges = Vec::new();
         for partition in self.list_served_partitions() {
             BucketRange::from_partition(partition, partition_count).append_to(&mut ranges);
         }
+        ranges
+    }
+
+    /// Returns the record counts and the counters of repair.
+    pub fn get_repair_statistics(&self) -> RepairStatistics {
+        let ranges = self.list_served_ranges();
         let (index, counters) = (&self.records.index, &self.repair.counters);
         let mut statistics = RepairStatistics {
             record_count: index.summarize_ranges(&ranges).record_count,
@@ -174,12 +180,14 @@ impl Node {
             let lag = statistics.feed_lags.entry(operator).or_default();
             *lag = now.saturating_sub(time).max(*lag);
         }
-        for (status, count) in index.count_shares(&ranges) {
+        for (status, count) in index.sum_ranges(&ranges).share_counts {
             match status {
                 ShareStatus::Opened { key_epoch } => {
                     statistics.account_counts_by_key_epoch.insert(key_epoch, count.into());
                 }
-                ShareStatus::Unreadable => statistics.unreadable_share_count = count.into(),
+                ShareStatus::Unreadable | ShareStatus::Invalid => {
+                    statistics.unreadable_share_count += u64::from(count);
+                }
             }
         }
         statistics

@@ -13,7 +13,7 @@ use splitpass_protocol::{AccountId, OperatorIndex};
 
 use super::compare::{SHORT_TIMEOUT, build_invalid_response};
 use super::{PeerRequest, PeerResponse};
-use crate::records::adoption::reopen_share;
+use crate::records::shares::reopen_share;
 use crate::records::storage::read_version;
 use crate::records::{Record, Source, adopt_records};
 use crate::{Node, PeerError};

@@ -164,7 +164,7 @@ impl From<&Request> for RequestKind {
             Request::Write(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
             Request::GetCluster => Self::GetCluster,
-            Request::GetStatus => Self::GetStatus,
+            Request::GetStatus | Request::GetShareStatus => Self::GetStatus,
         }
     }
 }

@@ -6,6 +6,7 @@ mod registrar;
 mod reshard;
 mod rotate;
 mod session;
+mod shares;
 
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,7 @@ use splitpass_setup::files::read_cluster;
 use splitpass_setup::{OperatorDirectory, Proposal};
 
 use self::session::{AdminSession, open_directory};
+use self::shares::ShareLossOption;
 use crate::settings::SettingsChanges;
 
 /// The options of `splitpass operator`.
@@ -57,8 +59,7 @@ enum OperatorCommand {
         yes: bool,
     },
     /// Rotate the signing, 3DH, HPKE and TLS keys
-    #[command(subcommand)]
-    Rotate(rotate::RotateCommand),
+    Rotate(rotate::RotateArguments),
     /// Publish the transport keys that a cluster from release 0.1.0 lacks
     Upgrade,
     /// Issue new certificates to the nodes and the administrator, under the same TLS root
@@ -92,6 +93,8 @@ enum OperatorCommand {
         /// The entry file from that operator's new `setup init`
         #[arg(long, value_name = "FILE")]
         entry: PathBuf,
+        #[command(flatten)]
+        share_loss: ShareLossOption,
     },
     /// Show what a proposal changes, and sign it
     Sign {
@@ -100,11 +103,15 @@ enum OperatorCommand {
         /// Sign. Without this option the changes are only shown
         #[arg(long)]
         yes: bool,
+        #[command(flatten)]
+        share_loss: ShareLossOption,
     },
     /// Publish a proposal that three operators have signed
     Apply {
         /// The proposal file
         proposal: PathBuf,
+        #[command(flatten)]
+        share_loss: ShareLossOption,
     },
 }
 
@@ -124,7 +131,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         OperatorCommand::AcceptDataLoss { yes } => {
             data_loss::accept_data_loss(open_session().await?, yes).await
         }
-        OperatorCommand::Rotate(command) => rotate::run(open_session().await?, command).await,
+        OperatorCommand::Rotate(options) => rotate::run(&arguments.dir, options).await,
         OperatorCommand::Upgrade => {
             let mut session = open_session().await?;
             session.directory.add_transport_keys()?;
@@ -176,27 +183,46 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
                 true,
             )
         }
-        OperatorCommand::ProposeReplacement { proposal: path, entry } => {
+        OperatorCommand::ProposeReplacement { proposal: path, entry, share_loss } => {
             let directory = open_directory(&arguments.dir).await?;
             let source = session::select_source(&directory).await;
             let views = source.fetch_views(directory.get_cluster(), usize::MAX).await;
             let proposal = Proposal::for_replacement(directory.get_cluster(), &views, &entry)?;
+            check_replacement(&directory, &proposal, &share_loss).await?;
             sign_proposal(&directory, proposal, &path, true)
         }
-        OperatorCommand::Sign { proposal: path, yes } => {
+        OperatorCommand::Sign { proposal: path, yes, share_loss } => {
             let proposal = Proposal::read(&path)?;
-            sign_proposal(&open_directory(&arguments.dir).await?, proposal, &path, yes)
+            let directory = open_directory(&arguments.dir).await?;
+            if yes {
+                check_replacement(&directory, &proposal, &share_loss).await?;
+            }
+            sign_proposal(&directory, proposal, &path, yes)
         }
-        OperatorCommand::Apply { proposal } => {
+        OperatorCommand::Apply { proposal, share_loss } => {
             let proposal = Proposal::read(&proposal)?;
             let mut session = open_session().await?;
             let cluster = proposal.apply(session.directory.get_cluster())?;
+            if cluster.get_digest() != session.directory.get_cluster().get_digest() {
+                check_replacement(&session.directory, &proposal, &share_loss).await?;
+            }
             session.directory.merge_document(cluster.get_document())?;
             session.propagate_cluster().await?;
             println!("Published revision {} of cluster.json.", cluster.get_revision());
             Ok(())
         }
     }
+}
+
+/// A replaced operator may come back with no share, so the other four must have all of theirs.
+async fn check_replacement(
+    directory: &OperatorDirectory,
+    proposal: &Proposal,
+    share_loss: &ShareLossOption,
+) -> Result<()> {
+    let Some(operator) = proposal.get_replaced_operator() else { return Ok(()) };
+    let action = format!("replacing operator {operator}");
+    share_loss.check_operators(directory, operator.iter_peers(), &action).await
 }
 
 fn sign_proposal(
@@ -220,10 +246,19 @@ fn sign_proposal(
 
 async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
     let (entry, nodes) = (session.directory.get_entry(), session.list_nodes());
-    let statuses = nodes.iter().zip(session.fetch_statuses(&nodes).await);
+    let targets: Vec<_> = nodes.iter().map(|it| (session.directory.get_operator(), it)).collect();
+    let (statuses, share_counts) = futures::join!(
+        session.fetch_statuses(&nodes),
+        shares::fetch_share_counts(&session.directory, &targets)
+    );
+    // A node of release 0.2.0 does not count them.
+    let missing_counts = share_counts.into_iter().map(|it| Some(it.ok()?.missing_count));
+    let statuses = nodes.iter().zip(statuses).zip(missing_counts);
     if is_json {
-        let nodes = statuses.map(|(node, status)| match status {
-            Ok(status) => json!({ "id": node.id, "status": status }),
+        let nodes = statuses.map(|((node, status), missing_count)| match status {
+            Ok(status) => {
+                json!({ "id": node.id, "status": status, "missing_share_count": missing_count })
+            }
             Err(error) => json!({ "id": node.id, "error": format!("{error:#}") }),
         });
         let output = json!({
@@ -243,17 +278,18 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
         entry.get_oldest_active_epoch(),
         entry.get_newest_key_epoch()
     );
-    for (node, status) in statuses {
+    for ((node, status), missing_count) in statuses {
         match status {
             Ok(status) => println!(
-                "  node {} ({}): {}, {}/{} partitions, {} records, accounts by key epoch {:?}",
+                "  node {} ({}): {}, {}/{} partitions, {} records, accounts by key epoch {:?}{}",
                 node.id.0,
                 node.peer_address,
                 if status.is_ready { "ready" } else { "not ready" },
                 status.served_partition_count,
                 status.assigned_partition_count,
                 status.record_count,
-                status.account_counts_by_key_epoch
+                status.account_counts_by_key_epoch,
+                missing_count.map_or(String::new(), |count| format!(", {count} shares missing"))
             ),
             Err(error) => println!("  {error:#}"),
         }

@@ -1,17 +1,32 @@
 //! Rotation of an operator's signing, 3DH, HPKE and TLS keys. Every step may be repeated.
 
-use std::time::Duration;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::OperatorChange;
-use splitpass_server::{AdminRequest, NodeStatus};
+use splitpass_server::{AdminError, AdminRequest, NodeStatus};
 use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
 
 use super::session::{AdminSession, report_failures};
+use super::shares::ShareLossOption;
+use crate::probe::Unavailable;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The options of `splitpass operator rotate`.
+#[derive(clap::Args)]
+pub struct RotateArguments {
+    /// How long to repeat the step while nodes that it needs do not answer
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, global = true)]
+    timeout: u64,
+    #[command(subcommand)]
+    command: RotateCommand,
+}
 
 /// A step of a key rotation.
 #[derive(clap::Subcommand)]
-pub enum RotateCommand {
+enum RotateCommand {
     /// Step 1: generate and announce the next keys, and write them to the nodes' directories
     Prepare,
     /// Step 2: once every node has the new files, use the new keys
@@ -23,16 +38,35 @@ pub enum RotateCommand {
         #[arg(long)]
         immediately: bool,
     },
-    /// Step 4: delete each retired HPKE key to which no account's share is sealed any more
-    Erase,
+    /// Step 4: delete the retired HPKE keys
+    Erase(ShareLossOption),
 }
 
-pub(super) async fn run(mut session: AdminSession, command: RotateCommand) -> Result<()> {
+pub(super) async fn run(directory_path: &Path, arguments: RotateArguments) -> Result<()> {
+    let mut first_failure_time = None;
+    loop {
+        let Err(error) = run_step(directory_path, &arguments.command).await else { return Ok(()) };
+        let is_transient = error.is::<Unavailable>()
+            || matches!(error.downcast_ref(), Some(AdminError::Unreachable(_)));
+        let is_first_failure = first_failure_time.is_none();
+        let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+        if !is_transient || elapsed.as_secs() >= arguments.timeout {
+            return Err(error);
+        }
+        if is_first_failure {
+            eprintln!("Retrying for {} s: {error:#}", arguments.timeout);
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn run_step(directory_path: &Path, command: &RotateCommand) -> Result<()> {
+    let session = &mut AdminSession::open(directory_path).await?;
     match command {
-        RotateCommand::Prepare => prepare_keys(&mut session).await,
-        RotateCommand::Activate => activate_keys(&mut session).await,
-        RotateCommand::Retire { immediately } => retire_keys(&mut session, immediately).await,
-        RotateCommand::Erase => erase_sealing_keys(&mut session).await,
+        RotateCommand::Prepare => prepare_keys(session).await,
+        RotateCommand::Activate => activate_keys(session).await,
+        RotateCommand::Retire { immediately } => retire_keys(session, *immediately).await,
+        RotateCommand::Erase(share_loss) => erase_sealing_keys(session, share_loss).await,
     }
 }
 
@@ -115,13 +149,18 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
     Ok(())
 }
 
-async fn erase_sealing_keys(session: &mut AdminSession) -> Result<()> {
+async fn erase_sealing_keys(
+    session: &mut AdminSession,
+    share_loss: &ShareLossOption,
+) -> Result<()> {
     let statuses = fetch_all_statuses(session).await?;
     let served_count: u64 = statuses.iter().map(|status| status.served_partition_count).sum();
     let partition_count = session.directory.get_cluster().get_settings().partition_count;
     ensure!(
         served_count == u64::from(partition_count) && statuses.iter().all(|status| status.is_ready),
-        "the nodes serve {served_count} of {partition_count} partitions; all must be ready"
+        Unavailable(format!(
+            "the nodes serve {served_count} of {partition_count} partitions; all must be ready"
+        ))
     );
     let count_accounts = |key_epoch: u32| -> u64 {
         statuses
@@ -129,6 +168,9 @@ async fn erase_sealing_keys(session: &mut AdminSession) -> Result<()> {
             .filter_map(|status| status.account_counts_by_key_epoch.get(&key_epoch))
             .sum()
     };
+    // A key may open a missing share, which the counts by epoch omit.
+    let operator = session.directory.get_operator();
+    share_loss.check_operators(&session.directory, [operator], "erasing the keys").await?;
     let mut erased_epochs = Vec::new();
     session.directory.update_keys(|keys, _| {
         let mut keys = keys.clone();

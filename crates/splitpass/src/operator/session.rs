@@ -12,7 +12,7 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
-use crate::probe::{DocumentSource, list_targets, select_reports};
+use crate::probe::{DocumentSource, Unavailable, list_targets, select_reports};
 
 /// How long a command waits for all reachable nodes to learn of an update.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -83,10 +83,9 @@ impl AdminSession {
     pub(super) async fn publish_cluster(&self) -> Result<()> {
         let responses =
             self.broadcast_request(&self.list_nodes(), &self.build_update_request()).await;
-        ensure!(
-            report_failures(responses) > 0,
-            "no node accepted the operator's cluster.json; repeat the command when one is running"
-        );
+        let message =
+            "no node accepted the operator's cluster.json; repeat the command when one is running";
+        ensure!(report_failures(responses) > 0, Unavailable(message.to_owned()));
         Ok(())
     }
 
@@ -130,8 +129,10 @@ impl AdminSession {
         let updated_count = OperatorIndex::ALL.into_iter().filter(is_updated).count();
         ensure!(
             updated_count >= THRESHOLD,
-            "only {updated_count} operators have the new cluster.json; repeat the command when \
-             {THRESHOLD} are running"
+            Unavailable(format!(
+                "only {updated_count} operators have the new cluster.json; repeat the command when \
+                 {THRESHOLD} are running"
+            ))
         );
         Ok(())
     }

@@ -129,8 +129,10 @@ fn three_approvals_reset_a_password_once_and_two_do_not() {
 #[test]
 fn three_operators_replace_the_keys_that_one_has_lost() {
     let cluster = replace_fifth_operator(false, |_| {});
-    let arguments = ["login", "alice", "--operators", "3,4,5", "--timeout", "3"];
-    cluster.run_client(&arguments, &[PASSWORD]).assert_result("unavailable");
+    for username in ["alice", "nobody"] {
+        let arguments = ["login", username, "--operators", "3,4,5", "--timeout", "3"];
+        cluster.run_client(&arguments, &[PASSWORD]).assert_result("unavailable");
+    }
     // This login deals a share to the new keys.
     cluster.login("alice", PASSWORD).assert_result("ok");
     cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
@@ -217,15 +219,21 @@ fn replace_fifth_operator(has_old_keys: bool, prepare: impl FnOnce(&TestCluster)
     let rejoin = || run_setup(&arguments);
     rejoin().assert_error("differs");
     cluster.kill_operator(4);
-    administer(&cluster, 3, &["sign", &path, "--yes"]);
-    assert!(run_with_crashes(&cluster, 3, &["apply", &path]) > 0);
+    cluster
+        .run_operator(3, &["sign", &path, "--yes"])
+        .assert_error("operator 4 may lack its share");
+    administer(&cluster, 3, &["sign", &path, "--yes", "--accept-share-loss"]);
+    cluster.run_operator(3, &["apply", &path]).assert_error("operator 4 may lack its share");
+    assert!(run_with_crashes(&cluster, 3, &["apply", &path, "--accept-share-loss"]) > 0);
     rejoin().assert_success();
     let has_old_template = cluster.read_config(5, 1).worker_threads.is_some();
     assert_eq!(has_old_template, has_old_keys);
     cluster.run_node_command(5, 1, &["init"]).assert_error("has run before");
     cluster.start_operators(&[4, 5]);
 
-    cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
+    if has_old_keys {
+        cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
+    }
     let mut old_command = build_command(&["operator", "--dir", &old_path, "rotate", "prepare"]);
     run_command(&mut old_command, "").assert_error("certificate is unusable");
     cluster

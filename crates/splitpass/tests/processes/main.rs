@@ -32,5 +32,6 @@ mod resharding;
 mod rotation;
 mod runbook;
 mod server;
+mod shares;
 mod tickets;
 mod upgrade;

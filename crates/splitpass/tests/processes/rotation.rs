@@ -85,7 +85,7 @@ fn steps_wait_for_the_nodes_to_have_the_new_files() {
     cluster.run_operator(1, &["rotate", "activate"]).assert_error("node 1 lacks key epoch 1");
     std::fs::write(&paths[0], &new_files[0]).unwrap();
     administer(&cluster, 1, &["rotate", "activate"]);
-    cluster.run_operator(1, &["rotate", "retire"]).assert_error("node.pem");
+    cluster.run_operator(1, &["rotate", "retire", "--timeout=0"]).assert_error("node.pem");
     assert_eq!(cluster.open_operator(1).get_entry().get_oldest_active_epoch(), 0);
     std::fs::write(&paths[1], &new_files[1]).unwrap();
     cluster.run_node_command(1, 1, &["reload"]).assert_success();
@@ -156,7 +156,9 @@ fn a_rotation_waits_for_a_third_operator_that_is_briefly_unreachable() {
     let cluster = TestCluster::start();
     (3..=5).for_each(|operator| cluster.kill_operator(operator));
     administer(&cluster, 1, &["rotate", "prepare"]);
-    cluster.run_operator(1, &["rotate", "activate"]).assert_error("only 2 operators");
+    cluster
+        .run_operator(1, &["rotate", "activate", "--timeout=0"])
+        .assert_error("only 2 operators");
     let audit_path = cluster.read_config(1, 1).files.audit_log;
     let count_updates =
         || std::fs::read_to_string(&audit_path).unwrap().matches("update_cluster").count();
@@ -166,6 +168,21 @@ fn a_rotation_waits_for_a_third_operator_that_is_briefly_unreachable() {
         wait_until("the command has published cluster.json", || count_updates() > initial_count);
         cluster.start_operators(&[3]);
     });
+}
+
+#[test]
+fn each_step_is_retried_while_the_operators_own_node_is_down() {
+    let cluster = TestCluster::start();
+    for step in ROTATION_STEPS.into_iter().chain([&["rotate", "erase"][..]]) {
+        cluster.kill_operator(1);
+        let mut command = cluster.build_operator_command(1, step);
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("Retrying")), "{step:?}");
+        cluster.start_node(1, 1);
+        assert!(child.wait().unwrap().success(), "{step:?}");
+    }
+    assert!(cluster.open_operator(1).get_keys().get_sealing_key(0).is_none());
 }
 
 #[test]

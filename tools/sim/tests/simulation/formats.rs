@@ -12,7 +12,7 @@ use splitpass_client_core::{
 };
 use splitpass_crypto::{SigningKey, SymmetricKey};
 use splitpass_fixtures::{check_encoding, get_path, is_updating};
-use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, takeover};
+use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, shares, takeover};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange, OperatorKeys};
 use splitpass_protocol::message::{FinishPayload, Reply, Request};
 use splitpass_protocol::session::Token;
@@ -37,6 +37,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<repair::PeerResponse>("version-2/peer-response-repair");
     check_encoding::<takeover::PeerResponse>("version-2/peer-response-takeover");
     check_encoding::<ownership::PeerResponse>("version-2/peer-response-ownership");
+    check_encoding::<Request>("version-3/request");
+    check_encoding::<Reply>("version-3/reply");
+    check_encoding::<shares::PeerRequest>("version-3/peer-request-shares");
+    check_encoding::<shares::PeerResponse>("version-3/peer-response-shares");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

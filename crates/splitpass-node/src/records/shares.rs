@@ -1,0 +1,113 @@
+//! Reading and replacing this operator's share in a stored record, which stays the same otherwise.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::Digest;
+use splitpass_protocol::AccountId;
+use splitpass_protocol::store::{StoreError, Table};
+
+use super::login_record::{LocalShare, reencrypt_shares};
+use super::storage::{RecordBatch, RecordRow, read_record};
+use super::summary::ShareStatus;
+use super::{LoginCredential, LoginRecord};
+use crate::Node;
+
+/// Names one dealing of shares.
+///
+/// The digest of a credential would not: it covers only the header, which a later write can repeat
+/// with other shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateId {
+    /// The account.
+    pub account: AccountId,
+    /// The digest of its [`super::AccountState`].
+    pub digest: Digest,
+}
+
+/// Returns both rows of the record, if it has the state `id`. The caller holds the account's lock.
+pub(crate) fn read_rows(
+    node: &Node,
+    id: &StateId,
+) -> Result<Option<(RecordRow, LoginRecord)>, StoreError> {
+    match RecordRow::read(node, &id.account)? {
+        Some(row) if row.get_version().digest == id.digest => {
+            Ok(node.store.read(Table::Logins, &id.account.0)?.map(|login| (row, login)))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Stores the result of `build_share` for each of `shares` whose state is current and lacks a share.
+/// The accounts are distinct and in one partition. Returns the number of changed records.
+pub(crate) fn store_shares<T>(
+    node: &Node,
+    shares: &[(StateId, T)],
+    build_share: impl Fn(&AccountId, &LoginCredential, &T) -> LocalShare,
+) -> Result<usize, StoreError> {
+    let Some((first_id, _)) = shares.first() else { return Ok(0) };
+    let _guard = node.lock_account(&first_id.account);
+    let (mut changes, mut changed_count) = (RecordBatch::new(node), 0);
+    for (id, value) in shares {
+        let Some((held, mut login)) = read_rows(node, id)? else { continue };
+        let Some(credential) = login.account.as_ref().filter(|it| it.encrypted_share.is_none())
+        else {
+            continue;
+        };
+        let (mut row, share) = (held.clone(), build_share(&id.account, credential, value));
+        row.set_share(node, &mut login, share);
+        if row.get_share_status() != held.get_share_status() {
+            changes.replace_record(&id.account, Some(&held), Some((&row, &login)));
+            changed_count += 1;
+        }
+    }
+    changes.commit()?;
+    Ok(changed_count)
+}
+
+/// Tries again to open a share that did not open at adoption, when its key may not have been loaded.
+/// Returns whether that changed its status.
+pub(crate) fn reopen_share(node: &Node, account: &AccountId) -> Result<bool, StoreError> {
+    let (cluster, keys) = (node.get_cluster(), node.get_keys());
+    let login: Option<LoginRecord> = node.store.read(Table::Logins, &account.0)?;
+    let Some(LoginCredential { header, encrypted_share: None, .. }) =
+        login.and_then(|it| it.account)
+    else {
+        return Ok(false);
+    };
+    let key_epoch = header.key_epochs[node.operator.to_offset()];
+    if keys.get_sealing_key(key_epoch).is_none()
+        && matches!(LocalShare::from_failure(&cluster, &keys, key_epoch), LocalShare::Missing)
+    {
+        return Ok(false);
+    }
+    let state = {
+        let _guard = node.lock_account(account);
+        read_record(node, account)?.state
+    };
+    let credential = state.live.as_ref().map(|live| &live.credential);
+    let share = reencrypt_shares(&cluster, &keys, &[(account, credential)]).remove(0);
+    let id = StateId { account: *account, digest: state.compute_digest() };
+    Ok(store_shares(node, &[(id, share)], |_, _, share| share.clone())? > 0)
+}
+
+/// Returns `row` and `login` with the share of `held`, if they have the same state and lack it.
+///
+/// An abort replaces a record and keeps its state, whose key the operator may have erased.
+pub(super) fn keep_held_share(
+    node: &Node,
+    account: &AccountId,
+    held: &RecordRow,
+    row: &RecordRow,
+    login: &LoginRecord,
+) -> Option<(RecordRow, LoginRecord)> {
+    if row.get_share_status() != Some(ShareStatus::Unreadable)
+        || row.get_version().digest != held.get_version().digest
+    {
+        return None;
+    }
+    // A row that is lost to corruption must not prevent its own repair.
+    let held_login: LoginRecord = node.store.read(Table::Logins, &account.0).ok()??;
+    let share = LocalShare::Encrypted(held_login.account?.encrypted_share?);
+    let (mut row, mut login) = (row.clone(), login.clone());
+    row.set_share(node, &mut login, share);
+    Some((row, login))
+}

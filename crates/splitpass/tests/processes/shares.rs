@@ -1,0 +1,80 @@
+//! Replacing operators without their old keys, and the refusals that keep passwords from being lost.
+
+use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command};
+
+use crate::operations::{PASSWORD, administer, sign_and_apply, wait_for_records};
+
+const USERNAMES: [&str; 3] = ["alice", "bob", "carol"];
+
+#[test]
+fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    replace_operator(&cluster, 5);
+    // Until operator 5 runs, nobody can count its shares.
+    propose_replacement(&cluster, 4, &[]).assert_error("operator 5 may lack its share of any");
+    cluster.kill_operator(4);
+    cluster.start_node(5, 1);
+
+    let output = check_status(&cluster).assert_error("operator 5 lacks shares");
+    assert!(output.stdout.contains("lacks its share of 100% of the accounts"), "{output:?}");
+    assert!(output.stdout.contains("3 of 5 operators are ready"), "{output:?}");
+    assert!(administer(&cluster, 5, &["status"]).contains("3 shares missing"));
+    let metrics = cluster.with_node(5, 1, |process| process.fetch_page("/metrics"));
+    assert!(metrics.contains("splitpass_missing_shares 3\n"), "{metrics}");
+    let refusal = "operator 5 lacks its share of 3 accounts";
+    propose_replacement(&cluster, 4, &[]).assert_error(refusal);
+    cluster.run_operator(5, &["rotate", "erase"]).assert_error(refusal);
+    propose_replacement(&cluster, 4, &["--accept-share-loss"]).assert_success();
+}
+
+/// Returns the results of the registrations, once all operators have the records.
+fn register_accounts(cluster: &TestCluster) -> [CommandOutput; 3] {
+    let outputs =
+        USERNAMES.map(|username| cluster.register(username, PASSWORD).assert_result("ok"));
+    (1..=5).for_each(|operator| wait_for_records(cluster, operator, USERNAMES.len() as u64));
+    outputs
+}
+
+fn check_status(cluster: &TestCluster) -> CommandOutput {
+    run_command(&mut cluster.build_command(&["status", "--check"]), "")
+}
+
+/// Returns the three operators that sign the replacement of `operator`.
+fn list_signers(operator: u8) -> [u8; 3] {
+    let signers: Vec<_> = (1..=5).filter(|signer| *signer != operator).take(3).collect();
+    signers.try_into().unwrap()
+}
+
+fn run_setup(cluster: &TestCluster, arguments: &[&str]) {
+    let mut command = build_command(&["setup"]);
+    command.args(arguments).args(["--dir", &cluster.build_path("new")]);
+    run_command(&mut command, "a long backup passphrase\n").assert_success();
+}
+
+/// Generates new keys for `operator` unless there are unused ones, and proposes them.
+fn propose_replacement(cluster: &TestCluster, operator: u8, options: &[&str]) -> CommandOutput {
+    let entry_path = cluster.build_path(&format!("new/entry-{operator}.json"));
+    if !std::fs::exists(&entry_path).unwrap() {
+        let template_path = cluster.get_operator_path(operator).join("node-template.toml");
+        let template_option = format!("--node-template={}", template_path.display());
+        let (index, address) = (operator.to_string(), cluster.reserve_address());
+        run_setup(cluster, &["init", "--operator", &index, "--node", &address, &template_option]);
+    }
+    let path = cluster.build_path("proposal.json");
+    let arguments = [&["propose-replacement", &path, "--entry", &entry_path], options].concat();
+    cluster.run_operator(list_signers(operator)[0], &arguments)
+}
+
+/// Destroys the keys and the data of `operator`, and writes the files of its successor.
+fn replace_operator(cluster: &TestCluster, operator: u8) {
+    cluster.kill_operator(operator);
+    propose_replacement(cluster, operator, &[]).assert_success();
+    let ([_, second, third], path) = (list_signers(operator), cluster.build_path("proposal.json"));
+    sign_and_apply(cluster, &path, [second, third]);
+    let cluster_path = cluster.get_operator_path(third).join("cluster.json");
+    let cluster_option = format!("--cluster={}", cluster_path.display());
+    run_setup(cluster, &["rejoin", &path, &cluster_option, "--password-stdin"]);
+    std::fs::remove_dir_all(cluster.get_operator_path(operator)).unwrap();
+    std::fs::rename(cluster.build_path("new"), cluster.get_operator_path(operator)).unwrap();
+}
