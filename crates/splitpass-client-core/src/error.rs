@@ -23,10 +23,14 @@ pub enum ClientError {
     /// An argument was rejected. Only `min_password_length` and storage can fail after requests.
     #[error(transparent)]
     InvalidInput(#[from] InputError),
-    /// The account is at its guess limit.
-    #[error("the account is at its guess limit; retry after {retry_after_s} s")]
+    /// The account is at its guess limit. A login with the recovery code or an `admit` ticket uses a
+    /// reserved part of the limit. So does a known device, until the password is set on another one.
+    #[error(
+        "the account is at its guess limit; retry after {retry_after_s} s, or log in now with the \
+         recovery code (a known device needs it too after the password was set on another device)"
+    )]
     Throttled {
-        /// Seconds until three operators have room.
+        /// Seconds until three operators have capacity.
         retry_after_s: u32,
     },
     /// No three operators agreed before the timeout. Holds each operator's last reply.

@@ -21,7 +21,7 @@ pub enum SplitpassError {
         reason: String,
     },
     /// The account is at its guess limit.
-    #[error("the account is at its guess limit; retry after {retry_after_seconds} s")]
+    #[error("{}", ClientError::Throttled { retry_after_s: *retry_after_seconds as u32 })]
     Throttled {
         /// When three operators admit another attempt.
         retry_after_seconds: i64,

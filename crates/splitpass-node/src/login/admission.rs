@@ -109,7 +109,7 @@ pub(super) fn compute_retry_delay(
     limits: &Limits,
 ) -> Option<u32> {
     let stamp = node.get_aging_stamp();
-    let mut entries = log.list_counted(Some(request.key), limits);
+    let mut entries = log.list_counted(Some(request.key.attempt), limits);
     entries.retain(|entry| entry.get_age(limits, stamp) >= RECENT_HANDSHAKE_AGE);
     entries.sort_by_key(|entry| entry.get_expiry());
     let mut usage = Usage::new(&entries, request.access.generation);
@@ -179,17 +179,24 @@ impl Queue {
         self.serve_waiters(log, limits, now);
         let AdmissionRequest { key, is_claim, .. } = *request;
         let is_permitted = |class: &Class| {
-            request.access.class.includes(*class) && log.permits(key, *class, limits)
+            request.access.class.includes(*class) && log.permits(key.attempt, *class, limits)
         };
-        if let Some(entry) = log.find_entry(&key)
+        if let Some(entry) = log.find_entry(&key.attempt)
             && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
         {
-            return Some(Admission::Evaluate(class));
+            // The entry holds the capacity. An evaluation at another version needs a claim, because
+            // a proof at the entry's version would no longer remove it.
+            let is_immediate = entry.key == key || is_claim;
+            return Some(if is_immediate {
+                Admission::Evaluate(class)
+            } else {
+                Admission::Reserve
+            });
         }
         let (class, is_immediate) = match self.find_reservation(&key.attempt) {
             Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
             None => {
-                let entries = log.list_counted(Some(key), limits);
+                let entries = log.list_counted(Some(key.attempt), limits);
                 let used_count = entries.len() + self.reservations.len();
                 let class = self.select_class(request.access, &entries, limits)?;
                 self.reserve(key.attempt, class, now);
@@ -323,7 +330,7 @@ mod tests {
     }
 
     #[test]
-    fn freed_room_goes_to_the_lowest_rank_that_still_waits() {
+    fn freed_capacity_goes_to_the_lowest_rank_that_still_waits() {
         let mut queue = Queue::default();
         let [mut late, mut early, earliest] =
             [22, 21, 20].map(|index| queue.add_waiter(&build_request(index, Class::Open)).unwrap());

@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::cluster::Settings;
-use splitpass_protocol::encoding::{decode, hash_with_domain};
+use splitpass_protocol::encoding::decode;
 use splitpass_protocol::statement::Confirmation;
 use splitpass_protocol::store::{LogPosition, StoreError, Table, WriteBatch};
 use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
-use super::census::Expiries;
+use super::gauges::Expiries;
 use super::proof::Proof;
 use crate::Node;
+
+/// The bit of [`EntryKey::version`] that marks an entry which only its expiry removes. No account
+/// reaches such a version, so no proof covers it, also at a peer that does not know the bit.
+const UNCONFIRMABLE_BIT: u64 = 1 << 63;
 
 /// The guess limit's parameters, derived from the cluster's settings.
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +69,7 @@ pub(super) struct Access {
     pub generation: u64,
 }
 
-/// Identifies an entry. Evaluations with equal keys test the same guess.
+/// An attempt, and the version at which a proof of its password removes its entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct EntryKey {
     pub attempt: AttemptId,
@@ -84,7 +88,10 @@ pub(super) struct Entry {
 }
 
 /// The unexpired entries of one account: its row in [`Table::Attempts`]. The second field is what
-/// the census has counted for that row.
+/// the gauges have counted for that row.
+///
+/// An attempt has one entry, at however many versions it is evaluated: one blinded element tests the
+/// same password under every key.
 #[derive(Debug, Default)]
 pub(super) struct AttemptLog(Vec<Entry>, Expiries);
 
@@ -147,7 +154,7 @@ impl Usage {
     /// An owner who fills the limit with typos and then resets must be able to log in. The held
     /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
     pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
-        let is_previous = |entry: &&Entry| entry.key.version < generation;
+        let is_previous = |entry: &&Entry| entry.key.version & !UNCONFIRMABLE_BIT < generation;
         let is_new_password = entries.iter().any(is_previous)
             && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous);
         let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
@@ -213,7 +220,7 @@ impl AttemptLog {
         let position = node.store.write(batch)?;
         let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0));
         let limits = Limits::new(node.get_cluster().get_settings());
-        node.login.counters.census.record_write(account, &old_expiries, &self.1, &limits);
+        node.login.counters.gauges.record_write(account, &old_expiries, &self.1, &limits);
         Ok(position)
     }
 
@@ -221,64 +228,61 @@ impl AttemptLog {
         &self.0
     }
 
-    pub(super) fn find_entry(&self, key: &EntryKey) -> Option<&Entry> {
-        self.0.iter().find(|entry| entry.key == *key)
+    pub(super) fn find_entry(&self, attempt: &AttemptId) -> Option<&Entry> {
+        self.0.iter().find(|entry| entry.key.attempt == *attempt)
     }
 
-    /// Returns the entries other than `key` that occupy capacity. Unproved ones count only as far
-    /// as they fit outside the owner's part.
+    /// Returns the entries that occupy capacity, except that of `attempt`. Unproved ones count only
+    /// as far as they fit outside the owner's part.
     ///
     /// A rebuild imports three peers' entries, but this operator cannot have answered more unproved
     /// ones than that. Counting them all would let a botnet fill the owner's part.
-    pub(super) fn list_counted(&self, key: Option<EntryKey>, limits: &Limits) -> Vec<&Entry> {
-        let mut entries: Vec<_> = self.0.iter().filter(|entry| Some(entry.key) != key).collect();
+    pub(super) fn list_counted(&self, attempt: Option<AttemptId>, limits: &Limits) -> Vec<&Entry> {
+        let mut entries: Vec<_> =
+            self.0.iter().filter(|entry| Some(entry.key.attempt) != attempt).collect();
         if entries.len() > limits.get_shared_count() {
             keep_latest(&mut entries, limits.get_shared_count(), Entry::is_unproved);
         }
         entries
     }
 
-    /// Returns whether `key` may be evaluated in `class`. This rule alone bounds the guesses.
+    /// Returns whether `attempt` may be evaluated in `class`. This rule alone bounds the guesses.
     ///
-    /// It applies to renewals too. After a rebuild the log can exceed the limit with entries that
-    /// only peers evaluated, and renewing those would give this operator more than L answers.
-    pub(super) fn permits(&self, key: EntryKey, class: Class, limits: &Limits) -> bool {
-        let entries = self.list_counted(Some(key), limits);
-        let shared_entries = entries.iter().filter(|entry| entry.class != Class::Owner);
-        entries.len() < limits.total
-            && (class == Class::Owner || shared_entries.count() < limits.get_shared_count())
+    /// It applies to renewals too. After a rebuild the log can exceed a part of the limit with
+    /// entries that only peers evaluated, and renewing those would add to this operator's answers.
+    pub(super) fn permits(&self, attempt: AttemptId, class: Class, limits: &Limits) -> bool {
+        let Usage { open, ticket, owner, .. } =
+            Usage::new(&self.list_counted(Some(attempt), limits), 0);
+        open + ticket + owner < limits.total
+            && (class == Class::Owner || open + ticket < limits.get_shared_count())
+            && (class != Class::Open || open < limits.open)
     }
 
-    /// Adds or renews the entry of `key`, so that it lasts until at least `expiry`.
+    /// Adds or renews the entry of `key.attempt`, so that it lasts until at least `expiry`.
+    ///
+    /// `is_covered(key, version)` tells whether a proof at `version` would remove an entry with `key`.
     pub(super) fn record(
         &mut self,
         key: EntryKey,
         class: Class,
         proof: Proof,
         expiry: Duration,
+        is_covered: impl Fn(EntryKey, u64) -> bool,
     ) -> Entry {
         let expiry_ms = u64::try_from(expiry.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX);
-        let entry = Entry { key, class, proof, expiry_ms, is_renewed: false };
-        match self.0.iter_mut().find(|existing| existing.key == key) {
-            Some(existing) => {
-                let expiry_ms = expiry_ms.max(existing.expiry_ms);
-                let class = existing.class.merge(class);
-                let proof = existing.proof.merge(proof, &key.attempt);
-                *existing = Entry { key, class, proof, expiry_ms, is_renewed: true };
-                *existing
-            }
-            None => {
-                self.0.push(entry);
-                entry
-            }
+        let mut entry = Entry { key, class, proof, expiry_ms, is_renewed: false };
+        // A row of release 0.2.0 has one entry for each version.
+        for existing in self.0.extract_if(.., |existing| existing.key.attempt == key.attempt) {
+            entry = Entry {
+                key: existing.key.merge(entry.key, &is_covered),
+                class: existing.class.merge(entry.class),
+                proof: existing.proof.merge(entry.proof, &key.attempt),
+                expiry_ms: existing.expiry_ms.max(entry.expiry_ms),
+                is_renewed: true,
+            };
         }
-    }
-
-    /// Moves the entry of `old_key` to `new_key`, which tests the same guess.
-    pub(super) fn replace_key(&mut self, old_key: EntryKey, new_key: EntryKey) {
-        for entry in self.0.iter_mut().filter(|entry| entry.key == old_key) {
-            entry.key = new_key;
-        }
+        self.0.push(entry);
+        entry
     }
 
     /// Verifies the proofs of a log that a rebuild has overfilled, so that false ones stop counting.
@@ -308,15 +312,14 @@ impl AttemptLog {
     }
 
     /// Keeps the `count` entries that expire last. They count in full, even with false proofs, so
-    /// they block every request until the dropped ones have expired. Their attempts are replaced
-    /// by hashes that nothing confirms: a source could otherwise list logins of its own.
+    /// they block every request until the dropped ones have expired. They become
+    /// unconfirmable: a source could otherwise list logins of its own.
     pub(super) fn truncate(&mut self, count: usize) {
         if self.0.len() > count {
             keep_latest(&mut self.0, count, |_| true);
             for entry in &mut self.0 {
                 entry.class = Class::Owner;
-                entry.key.attempt =
-                    AttemptId(hash_with_domain("splitpass/1/overflow", &entry.key).0);
+                entry.key.version |= UNCONFIRMABLE_BIT;
             }
         }
     }
@@ -338,6 +341,17 @@ fn keep_latest(entries: &mut Vec<impl Borrow<Entry>>, count: usize, predicate: f
 }
 
 impl EntryKey {
+    /// Returns a key of the same attempt that a proof covers only if it covers both keys.
+    fn merge(self, other: Self, is_covered: impl Fn(Self, u64) -> bool) -> Self {
+        let (older, newer) =
+            if self.version <= other.version { (self, other) } else { (other, self) };
+        if is_covered(older, newer.version) {
+            newer
+        } else {
+            Self { version: older.version | UNCONFIRMABLE_BIT, ..older }
+        }
+    }
+
     /// Returns the confirmation that removes this entry of `account`.
     pub(super) fn to_confirmation(self, account: AccountId) -> Confirmation {
         Confirmation { account, attempt: self.attempt, version: self.version }
@@ -367,11 +381,16 @@ pub(super) mod tests {
         EntryKey { attempt: AttemptId([index; 32]), version: 1 }
     }
 
+    /// Records `key` for an account whose every write was a reset.
+    fn record(log: &mut AttemptLog, key: EntryKey, class: Class) -> Entry {
+        log.record(key, class, Proof::Absent, EXPIRY, |key, version| key.version == version)
+    }
+
     pub fn build_log(open_count: u8, owner_count: u8) -> AttemptLog {
         let mut log = AttemptLog::default();
         for index in 0..open_count + owner_count {
             let class = if index < open_count { Class::Open } else { Class::Owner };
-            log.record(build_key(index), class, Proof::Absent, EXPIRY);
+            record(&mut log, build_key(index), class);
         }
         log
     }
@@ -379,22 +398,32 @@ pub(super) mod tests {
     #[test]
     fn overfull_log_permits_only_the_owners_part() {
         let limits = Limits::new(&Settings::default());
-        assert!(build_log(8, 4).permits(build_key(0), Class::Open, &limits));
-        assert!(!build_log(9, 0).permits(build_key(0), Class::Open, &limits));
-        assert!(build_log(24, 3).permits(build_key(0), Class::Owner, &limits));
-        assert!(!build_log(24, 4).permits(build_key(0), Class::Owner, &limits));
-        assert!(!build_log(0, 13).permits(build_key(0), Class::Owner, &limits));
+        assert!(build_log(8, 4).permits(build_key(0).attempt, Class::Open, &limits));
+        assert!(!build_log(9, 0).permits(build_key(0).attempt, Class::Open, &limits));
+        assert!(build_log(24, 3).permits(build_key(0).attempt, Class::Owner, &limits));
+        assert!(!build_log(24, 4).permits(build_key(0).attempt, Class::Owner, &limits));
+        assert!(!build_log(0, 13).permits(build_key(0).attempt, Class::Owner, &limits));
     }
 
     #[test]
     fn renewed_entry_is_not_rolled_back() {
         let mut log = AttemptLog::default();
-        let first = log.record(build_key(0), Class::Open, Proof::Absent, EXPIRY);
-        let second = log.record(build_key(0), Class::Open, Proof::Absent, EXPIRY);
+        let first = record(&mut log, build_key(0), Class::Open);
+        let second = record(&mut log, build_key(0), Class::Open);
         assert!(!log.roll_back(&first) && !log.roll_back(&second));
-        let other = log.record(build_key(1), Class::Open, Proof::Absent, EXPIRY);
+        let other = record(&mut log, build_key(1), Class::Open);
         assert!(log.roll_back(&other));
         assert_eq!(log.get_entries(), [second]);
+    }
+
+    #[test]
+    fn renewal_merges_the_entries_that_release_0_2_0_kept_for_each_version() {
+        let mut log = build_log(1, 0);
+        let key = EntryKey { version: 2, ..build_key(0) };
+        log.0.push(Entry { key, ..log.0[0] });
+        let entry = record(&mut log, key, Class::Open);
+        assert_eq!(log.get_entries(), [entry]);
+        assert!(!log.remove_confirmed(|key| key.version <= 2));
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! Removal of attempts that proved the password: by `KE3`, or by three operators' signatures.
 
 use futures::future::join_all;
-use splitpass_protocol::AttemptId;
 use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::{Refusal, Response};
 use splitpass_protocol::statement::{Certified, Confirmation, OperatorSignature, Statement};
 use splitpass_protocol::store::StoreError;
+use splitpass_protocol::{AccountId, AttemptId};
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
@@ -32,7 +32,8 @@ pub(crate) fn confirm(node: &Node, certified: &Certified<Statement>) -> Result<R
 
 /// Returns whether a recent proof of the password covers the evaluation that `entry` names.
 pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
-    get_version(node, &entry.attempt).is_some_and(|version| is_covered(node, entry, version))
+    get_version(node, &entry.attempt)
+        .is_some_and(|version| is_covered(node, &entry.account, entry.into(), version))
 }
 
 /// Returns the highest version whose password `attempt` recently proved.
@@ -40,15 +41,20 @@ pub(super) fn get_version(node: &Node, attempt: &AttemptId) -> Option<u64> {
     node.login.confirmed.lock_shard(attempt).get(attempt).copied()
 }
 
-/// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `entry`.
+/// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `key`.
 ///
 /// An older version is covered only if this node knows that a holder of its password replaced it.
 /// Otherwise whoever can reset or erase the account could alternate between a copied credential and
 /// one of its own, and free each guess at the first with a login to the second.
-pub(super) fn is_covered(node: &Node, entry: &Confirmation, proved_version: u64) -> bool {
-    entry.version == proved_version
-        || entry.version < proved_version
-            && records::read_write_kind(node, &entry.account, entry.version + 1).is_ok_and(|kind| {
+pub(super) fn is_covered(
+    node: &Node,
+    account: &AccountId,
+    key: EntryKey,
+    proved_version: u64,
+) -> bool {
+    key.version == proved_version
+        || key.version < proved_version
+            && records::read_write_kind(node, account, key.version + 1).is_ok_and(|kind| {
                 kind.is_some_and(|kind| kind.is_by_password() || kind == WriteKind::Register)
             })
 }
@@ -76,9 +82,8 @@ pub(super) fn apply_locked(
     }
     let remove_entries = || {
         let mut log = AttemptLog::load(node, account)?;
-        let is_removed = |key: &EntryKey| {
-            key.attempt == *attempt && is_covered(node, &key.to_confirmation(*account), *version)
-        };
+        let is_removed =
+            |key: &EntryKey| key.attempt == *attempt && is_covered(node, account, *key, *version);
         if log.remove_confirmed(is_removed) {
             log.store(node, account)?;
         }
@@ -104,7 +109,9 @@ pub(super) async fn sign_confirmations(
     let is_known = |index: &usize| {
         let entry = &confirmations[*index];
         is_confirmed(node, entry)
-            || retention.get_version(&entry.attempt).is_some_and(|it| is_covered(node, entry, it))
+            || retention
+                .get_version(&entry.attempt)
+                .is_some_and(|it| is_covered(node, &entry.account, entry.into(), it))
     };
     let indices: Vec<_> = (0..confirmations.len()).filter(is_known).collect();
 

@@ -5,10 +5,10 @@
 
 mod admission;
 mod attempts;
-mod census;
 mod confirmation;
 mod credential;
 mod finish;
+mod gauges;
 mod peer_check;
 mod proof;
 mod refresh;

@@ -140,7 +140,7 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
         reschedule(node, check.confirmation, UNREACHABLE_DELAY);
         return None;
     };
-    let entry = log.find_entry(&key)?;
+    let entry = log.get_entries().iter().find(|entry| entry.key == key)?;
     if confirmation::is_confirmed(node, &check.confirmation) {
         // An earlier removal met a storage error. Another error schedules the check again.
         let _ = confirmation::apply(node, &check.confirmation);

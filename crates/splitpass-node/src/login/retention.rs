@@ -21,10 +21,10 @@ use crate::pacer::{Pacer, TABLE_COST};
 /// A peer that has answered no heartbeat for this long is silent.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 /// Attempts confirmed within this time of a silent peer's last contact are always kept.
-const ONSET_MARGIN: Duration = Duration::from_secs(10);
+const LAST_CONTACT_MARGIN: Duration = Duration::from_secs(10);
 /// The most attempts in the in-memory index, at about 130 bytes each. The oldest is evicted.
 const MAX_RETAINED_COUNT: usize = 1 << 20;
-/// Attempts outside every onset margin are kept only while the index has fewer than this.
+/// Attempts outside every such margin are kept only while the index has fewer than this.
 const MAX_OPTIONAL_COUNT: usize = 1 << 18;
 /// The most attempts in one row.
 const MAX_ROW_LENGTH: usize = 1024;
@@ -98,11 +98,13 @@ pub(super) async fn retain_for_silent_peers(
     pacer: &mut Pacer<'_>,
 ) -> Result<(), StoreError> {
     let retention = &node.login.retention;
-    let has_optional_room = || retention.count_attempts() < MAX_OPTIONAL_COUNT;
+    let has_optional_capacity = || retention.count_attempts() < MAX_OPTIONAL_COUNT;
     let first_time = (node.list_peer_contact_times().into_iter())
         .filter(|contact| now.saturating_sub(*contact) > SILENCE_THRESHOLD)
-        .filter(|contact| *retained_until < *contact + ONSET_MARGIN || has_optional_room())
-        .map(|contact| contact.saturating_sub(ONSET_MARGIN).max(*retained_until))
+        .filter(|contact| {
+            *retained_until < *contact + LAST_CONTACT_MARGIN || has_optional_capacity()
+        })
+        .map(|contact| contact.saturating_sub(LAST_CONTACT_MARGIN).max(*retained_until))
         .min();
     let Some(first_time) = first_time else { return Ok(()) };
 

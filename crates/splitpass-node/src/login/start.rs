@@ -197,20 +197,6 @@ impl Start<'_> {
         Err(Refusal::InvalidRequest(message.to_owned()))
     }
 
-    /// Loads the log. A refresh keeps the password, so a retry across one renews its entry as `key`.
-    fn load_log(&self, key: EntryKey) -> Result<AttemptLog, StoreError> {
-        let mut log = AttemptLog::load(self.node, &self.account)?;
-        let previous_key = EntryKey { version: key.version.wrapping_sub(1), ..key };
-        if log.find_entry(&previous_key).is_some()
-            && log.find_entry(&key).is_none()
-            && records::read_write_kind(self.node, &self.account, key.version)?
-                .is_some_and(WriteKind::keeps_password)
-        {
-            log.replace_key(previous_key, key);
-        }
-        Ok(log)
-    }
-
     /// Obtains capacity, verifying the request's proof and waiting only if there is none without.
     async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
         let mut verification = None;
@@ -272,7 +258,7 @@ impl Start<'_> {
             .is_some_and(|tag| tag != self.build_context(request, &snapshot).1);
         let record = &snapshot.record;
         // A claim names its version by its tag.
-        let is_overtaken = !request.claim_reservation
+        let precedes_last_write = !request.claim_reservation
             && node.records.write_times.is_written_after(
                 *account,
                 record.version,
@@ -288,20 +274,20 @@ impl Start<'_> {
             is_claim: request.claim_reservation && !is_outdated_claim,
             // The attempt may have proved another version's password, and its client finished.
             needs_reservation: confirmed_version.is_some()
-                || is_overtaken
+                || precedes_last_write
                 || self.needs_reservation
                 || is_outdated_claim,
         };
-        let entry = admission_request.key.to_confirmation(*account);
-        if confirmed_version.is_some_and(|it| confirmation::is_covered(node, &entry, it)) {
+        let key = admission_request.key;
+        if confirmed_version.is_some_and(|it| confirmation::is_covered(node, account, key, it)) {
             return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
         }
         if let Purpose::Write(intent) = &request.purpose {
             self.check_unconfirmed_write(intent)?;
         }
 
-        let mut log = self.load_log(admission_request.key)?;
-        snapshot.has_entry = log.find_entry(&admission_request.key).is_some();
+        let mut log = AttemptLog::load(node, account)?;
+        snapshot.has_entry = log.find_entry(&self.attempt).is_some();
         if admission_request.access.class == Class::Owner && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
@@ -401,16 +387,18 @@ impl Start<'_> {
         let expiry = node.get_aging_stamp() + limits.attempt_lifetime;
         check_freshness(node, timestamp, limits)?;
 
-        let mut log = self.load_log(key)?;
+        let mut log = AttemptLog::load(node, account)?;
         // A renewal cannot be rolled back, so it does not leave the validation to the evaluation.
-        if log.find_entry(&key).is_some() {
+        if log.find_entry(&key.attempt).is_some() {
             ke1.validate().map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         }
         let (position, progress) =
             if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
                 (node.store.get_written_position(), Progress::NothingToUndo)
-            } else if log.permits(key, class, limits) {
-                let entry = log.record(key, class, proof, expiry);
+            } else if log.permits(key.attempt, class, limits) {
+                let is_covered =
+                    |key, version| confirmation::is_covered(node, account, key, version);
+                let entry = log.record(key, class, proof, expiry, is_covered);
                 (log.store(node, account)?, Progress::Recorded(entry))
             } else {
                 return Err(Refusal::Busy);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_protocol::message::{Refusal, StartResponse};
 
-use super::census::Census;
+use super::gauges::AttemptGauges;
 use crate::Node;
 
 /// A snapshot of a node's login activity. Counters start at zero with the process.
@@ -37,14 +37,14 @@ pub(super) struct Counters {
     reservation_count: AtomicU64,
     finish_count: AtomicU64,
     peer_confirmation_count: AtomicU64,
-    pub census: Census,
+    pub gauges: AttemptGauges,
 }
 
 impl Node {
     /// Returns the current counters and gauges of logins.
     pub fn get_login_statistics(&self) -> LoginStatistics {
         let (state, counters) = (&self.login, &self.login.counters);
-        let totals = counters.census.compute_totals(self.get_aging_time());
+        let totals = counters.gauges.compute_totals(self.get_aging_time());
         LoginStatistics {
             evaluation_count: counters.evaluation_count.load(Relaxed),
             reservation_count: counters.reservation_count.load(Relaxed),

@@ -1,5 +1,5 @@
 //! Background passes over the attempt log. Expired entries never count, so this only frees space
-//! and corrects the census.
+//! and corrects the gauges.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,12 +38,12 @@ pub(super) async fn run_sweeps(node: Arc<Node>) {
 async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
     let pacer = &mut Pacer::new(&*node.environment);
-    let census = &node.login.counters.census;
-    census.begin_recount();
+    let gauges = &node.login.counters.gauges;
+    gauges.start_recount();
     let mut first_key = vec![0];
     loop {
         let page = transfer::scan_logs(node, &first_key, &[0xff; 32], PAGE_LENGTH)?;
-        census.recount_page(&page, &limits);
+        gauges.recount_page(&page, &limits);
         let mut expired_count = 0;
         for (account, log) in &page {
             let entries = log.get_entries();

@@ -10,8 +10,8 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table};
 
 use super::attempts::{AttemptLog, Class, EntryKey, Limits};
-use super::peer_check;
 use super::proof::Proof;
+use super::{confirmation, peer_check};
 use crate::Node;
 
 /// An import keeps at most this many times L entries per account. Honest operators hold at most 5L
@@ -66,11 +66,14 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
         let _guard = node.lock_account(&account);
         let stamp = node.get_aging_stamp();
         let mut log = AttemptLog::load(node, &account)?;
+        let is_covered = |key, version| confirmation::is_covered(node, &account, key, version);
         for imported in entries.into_iter().take(max_length) {
             let remaining = Duration::from_millis(imported.remaining_ms);
             let expiry = stamp + remaining.min(limits.attempt_lifetime);
-            let is_new = log.find_entry(&imported.key).is_none();
-            let entry = log.record(imported.key, imported.class, imported.proof, expiry);
+            let previous_key = log.find_entry(&imported.key.attempt).map(|entry| entry.key);
+            let entry =
+                log.record(imported.key, imported.class, imported.proof, expiry, is_covered);
+            let is_new = previous_key != Some(entry.key);
             // The peer has already asked about older entries itself.
             if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
                 peer_check::schedule(node, entry.key.to_confirmation(account));

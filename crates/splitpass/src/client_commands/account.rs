@@ -56,7 +56,7 @@ pub struct LoginArguments {
     /// The application's public key [default: the audience's key in cluster.json]
     #[arg(long, value_name = "HEX")]
     application_public_key: Option<Element>,
-    /// Read the recovery code first, to log in on a new device while others' guesses throttle it
+    /// Read the recovery code first, to log in on this device while guesses throttle the account
     #[arg(long)]
     with_recovery_code: bool,
 }

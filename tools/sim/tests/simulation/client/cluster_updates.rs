@@ -125,7 +125,7 @@ fn refresh_that_a_change_overtakes_costs_no_attempt() {
 }
 
 #[test]
-fn guess_that_is_repeated_across_a_refresh_is_one_attempt_and_across_a_change_two() {
+fn guess_that_is_repeated_across_a_refresh_and_a_change_is_one_attempt() {
     let fixture = begin_delayed_refresh(8);
     let guesser = Guesser::new(fixture.get_cluster(), fixture.create_client_driver());
     let mut guess = guesser.prepare_guess(USERNAME, "wrong").unwrap();
@@ -141,7 +141,7 @@ fn guess_that_is_repeated_across_a_refresh_is_one_attempt_and_across_a_change_tw
     let change =
         fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
-    assert_eq!(evaluate().1, 2);
+    assert_eq!(evaluate().1, 1);
 }
 
 #[test]

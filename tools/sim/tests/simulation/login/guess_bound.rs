@@ -7,10 +7,12 @@ use rand::RngExt as _;
 use splitpass_node::StoreOrigin;
 use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{OperatorChange, ShardMap};
-use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
+use splitpass_sim::guesser::{Guess, Guesser, SUBSETS, Verdict};
 use splitpass_sim::{NodeName, SimulationConfig};
 
-use super::{ALL, CONTEXT_LIFETIME, DEVICE_LIMIT, Fixture, OPEN_LIMIT, PASSWORD, SECOND, WINDOW};
+use super::{
+    ALL, CONTEXT_LIFETIME, DEVICE_LIMIT, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, WINDOW,
+};
 
 /// The bound while the password is unchanged. `new_password` tests the held entry.
 const BOUND: usize = 5 * DEVICE_LIMIT / 3;
@@ -305,4 +307,25 @@ fn botnet_stays_within_the_bound_under_random_faults() {
         assert!(fixture.count_guesses_in_worst_window() <= BOUND);
         assert!(fixture.count_guesses() > 2 * BOUND, "the budget did not return");
     }
+}
+
+/// Each rebuilt node imports attempts that only its peers evaluated, and must not renew them all.
+#[test]
+fn rebuilds_give_an_outsider_no_guess_in_the_ticket_holders_part() {
+    let fixture = Fixture::with_ticket_part(31);
+    let mut guesses = Vec::new();
+    for operators in [&ALL[1..3], &ALL[3..5]] {
+        for _ in 0..OPEN_LIMIT / 2 {
+            let mut guess = fixture.prepare_guess("wrong");
+            fixture.block_on(guess.request_evaluations(operators));
+            guesses.push(guess);
+        }
+    }
+    fixture.rebuild(ALL[0]);
+    let is_evaluated = |guess: &mut Guess| {
+        guess.renew_timestamp();
+        fixture.block_on(guess.request_evaluations(&ALL[..1]))[0].is_ok()
+    };
+    let evaluation_count = guesses.iter_mut().map(is_evaluated).filter(|it| *it).count();
+    assert!(evaluation_count <= LIMIT / 2, "{evaluation_count} evaluations in the open part");
 }

@@ -11,6 +11,7 @@ mod new_password;
 mod refresh;
 mod reserve;
 mod reset;
+mod versions;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use splitpass_client_core::{
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_sim::guesser::{Guess, Guesser, SUBSETS, Verdict};
 use splitpass_sim::{Simulation, SimulationConfig};
@@ -57,6 +59,15 @@ impl Fixture {
     fn new(seed: u64) -> Self {
         let mut config = SimulationConfig::default();
         config.settings = Settings { guess_window_s: WINDOW.as_secs() as u32, ..config.settings };
+        Self::with_config(seed, config)
+    }
+
+    /// As [`Self::new`], with a registrar that has `admit`. The open part is then L/2.
+    fn with_ticket_part(seed: u64) -> Self {
+        let mut config = SimulationConfig::default();
+        config.settings.guess_window_s = WINDOW.as_secs() as u32;
+        let registrar = SigningKey::from_seed(&[2; 32]).get_public_key();
+        config.settings.put_registrar(registrar, &[Action::Admit]);
         Self::with_config(seed, config)
     }
 

@@ -3,7 +3,7 @@
 use splitpass_client_core::{ClientError, DeviceState, LoginOptions, RecoveryCode, WriteOptions};
 use splitpass_sim::guesser::SUBSETS;
 
-use super::{ALL, DEVICE_LIMIT, Fixture, LIMIT, SECOND, USERNAME};
+use super::{ALL, DEVICE_LIMIT, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME};
 
 const NEW_PASSWORD: &str = "battery staple";
 
@@ -37,6 +37,37 @@ fn owner_logs_in_after_twelve_typos_and_a_reset() {
         }
         fixture.sleep(SECOND);
         assert_eq!(fixture.count_attempts(), [DEVICE_LIMIT; ALL.len()]);
+    }
+}
+
+/// The other device and a thief hold the same key, so an admission of one would be a guess of the other.
+#[test]
+fn other_device_is_told_to_use_the_recovery_code_and_its_old_key_admits_no_guess() {
+    for is_reset in [false, true] {
+        let fixture = Fixture::new(4);
+        let build_device =
+            || DeviceState { device_key: Some(fixture.device_key.clone()), ..Default::default() };
+        let (mut device, mut other_device) = (build_device(), build_device());
+        fixture.add_attempts(OPEN_LIMIT);
+        let mut recovery_code = fixture.recovery_code.clone();
+        if is_reset {
+            recovery_code = reset(&fixture, &recovery_code, &mut device);
+        } else {
+            let options = WriteOptions { device: Some(&mut device), ..Default::default() };
+            let change = fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, options);
+            fixture.block_on(change).expect("the device key admits the change");
+        }
+        fixture.sleep(5 * SECOND);
+        fixture.guess_in_turn(LIMIT);
+        assert_eq!(fixture.count_guesses(), 0);
+
+        let error = log_in(&fixture, NEW_PASSWORD, &mut other_device).expect_err("its key is old");
+        assert!(matches!(error, ClientError::Throttled { .. }), "{error:?}");
+        assert!(error.to_string().contains("log in now with the recovery code"), "{error}");
+        other_device.recovery_code = Some(recovery_code);
+        assert_eq!(log_in(&fixture, NEW_PASSWORD, &mut other_device), Ok(()));
+        other_device.recovery_code = None;
+        assert_eq!(log_in(&fixture, NEW_PASSWORD, &mut other_device), Ok(()));
     }
 }
 

@@ -1,6 +1,6 @@
 //! A reset proves no password, so a login after it frees no guess at the credential before it.
 
-use splitpass_client_core::{Password, RecoveryCode, Username, build_credential};
+use splitpass_client_core::{Password, Username, build_credential};
 use splitpass_protocol::account::{Credential, WriteValue};
 use splitpass_protocol::context::build_reset_proof_input;
 use splitpass_protocol::message::{AuthorizeRequest, Evidence, Request, Response, WriteRequest};
@@ -10,11 +10,11 @@ use splitpass_sim::guesser::{SUBSETS, Verdict};
 use super::budget::certify;
 use super::{ALL, CONTEXT_LIFETIME, Fixture, OPEN_LIMIT, PASSWORD, SECOND, USERNAME};
 
-/// Resets the account to `credential`, and keeps `code` as its recovery code.
-fn install_credential(fixture: &Fixture, code: &RecoveryCode, credential: &Credential) {
+/// Resets the account to `credential`, and keeps its recovery code.
+pub(super) fn install_credential(fixture: &Fixture, credential: &Credential) {
     // The guesser would not wait for the end of a lease.
     fixture.sleep(splitpass_protocol::session::LEASE_DURATION);
-    let (account, key) = (fixture.account, code.derive_key(&fixture.account));
+    let (account, key) = (fixture.account, fixture.recovery_code.derive_key(&fixture.account));
     let value =
         WriteValue::Reset { credential: credential.clone(), recovery_key: key.get_public_key() };
     let node = fixture.simulation.get_node(ALL[0].into());
@@ -35,7 +35,7 @@ fn install_credential(fixture: &Fixture, code: &RecoveryCode, credential: &Crede
     fixture.sleep(SECOND);
 }
 
-fn deal_credential(fixture: &Fixture, password: &str) -> Credential {
+pub(super) fn deal_credential(fixture: &Fixture, password: &str) -> Credential {
     let cluster = fixture.simulation.get_cluster();
     let username = Username::parse(USERNAME).expect("the username is valid");
     let password = Password::parse(password).expect("the password is valid");
@@ -52,13 +52,13 @@ fn holder_of_a_username_gets_no_extra_guesses_at_a_copied_credential() {
     let copied = deal_credential(&fixture, "the password of someone else");
     let mut guess_count = 0;
     for index in 0..2 * OPEN_LIMIT {
-        install_credential(&fixture, &fixture.recovery_code, &copied);
+        install_credential(&fixture, &copied);
         let password = format!("guess {index}");
         let mut guess = fixture.prepare_guess(&password);
         fixture.block_on(guess.request_evaluations(&SUBSETS[0]));
         guess_count += usize::from(guess.is_decided());
 
-        install_credential(&fixture, &fixture.recovery_code, &deal_credential(&fixture, &password));
+        install_credential(&fixture, &deal_credential(&fixture, &password));
         guess.add_device_proof(&fixture.device_key);
         fixture.block_on(guess.request_evaluations(&SUBSETS[0]));
         assert_eq!(fixture.block_on(guess.test_password()), Verdict::Correct);

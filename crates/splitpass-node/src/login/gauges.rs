@@ -1,4 +1,4 @@
-//! The number of unconfirmed attempts and of throttled accounts, current at every moment.
+//! Gauges of the number of unconfirmed attempts and of throttled accounts, current at every moment.
 //!
 //! Both are counted by the second in which they expire, and every write of a log updates the counts.
 //! Each sweep recounts the table, which adds the rows that existed at start-up and corrects for
@@ -13,7 +13,7 @@ use splitpass_protocol::AccountId;
 use super::attempts::{AttemptLog, Entry, Limits};
 
 #[derive(Default)]
-pub(super) struct Census(Mutex<Counts>);
+pub(super) struct AttemptGauges(Mutex<Counts>);
 
 /// When the entries of one log expire, in whole seconds on the aging clock, latest first.
 #[derive(Debug, Default)]
@@ -38,7 +38,7 @@ struct Counts {
 #[derive(Default)]
 struct Histogram(BTreeMap<u64, Totals>);
 
-impl Census {
+impl AttemptGauges {
     /// Records that the log of `account` was overwritten.
     pub(super) fn record_write(
         &self,
@@ -55,7 +55,7 @@ impl Census {
         }
     }
 
-    pub(super) fn begin_recount(&self) {
+    pub(super) fn start_recount(&self) {
         let mut counts = self.0.lock();
         (counts.recount, counts.last_recounted) = (Some(Histogram::default()), None);
     }
