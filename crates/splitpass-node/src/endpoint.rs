@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use splitpass_crypto::{DecapsulationJob, Element, EncapsulatedKey};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
-use splitpass_protocol::message::{Refusal, Reply, Request, StartRequest};
+use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, NodeChannel, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
     SealedRequest, build_channel_info,
@@ -40,12 +40,14 @@ pub(crate) struct State {
     channels: ExpiringMap<EncapsulatedKey, Arc<Channel>>,
 }
 
-struct Channel {
+pub(crate) struct Channel {
     key_epoch: u32,
     keys: NodeChannel,
     packet_count: AtomicU32,
     /// The account and the blinded element.
     first_start: OnceLock<(AccountId, Element)>,
+    /// The claims, finishes, and releases or confirmations for which admitted starts have paid.
+    credits: [AtomicU32; 3],
     /// In ascending order of counter.
     slots: Mutex<Vec<(u32, Slot)>>,
 }
@@ -72,14 +74,23 @@ struct SlotGuard<'a> {
 }
 
 impl Node {
-    /// Answers `packet`, or returns `None` for silence.
+    /// Answers `packet` without any limit, or returns `None` for silence.
     ///
-    /// `serve` gets each request once. It applies the driver's limits and calls
-    /// [`Self::handle_request`]. After it has returned a hint, it gets the next duplicate too.
+    /// `serve` gets each request once, and calls [`Self::handle_request`]. After it has returned a
+    /// hint, it gets the next duplicate too.
     pub async fn handle_packet<F: Future<Output = Result<Reply, Hint>>>(
         &self,
         packet: &RequestPacket,
         serve: impl FnOnce(Request) -> F,
+    ) -> Option<ReplyPacket> {
+        self.answer_packet(packet, |request, _| serve(request)).await
+    }
+
+    /// As [`Self::handle_packet`], and also passes the request's channel to `serve`.
+    pub(crate) async fn answer_packet<F: Future<Output = Result<Reply, Hint>>>(
+        &self,
+        packet: &RequestPacket,
+        serve: impl FnOnce(Request, Arc<Channel>) -> F,
     ) -> Option<ReplyPacket> {
         let body = match &packet.body {
             RequestBody::Sealed(sealed) => self.answer_sealed_request(sealed, serve).await?,
@@ -90,44 +101,20 @@ impl Node {
         Some(ReplyPacket { id: packet.get_id(), body })
     }
 
-    /// Returns whether `request` names a channel in memory, so that it needs no key exchange.
-    pub fn has_channel(&self, request: &SealedRequest) -> bool {
-        self.endpoint.find_channel(request).is_some()
-    }
-
     /// Counts a packet, and returns whether it is among the first that name a channel in memory.
     ///
     /// Anyone can name a channel, so only these may precede new operations under overload.
-    pub fn count_channel_packet(&self, request: &SealedRequest) -> bool {
+    pub(crate) fn count_channel_packet(&self, packet: &RequestPacket) -> bool {
+        let RequestBody::Sealed(sealed) = &packet.body else { return false };
         let increment = |count| (count < MAX_PREFERRED_PACKET_COUNT).then_some(count + 1);
-        (self.endpoint.find_channel(request))
+        (self.endpoint.find_channel(sealed))
             .is_some_and(|it| it.packet_count.try_update(Relaxed, Relaxed, increment).is_ok())
-    }
-
-    /// Returns whether `request`, which `sealed` holds, continues the operation for which its channel
-    /// was admitted. Under overload it is then served before new operations.
-    pub fn is_continuation(&self, sealed: &SealedRequest, request: &Request) -> bool {
-        let is_first_start = |start: &StartRequest| {
-            let attempt = (start.account, start.ke1.get_blinded_element());
-            self.endpoint
-                .find_channel(sealed)
-                .is_some_and(|it| it.first_start.get() == Some(&attempt))
-        };
-        match request {
-            Request::Start(start) if start.claim_reservation => {
-                sealed.counter < MAX_CONTINUATION_COUNT && is_first_start(start)
-            }
-            Request::Start(start) => sealed.counter < MAX_RESTART_COUNT && is_first_start(start),
-            Request::Finish(_) | Request::Release { .. } => true,
-            Request::Confirm(_) | Request::Write(_) => sealed.counter < MAX_CONTINUATION_COUNT,
-            _ => false,
-        }
     }
 
     async fn answer_sealed_request<F: Future<Output = Result<Reply, Hint>>>(
         &self,
         sealed: &SealedRequest,
-        serve: impl FnOnce(Request) -> F,
+        serve: impl FnOnce(Request, Arc<Channel>) -> F,
     ) -> Option<ReplyBody> {
         let Some((channel, request)) = self.open_request(sealed).await else {
             return Some(ReplyBody::Hint(Hint::UnknownKey));
@@ -145,7 +132,7 @@ impl Node {
                         .first_start
                         .get_or_init(|| (start.account, start.ke1.get_blinded_element()));
                 }
-                match serve(request).await {
+                match serve(request, Arc::clone(&channel)).await {
                     Ok(reply) => reply,
                     Err(hint) => return Some(ReplyBody::Hint(hint)),
                 }
@@ -191,6 +178,7 @@ impl Node {
             keys,
             packet_count: AtomicU32::new(0),
             first_start: OnceLock::new(),
+            credits: Default::default(),
             slots: Mutex::default(),
         });
         let now = self.environment.get_monotonic_time();
@@ -221,6 +209,44 @@ pub(crate) async fn expire_channels(node: Arc<Node>) {
 }
 
 impl Channel {
+    /// Returns whether `request` continues the operation for which the channel was admitted. Under
+    /// overload it is then served before new operations.
+    pub(crate) fn is_continuation(&self, counter: u32, request: &Request) -> bool {
+        match request {
+            Request::Start(start) => {
+                let attempt = (start.account, start.ke1.get_blinded_element());
+                let max_count = if start.claim_reservation {
+                    MAX_CONTINUATION_COUNT
+                } else {
+                    MAX_RESTART_COUNT
+                };
+                counter < max_count && self.first_start.get() == Some(&attempt)
+            }
+            Request::Finish(_) | Request::Release { .. } => true,
+            Request::Confirm(_) | Request::Write(_) => counter < MAX_CONTINUATION_COUNT,
+            _ => false,
+        }
+    }
+
+    /// If `request` is a start, pays for the requests that complete it, on any carrier and from any address.
+    pub(crate) fn grant_credits(&self, request: &Request) {
+        if matches!(request, Request::Start(_) | Request::Reserve(_)) {
+            self.credits.iter().for_each(|count| _ = count.fetch_add(1, Relaxed));
+        }
+    }
+
+    /// Returns whether a start for the same account has paid for `request`.
+    pub(crate) fn spend_credit(&self, request: &Request) -> bool {
+        let credits = match request {
+            Request::Start(start) if start.claim_reservation => &self.credits[0],
+            Request::Finish(_) => &self.credits[1],
+            Request::Release { .. } | Request::Confirm(_) => &self.credits[2],
+            _ => return false,
+        };
+        request.get_account() == self.first_start.get().map(|(account, _)| *account)
+            && credits.try_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
     fn record_request(&self, counter: u32) -> Occurrence<'_> {
         let mut slots = self.slots.lock();
         match slots.binary_search_by_key(&counter, |(counter, _)| *counter) {

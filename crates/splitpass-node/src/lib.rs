@@ -4,6 +4,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | [`Ingress`], [`admission`] | Which packets are served, and in which order |
 //! | [`takeover`] | Rebuilds and resharding |
 //! | [`login`], [`paxos`] | Logins and the guess limit; deciding writes |
 //! | [`shares`] | Recovering the shares that this node cannot open |
@@ -11,9 +12,11 @@
 //! | [`records`] | Certified records and their storage |
 //! | [`ownership`] | Partitions, the clock and heartbeats |
 
+pub mod admission;
 mod endpoint;
 mod environment;
 mod expiring_map;
+mod ingress;
 mod lease;
 pub mod login;
 pub mod ownership;
@@ -37,6 +40,7 @@ use splitpass_protocol::store::{Store, StoreError};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
+pub use self::ingress::{Ingress, Job, Responder};
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 
 /// How long a node waits for the owner to answer a forwarded request.

@@ -8,14 +8,14 @@ use std::time::Instant;
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::transport::RequestPacket;
 use splitpass_server::RateLimitConfig;
-use splitpass_server::service::{RateLimiter, RateTable, Source, SourcePermit};
+use splitpass_server::service::{ConnectionLimiter, RateTable, SourcePermit};
 
 /// The packets that a source may send to each operator for an operation that it may begin.
 const PACKETS_PER_OPERATION: u32 = 8;
 
 pub(crate) struct SourceLimits {
     start_time: Instant,
-    connections: Arc<RateLimiter>,
+    connections: Arc<ConnectionLimiter>,
     operators: [PacketLimits; OPERATOR_COUNT],
 }
 
@@ -33,7 +33,8 @@ impl SourceLimits {
             operations_per_second.saturating_mul(NonZeroU32::new(factor).expect("factor is not 0"))
         };
         let defaults = RateLimitConfig::default();
-        let build_table = |factor| RateTable::new(scale_rate(factor), defaults.burst_seconds);
+        let build_table =
+            |factor| RateTable::new(scale_rate(factor), defaults.burst_seconds, &rand::random());
         let operators = std::array::from_fn(|_| PacketLimits {
             first_packets: build_table(1),
             all_packets: build_table(PACKETS_PER_OPERATION),
@@ -43,23 +44,23 @@ impl SourceLimits {
             max_open_connections: defaults.max_open_connections.max(scale_rate(10)),
             ..defaults
         };
-        let connections = RateLimiter::new(&config).expect("the default limits are enabled");
+        let connections = ConnectionLimiter::new(&config, &rand::random());
         Self { start_time: Instant::now(), connections, operators }
     }
 
     pub(crate) fn admit_connection(&self, address: IpAddr) -> Option<SourcePermit> {
-        self.connections.admit_connection(address)
+        self.connections.admit_connection(address, self.start_time.elapsed())
     }
 
     /// Admits all of `packets` or none, so that no operator evaluates a login that cannot finish.
     pub(crate) fn admit_packets(&self, address: IpAddr, packets: &[RequestPacket]) -> bool {
-        let (source, now) = (Source::new(address), self.start_time.elapsed());
+        let now = self.start_time.elapsed();
         // Later rounds repeat the starts whose replies were late.
         let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
         packets.iter().all(|packet| {
             let limits = &self.operators[packet.operator.to_offset()];
-            (!is_first_round || limits.first_packets.admit(source, now))
-                && limits.all_packets.admit(source, now)
+            (!is_first_round || limits.first_packets.admit(address, now))
+                && limits.all_packets.admit(address, now)
         })
     }
 }

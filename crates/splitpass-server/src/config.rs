@@ -5,9 +5,9 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{PublicSealingKey, validate_sealing_key};
+use splitpass_node::admission::{RateLimitConfig, require_nonzero};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 use crate::ServerError;
@@ -102,38 +102,10 @@ pub struct LimitConfig {
     pub idle_timeout_ms: NonZeroU32,
     /// How long a new request may wait during an overload before the node sheds it.
     pub target_queueing_delay_ms: NonZeroU32,
-    /// The least time between two wake-ups of a worker that is over half busy.
+    /// How long a busy node collects datagrams, so that they share wake-ups and SIMD batches.
     pub busy_poll_interval_us: u16,
     /// How long after its last start request a stopping node waits for the finish request.
     pub shutdown_grace_period_ms: u32,
-}
-
-/// Bounds on each IPv4 address or IPv6 /64 prefix.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct RateLimitConfig {
-    /// Whether the limits apply.
-    pub enabled: bool,
-    /// Requests that begin a login, a registration or a reset.
-    pub starts_per_second: NonZeroU32,
-    /// Requests that ask whether a session's password is current. The burst is one second.
-    pub session_checks_per_second: NonZeroU32,
-    /// All other requests, except those that complete an admitted login.
-    pub requests_per_second: NonZeroU32,
-    /// New connections.
-    pub connections_per_second: NonZeroU32,
-    /// A source may use this many seconds of each rate at once.
-    pub burst_seconds: NonZeroU32,
-    /// Connections open at the same time.
-    pub max_open_connections: NonZeroU32,
-    /// Networks of the proxies that terminate TLS and append the source to `X-Forwarded-For`.
-    pub trusted_proxies: Vec<IpNet>,
-    /// Networks of the proxies that pass TCP, and begin each connection with a PROXY header.
-    pub proxy_protocol_sources: Vec<IpNet>,
-    /// Networks of the applications' back ends, whose session checks are not limited.
-    pub back_ends: Vec<IpNet>,
-    /// Networks of the provider's servers, which import and check legacy accounts without a limit.
-    pub providers: Vec<IpNet>,
 }
 
 /// A relay whose clients are limited one by one. Any other relay is one source.
@@ -323,26 +295,8 @@ impl Default for LimitConfig {
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
             target_queueing_delay_ms: require_nonzero::<60>(),
-            busy_poll_interval_us: 1000,
+            busy_poll_interval_us: 2000,
             shutdown_grace_period_ms: 1_000,
-        }
-    }
-}
-
-impl Default for RateLimitConfig {
-    fn default() -> Self {
-        Self {
-            enabled: true,
-            starts_per_second: require_nonzero::<20>(),
-            session_checks_per_second: require_nonzero::<1_000>(),
-            requests_per_second: require_nonzero::<100>(),
-            connections_per_second: require_nonzero::<50>(),
-            burst_seconds: require_nonzero::<10>(),
-            max_open_connections: require_nonzero::<512>(),
-            trusted_proxies: Vec::new(),
-            proxy_protocol_sources: Vec::new(),
-            back_ends: Vec::new(),
-            providers: Vec::new(),
         }
     }
 }
@@ -351,10 +305,6 @@ impl Default for LogConfig {
     fn default() -> Self {
         Self { level: "info".to_owned(), format: LogFormat::Json }
     }
-}
-
-pub(crate) const fn require_nonzero<const VALUE: u32>() -> NonZeroU32 {
-    const { NonZeroU32::new(VALUE).expect("VALUE is not zero") }
 }
 
 /// Returns `text` as a browser sends it in the `Origin` header, or `None` if it is not an origin.

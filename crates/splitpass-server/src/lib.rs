@@ -22,10 +22,8 @@ mod logging;
 mod memory;
 mod moderation;
 mod monitoring;
-mod overload;
 mod padding;
 mod peer;
-mod rate_limit;
 mod relay_link;
 mod runtimes;
 mod server;
@@ -33,11 +31,13 @@ mod shutdown;
 mod sockets;
 mod tls;
 
+pub use splitpass_node::admission::RateLimitConfig;
+
 pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
 pub use self::check::{check_config, check_credentials};
 pub use self::config::{
     FileConfig, LimitConfig, ListedRelayConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
-    PublicCertificateConfig, RateLimitConfig, StorageConfig,
+    PublicCertificateConfig, StorageConfig,
 };
 pub use self::error::ServerError;
 pub use self::files::{
@@ -49,10 +49,13 @@ pub use self::sockets::reserve_descriptors;
 
 /// The threads, sockets, limits and monitoring that a relay has in common with a node.
 pub mod service {
+    pub use splitpass_node::admission::{
+        ConnectionLimiter, RateTable, SourcePermit, contains_address,
+    };
+
     pub use crate::https::proxy::identify_source;
     pub use crate::logging::install_diagnostic_log;
     pub use crate::monitoring::{Monitored, serve_monitoring};
-    pub use crate::rate_limit::{RateLimiter, RateTable, Source, SourcePermit, contains_address};
     pub use crate::runtimes::{Executors, Runtimes};
     pub use crate::shutdown::{InFlightRequest, Shutdown};
     pub use crate::sockets::{

@@ -4,26 +4,24 @@
 //! its public key, and may then name its clients' addresses. Any other relay is one source.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use splitpass_crypto::{PublicSealingKey, SymmetricKey, seal};
+use splitpass_node::Ingress;
+use splitpass_node::admission::{Level, Origin, Rank, RateTable, SourceClass, require_nonzero};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::transport::link::{
     ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest, LinkRequestBody,
     PROBE_BYTES, REPLY_CAPACITY_BYTES, Welcome, build_link_key_context, group_packets,
     measure_packet,
 };
-use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody};
+use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use subtle::ConstantTimeEq;
 use tokio::sync::mpsc;
 
-use crate::config::require_nonzero;
-use crate::ingress::{Origin, SourceClass};
-use crate::monitoring::PacketResult;
-use crate::rate_limit::{RateTable, Source};
 use crate::server::Server;
 use crate::{NodeConfig, ServerError};
 
@@ -43,8 +41,8 @@ pub(crate) struct RelayLinks {
 /// How a link's message arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkCarrier {
-    /// From an address that may be forged. A stale one has waited too long in the socket.
-    Datagram { is_stale: bool },
+    /// From an address that may be forged, after `age` in the socket.
+    Datagram { age: Duration },
     /// One request has one reply.
     Https,
 }
@@ -106,19 +104,17 @@ impl Server {
                 }
                 None => Origin { address: address.to_canonical(), class: SourceClass::Validated },
             };
-            let has_channel = matches!(&packet.body, RequestBody::Sealed(it) if self.node.count_channel_packet(it));
-            if carrier == (LinkCarrier::Datagram { is_stale: true }) && !has_channel {
-                self.metrics.record_packet(origin.class, PacketResult::Stale);
-            } else if let Err(excess) = self.check_packet_limits(&packet, origin, has_channel) {
-                // Before the relay's cap, of which a source's refused packets must take nothing.
-                respond(self.refuse_excess(packet.get_id(), origin, excess));
-            } else if relay.is_none_or(|relay| relay.admit_packet(has_channel, now)) {
-                self.schedule_packet(packet, origin, has_channel, None, respond);
-            } else {
-                self.metrics.capped_relay_packets.inc();
-                let body = ReplyBody::Hint(Hint::RateLimited);
-                respond(Some(ReplyPacket { id: packet.get_id(), body }));
-            }
+            let admit_relay = |rank: &mut Rank| {
+                let is_continuation = rank.level == Level::Continuation;
+                let is_admitted =
+                    relay.is_none_or(|relay| relay.admit_packet(is_continuation, now));
+                if !is_admitted {
+                    self.metrics.capped_relay_packets.inc();
+                }
+                is_admitted
+            };
+            let age = if let LinkCarrier::Datagram { age } = carrier { Some(age) } else { None };
+            self.submit_packet(packet, origin, age, admit_relay, respond);
         }
         tokio::spawn(send_replies(receiver, send));
     }
@@ -133,7 +129,7 @@ impl RelayLinks {
             let link_key = SymmetricKey::generate(rng);
             let sealed_key = seal(&relay.public_key, &context, link_key.expose_secret(), rng)
                 .map_err(|error| ServerError::Config(format!("relays.public_key: {error}")))?;
-            let build_table = |rate| RateTable::new(rate, NonZeroU32::MIN);
+            let build_table = |rate| RateTable::new(rate, NonZeroU32::MIN, &rand::random());
             let rate = relay.operations_per_second;
             listed_relays.insert(
                 relay.public_key,
@@ -205,9 +201,8 @@ impl RelayLinks {
 impl ListedRelay {
     fn admit_packet(&self, has_channel: bool, now: Duration) -> bool {
         // The cap is on the key, from whichever addresses it is used.
-        let source = Source::new(Ipv4Addr::UNSPECIFIED.into());
-        (has_channel || self.first_packets.admit(source, now))
-            && self.all_packets.admit(source, now)
+        (has_channel || self.first_packets.admit_key(&[], now))
+            && self.all_packets.admit_key(&[], now)
     }
 }
 
@@ -233,8 +228,8 @@ mod tests {
 
     use super::*;
 
-    const ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
-    const DATAGRAM: LinkCarrier = LinkCarrier::Datagram { is_stale: false };
+    const ADDRESS: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+    const DATAGRAM: LinkCarrier = LinkCarrier::Datagram { age: Duration::ZERO };
 
     fn create_links() -> (RelayLinks, PublicSealingKey) {
         let public_key = SealingKey::from_seed(&[1; 32]).get_public_key();

@@ -4,23 +4,22 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_node::{Node, NodeParameters};
+use splitpass_node::admission::{Admission, AdmissionParameters};
+use splitpass_node::{Job, Node, NodeParameters};
 use splitpass_protocol::store::Store;
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::audit_log::AuditLog;
-use crate::datagrams::{DatagramSocket, serve_datagrams};
+use crate::datagrams::{Receiver, SOCKETS_PER_RECEIVER, WORKERS_PER_RECEIVER};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::serve_clients;
-use crate::ingress::{Cookies, MAX_NEW_REQUEST_COUNT, Priorities};
+use crate::ingress::{MAX_NEW_REQUEST_COUNT, serve_queue};
 use crate::monitoring::{Metrics, serve_monitoring};
-use crate::overload::OverloadControl;
 use crate::peer::serve_peers;
-use crate::rate_limit::RateLimiter;
 use crate::relay_link::RelayLinks;
 use crate::runtimes::{Executors, Runtimes};
 use crate::shutdown::Shutdown;
@@ -43,10 +42,8 @@ pub(crate) struct Server {
     pub(crate) tls: watch::Sender<Arc<TlsContext>>,
     pub(crate) client_connections: Arc<ConnectionLimit>,
     pub(crate) new_requests: Arc<ConnectionLimit>,
-    pub(crate) cookies: Arc<Cookies>,
-    pub(crate) priorities: Priorities,
-    pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
-    pub(crate) overload: Arc<OverloadControl>,
+    pub(crate) admission: Admission<Job<Self>>,
+    pub(crate) worker_wakeups: Vec<Notify>,
     pub(crate) relay_links: RelayLinks,
     pub(crate) shutdown: Shutdown,
     pub(crate) metrics: Metrics,
@@ -65,8 +62,7 @@ pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
     let _log_guard = crate::logging::install_subscriber(&config.log, Some(Arc::clone(&audit_log)))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let runtimes = Runtimes::start(worker_count, config.limits.get_busy_poll_interval())
-        .map_err(ServerError::Runtime)?;
+    let runtimes = Runtimes::start(worker_count, Duration::ZERO).map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(
         config,
         runtimes.get_executors(),
@@ -89,7 +85,7 @@ async fn serve_until_signal(
     let mut terminate = listen_for(SignalKind::terminate())?;
     let mut interrupt = listen_for(SignalKind::interrupt())?;
     let mut hangup = listen_for(SignalKind::hangup())?;
-    let server = Server::start(config, executors, audit_log)?;
+    let (server, _receivers) = Server::start(config, executors, audit_log)?;
     loop {
         tokio::select! {
             _ = terminate.recv() => break,
@@ -114,7 +110,7 @@ impl Server {
         config: NodeConfig,
         executors: Executors,
         audit_log: Arc<AuditLog>,
-    ) -> Result<Arc<Self>, ServerError> {
+    ) -> Result<(Arc<Self>, Vec<Receiver>), ServerError> {
         let pinned_cluster = load_cluster(&config)?;
         let credentials = Credentials::load(&config)?;
         credentials.verify_keys(&config, &pinned_cluster)?;
@@ -125,7 +121,11 @@ impl Server {
         // Until here connections are refused, which clients and peers handle faster than silence.
         let worker_count = executors.workers.len();
         let client_listeners = bind_listeners(config.listen.client, worker_count)?;
-        let datagram_sockets = bind_datagram_sockets(config.listen.client, worker_count)?;
+        let datagram_sockets = (executors.workers.iter().step_by(WORKERS_PER_RECEIVER))
+            .map(|worker| {
+                Ok((worker, bind_datagram_sockets(config.listen.client, SOCKETS_PER_RECEIVER)?))
+            })
+            .collect::<Result<Vec<_>, ServerError>>()?;
         let peer_listener = bind_listener(config.listen.peer)?;
         let metrics_listener = config.listen.metrics.map(bind_listener).transpose()?;
 
@@ -150,13 +150,16 @@ impl Server {
         let server = Arc::new(Self {
             client_connections: ConnectionLimit::new(max_connections),
             new_requests: ConnectionLimit::new(MAX_NEW_REQUEST_COUNT),
-            cookies: Arc::new(Cookies::new()),
-            priorities: Priorities::new(node.get_keys().get_enumeration_key()),
-            rate_limiter: RateLimiter::new(&config.rate_limit),
-            overload: OverloadControl::new(
-                node.get_keys().get_enumeration_key(),
-                config.limits.get_target_queueing_delay(),
-            ),
+            admission: Admission::new(AdmissionParameters {
+                node: (config.operator, config.node),
+                enumeration_key: node.get_keys().get_enumeration_key(),
+                local_key: rand::random(),
+                rate_limit: &config.rate_limit,
+                worker_count,
+                overload_timeout: config.limits.get_target_queueing_delay(),
+                batch_delay: config.limits.get_busy_poll_interval(),
+            }),
+            worker_wakeups: (0..worker_count).map(|_| Notify::new()).collect(),
             shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
             relay_links: RelayLinks::new(&config, node.get_cluster().get_id())?,
             metrics: Metrics::default(),
@@ -166,15 +169,18 @@ impl Server {
             store,
             tls,
         });
-        let sockets = client_listeners.into_iter().zip(datagram_sockets);
-        for (worker, (listener, socket)) in executors.workers.iter().zip(sockets) {
+        for (index, (worker, listener)) in
+            executors.workers.iter().zip(client_listeners).enumerate()
+        {
             let _context = worker.enter();
             worker.spawn(serve_clients(Arc::clone(&server), register_listener(listener)?));
-            let socket = DatagramSocket::new(socket).map_err(ServerError::Runtime)?;
-            worker.spawn(serve_datagrams(Arc::clone(&server), socket));
+            worker.spawn(serve_queue(Arc::clone(&server), index));
         }
+        let receivers = (datagram_sockets.into_iter())
+            .map(|(worker, sockets)| Receiver::start(Arc::clone(&server), sockets, worker.clone()))
+            .collect::<Result<_, _>>()
+            .map_err(ServerError::Runtime)?;
         let background = &executors.background;
-        background.spawn(Arc::clone(&server.overload).run_measurements());
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
         if let Some(listener) = metrics_listener {
@@ -190,7 +196,7 @@ impl Server {
             %operator, node = node.0, client_address = %listen.client, peer_address = %listen.peer,
             worker_count, max_connections, memory_budget_mib = storage.memory_budget_mib, "listening"
         );
-        Ok(server)
+        Ok((server, receivers))
     }
 
     /// Reopens the audit log, and reads `cluster.json`, the private keys and the certificates again.

@@ -14,7 +14,7 @@ use crate::ServerError;
 
 /// The kernel lowers this to its own maximum.
 const BACKLOG: i32 = 4096;
-/// Holds 200 ms of a busy worker's datagrams. Linux lowers it to `net.core.rmem_max` and `wmem_max`.
+/// Holds about 3,500 datagrams. Linux lowers it to `net.core.rmem_max` and `wmem_max`.
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 /// The delay after an error such as an exhausted descriptor table, which would otherwise spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);

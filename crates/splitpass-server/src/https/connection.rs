@@ -13,6 +13,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use splitpass_node::Ingress;
+use splitpass_node::admission::{Level, Origin, PacketResult, Rank, SourceClass};
 use splitpass_protocol::transport::link::LINK_VERSION;
 use splitpass_protocol::transport::{
     Hint, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION, ReplyBody, ReplyPacket,
@@ -31,10 +33,7 @@ use super::response::{
     Response, add_cors_headers, build_binary_response, build_error, build_packet_response,
     build_preflight_response,
 };
-use crate::ingress::{Origin, SourceClass};
-use crate::monitoring::{ConnectionResult, PacketResult};
-use crate::overload::Admission;
-use crate::rate_limit::Excess;
+use crate::monitoring::ConnectionResult;
 use crate::relay_link::LinkCarrier;
 use crate::server::Server;
 
@@ -52,8 +51,8 @@ const FLOOD_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Peer {
     pub(super) address: IpAddr,
     pub(super) is_trusted_proxy: bool,
-    /// The handshake has waited in the overload queue, so the first packet does not.
-    pub(super) admission: Option<Admission>,
+    /// The handshake has waited in the queue, so the first packet continues an admitted operation.
+    pub(super) is_admitted: bool,
 }
 
 struct Connection<'a> {
@@ -234,9 +233,11 @@ impl Connection<'_> {
     }
 
     async fn limit_unsealed_request(&self, origin: Origin) -> Result<(), Box<Response>> {
-        let Some(limiter) = &self.server.rate_limiter else { return Ok(()) };
-        let Err(excess) = limiter.admit_unsealed_request(origin) else { return Ok(()) };
-        if excess == Excess::Flood {
+        let now = self.server.node.get_now().monotonic_time;
+        let Err(rejection) = self.server.admission.admit_unsealed_request(origin, now) else {
+            return Ok(());
+        };
+        if rejection.hint.is_none() {
             sleep(FLOOD_DELAY).await;
         }
         Err(build_error(StatusCode::TOO_MANY_REQUESTS, Hint::RateLimited).into())
@@ -247,10 +248,11 @@ impl Connection<'_> {
         bytes: &[u8],
         origin: Origin,
     ) -> Result<Response, Box<Response>> {
-        self.peer.lock().admission = None;
+        self.peer.lock().is_admitted = false;
         let (sender, mut receiver) = mpsc::channel(1);
         let send = move |reply| drop(sender.try_send(reply));
         self.server.serve_link_message(bytes, origin.address, LinkCarrier::Https, send);
+        self.server.wake_workers();
         let Some(reply) = receiver.recv().await else {
             sleep(FLOOD_DELAY).await;
             return Err(build_error(StatusCode::BAD_REQUEST, "the link request was refused").into());
@@ -267,14 +269,22 @@ impl Connection<'_> {
                 return build_error(StatusCode::BAD_REQUEST, reason);
             }
         };
-        let (id, admission) = (packet.get_id(), self.peer.lock().admission.take());
+        let (id, is_admitted) =
+            (packet.get_id(), std::mem::take(&mut self.peer.lock().is_admitted));
+        let adjust_rank = |rank: &mut Rank| {
+            if is_admitted {
+                rank.level = Level::Continuation;
+            }
+            true
+        };
         let (sender, receiver) = oneshot::channel();
         let respond = |reply| drop(sender.send(reply));
-        self.server.submit_admitted_packet(packet, origin, admission, respond);
+        self.server.submit_packet(packet, origin, None, adjust_rank, respond);
+        self.server.wake_workers();
         let Ok(Some(reply)) = receiver.await else {
             // HTTP has no silence, so a delay slows the sender.
             sleep(FLOOD_DELAY).await;
-            let is_overloaded = self.server.overload.is_shedding();
+            let is_overloaded = self.server.admission.get_load().is_overloaded;
             let hint = if is_overloaded { Hint::Overloaded } else { Hint::RateLimited };
             return build_packet_response(&ReplyPacket { id, body: ReplyBody::Hint(hint) });
         };

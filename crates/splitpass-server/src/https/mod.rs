@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
+use splitpass_node::Ingress;
+use splitpass_node::admission::{Origin, SourceClass, SourcePermit, Verdict, contains_address};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, timeout_at};
@@ -19,9 +21,8 @@ use tokio_rustls::TlsAcceptor;
 
 use self::connection::{Peer, serve_requests};
 use self::proxy::read_proxy_header;
+use crate::ingress::requeue_task;
 use crate::monitoring::ConnectionResult;
-use crate::overload::{Admission, Job, Verdict, requeue_task};
-use crate::rate_limit::{SourcePermit, contains_address};
 use crate::server::Server;
 use crate::sockets::{ConnectionPermit, accept_connection};
 
@@ -33,7 +34,6 @@ const TLS_HANDSHAKE_RECORD: u8 = 22;
 
 /// A connection that has a slot, and has not begun its handshake.
 struct Accepted {
-    server: Arc<Server>,
     socket: TcpStream,
     permit: ConnectionPermit,
 }
@@ -60,11 +60,11 @@ fn start_connection(server: &Arc<Server>, socket: TcpStream, address: IpAddr) {
     let Some(permit) = server.client_connections.try_acquire() else {
         return refuse_connection(server, &socket, ConnectionResult::TooMany);
     };
-    let accepted = Accepted { server: Arc::clone(server), socket, permit };
+    let accepted = Accepted { socket, permit };
     if contains_address(&server.config.rate_limit.proxy_protocol_sources, address) {
-        tokio::spawn(accepted.admit_proxied_source(address));
+        tokio::spawn(accepted.admit_proxied_source(Arc::clone(server), address));
     } else {
-        accepted.admit_source(address);
+        accepted.admit_source(server, address);
     }
 }
 
@@ -75,8 +75,8 @@ fn refuse_connection(server: &Server, socket: &TcpStream, result: ConnectionResu
 }
 
 impl Accepted {
-    async fn admit_proxied_source(self, proxy_address: IpAddr) {
-        let Self { server, socket, permit } = self;
+    async fn admit_proxied_source(self, server: Arc<Server>, proxy_address: IpAddr) {
+        let Self { socket, permit } = self;
         let read_header = async {
             let mut socket = tokio::net::TcpStream::from_std(socket.into())?;
             let address = read_proxy_header(&mut socket).await?;
@@ -85,7 +85,7 @@ impl Accepted {
         let deadline = Instant::now() + server.config.limits.get_request_timeout();
         match timeout_at(deadline, read_header).await.map_err(io::Error::from).flatten() {
             Ok((socket, address)) => {
-                Self { server, socket, permit }.admit_source(address.unwrap_or(proxy_address));
+                Self { socket, permit }.admit_source(&server, address.unwrap_or(proxy_address));
             }
             Err(error) => {
                 tracing::debug!(%proxy_address, %error, "no valid PROXY header");
@@ -94,30 +94,30 @@ impl Accepted {
         }
     }
 
-    fn admit_source(self, address: IpAddr) {
-        let server = Arc::clone(&self.server);
+    fn admit_source(self, server: &Arc<Server>, address: IpAddr) {
         if contains_address(&server.config.rate_limit.trusted_proxies, address) {
-            return self.spawn(Peer { address, is_trusted_proxy: true, admission: None }, None);
+            return self.spawn(
+                server,
+                Peer { address, is_trusted_proxy: true, is_admitted: false },
+                None,
+            );
         }
-        let limiter = server.rate_limiter.as_ref();
-        let Ok(source_permit) =
-            limiter.map(|it| it.admit_connection(address).ok_or(())).transpose()
+        let Some((rank, source_permit)) =
+            server.admission.admit_connection(address, server.node.get_now())
         else {
-            return refuse_connection(&server, &self.socket, ConnectionResult::RateLimited);
+            return refuse_connection(server, &self.socket, ConnectionResult::RateLimited);
         };
-        let rank = server.overload.rank_address(address, server.node.get_time());
-        server.overload.enqueue(Job::for_handshake(rank, move |verdict| match verdict {
-            Verdict::Serve(admission) => self.spawn_client(address, admission, source_permit),
-            Verdict::Shed => refuse_connection(&self.server, &self.socket, ConnectionResult::Shed),
-        }));
+        let peer = Peer { address, is_trusted_proxy: false, is_admitted: true };
+        let job = |server: &Arc<Server>, verdict: Verdict| match verdict {
+            Ok(_) => self.spawn(server, peer, source_permit),
+            Err(_) => refuse_connection(server, &self.socket, ConnectionResult::Shed),
+        };
+        server.enqueue_job(rank, Origin { address, class: SourceClass::Validated }, Box::new(job));
+        server.wake_workers();
     }
 
-    fn spawn_client(self, address: IpAddr, admission: Admission, permit: Option<SourcePermit>) {
-        self.spawn(Peer { address, is_trusted_proxy: false, admission: Some(admission) }, permit);
-    }
-
-    fn spawn(self, peer: Peer, source_permit: Option<SourcePermit>) {
-        let Self { server, socket, permit } = self;
+    fn spawn(self, server: &Arc<Server>, peer: Peer, source_permit: Option<SourcePermit>) {
+        let (Self { socket, permit }, server) = (self, Arc::clone(server));
         tokio::spawn(async move {
             let address = peer.address;
             if let Err(error) = serve_connection(&server, socket, peer).await {

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use ppp::v2::{Addresses, Command, Header, ParseError};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::rate_limit::contains_address;
+use splitpass_node::admission::contains_address;
 
 /// The fixed part of a PROXY header, which ends with the length of the rest.
 const FIXED_HEADER_BYTES: usize = 16;

@@ -7,10 +7,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use splitpass_node::admission::{PacketResult, SourceClass};
 use splitpass_protocol::message::{Refusal, Reply, Request};
 use strum::{IntoStaticStr, VariantArray};
-
-use crate::ingress::SourceClass;
 
 const DURATION_BUCKETS_S: [f64; 13] =
     [0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0];
@@ -24,7 +23,6 @@ pub(crate) struct Metrics {
     packet_counters: [Vec<Counter>; 3],
     link_messages: Family<Label<&'static str>, Counter>,
     pub(crate) capped_relay_packets: Counter,
-    pub(crate) priority_packets: Counter,
     pub(crate) peer_handshake_failures: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -41,20 +39,6 @@ pub(crate) enum RequestKind {
     CheckSession,
     GetCluster,
     GetStatus,
-}
-
-/// What became of a client's packet.
-#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
-#[strum(serialize_all = "snake_case")]
-pub(crate) enum PacketResult {
-    Served,
-    Malformed,
-    /// It waited too long in the socket.
-    Stale,
-    RateLimited,
-    Shed,
-    /// It does not open under a transport key.
-    UnknownKey,
 }
 
 /// What became of a client's TCP connection.
@@ -93,7 +77,6 @@ impl Default for Metrics {
             connections: Family::default(),
             link_messages: Family::default(),
             capped_relay_packets: Counter::default(),
-            priority_packets: Counter::default(),
             peer_handshake_failures: Counter::default(),
             has_reload_failed: Gauge::default(),
         }
@@ -130,11 +113,6 @@ impl Metrics {
             self.request_durations.clone(),
         );
         registry.register("packets", "Client packets on all carriers", self.packets.clone());
-        registry.register(
-            "priority_packets",
-            "Packets that a priority token moved ahead of a backlog",
-            self.priority_packets.clone(),
-        );
         registry.register("connections", "Client connections", self.connections.clone());
         registry.register(
             "peer_handshake_failures",

@@ -18,7 +18,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-pub(crate) use self::metrics::{ConnectionResult, Metrics, PacketResult, RequestKind};
+pub(crate) use self::metrics::{ConnectionResult, Metrics, RequestKind};
 use crate::anonymous_connections::AnonymousConnections;
 use crate::server::Server;
 use crate::sockets::accept_connection;

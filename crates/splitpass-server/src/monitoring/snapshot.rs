@@ -22,6 +22,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     let recovery = server.node.get_recovery_statistics();
     let store = server.store.get_statistics();
     let is_expiring = server.tls.borrow().verify_own_chain(CERTIFICATE_WARNING_PERIOD).is_err();
+    let counts = server.admission.get_load().counts;
     let connections = &server.client_connections;
 
     for (name, help, value) in [
@@ -29,6 +30,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("reservations", "Starts answered with a reservation", login.reservation_count),
         ("logins", "Statements signed after a proof of the password", login.finish_count),
         ("peer_confirmations", "Attempts removed on signatures from peers", login.peer_confirmation_count),
+        ("priority_packets", "Packets that a priority token moved ahead of a backlog", server.admission.count_priority_packets()),
         ("ballots", "Paxos ballots started", write.ballot_count),
         ("retried_ballots", "Paxos ballots that followed a failed one", write.retried_ballot_count),
         ("adopted_records", "Records adopted from any source", repair.adopted_count),
@@ -86,8 +88,8 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         registry.register(name, help, ConstGauge::<u64>::new(value));
     }
     for (name, help, value) in [
-        ("queueing_delay_seconds", "Mean time for which a served request waited in the overload queue", server.overload.get_queueing_delay().as_secs_f64()),
-        ("shed_fraction", "The fraction of new requests and TLS handshakes that is refused", server.overload.get_shed_fraction()),
+        ("queueing_delay_seconds", "Mean time for which a served request waited in the overload queue", counts.total_delay.as_secs_f64() / counts.served_count.max(1) as f64),
+        ("shed_fraction", "The fraction of new requests and TLS handshakes that is refused", counts.shed_count as f64 / (counts.shed_count + counts.served_count).max(1) as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
+use splitpass_node::admission::{RateTable, require_nonzero};
 use splitpass_node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
@@ -21,8 +22,6 @@ use super::frame::{Frame, FrameKind, FrameReader, write_frames};
 use super::{Lane, Preamble, wait_for_revocation};
 use crate::admin::handle_admin_request;
 use crate::anonymous_connections::{AnonymousConnections, Slot};
-use crate::config::require_nonzero;
-use crate::rate_limit::{RateTable, Source};
 use crate::runtimes::Executors;
 use crate::server::Server;
 use crate::sockets::{ConnectionLimit, accept_connection};
@@ -73,7 +72,7 @@ pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, liste
     let anonymous_connections = AnonymousConnections::new(MAX_HANDSHAKES, HANDSHAKE_TIMEOUT);
     let limits = Arc::new(PortLimits {
         start_time: Instant::now(),
-        handshakes: RateTable::new(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST_SECONDS),
+        handshakes: RateTable::new(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST_SECONDS, &rand::random()),
         operators: std::array::from_fn(|_| OperatorLimits {
             connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
             free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
@@ -103,7 +102,7 @@ async fn dispatch_connection(
     handshake.slot.run(stream.read_exact(&mut preamble)).await??;
     let preamble = Preamble::parse(preamble)?;
     let PortLimits { start_time, handshakes, .. } = &*handshake.limits;
-    if !handshakes.admit(Source::new(handshake.address.ip()), start_time.elapsed()) {
+    if !handshakes.admit(handshake.address.ip(), start_time.elapsed()) {
         return Err(io::Error::other("the source begins too many handshakes"));
     }
     let executor = preamble.lane.select_executor(executors);

@@ -18,7 +18,6 @@ mod monitoring;
 mod node_check;
 mod operations;
 mod peer_port;
-mod priority;
 #[cfg(target_os = "linux")] // It needs `setsid --ctty`.
 mod prompt;
 mod proxies;

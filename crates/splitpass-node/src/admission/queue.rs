@@ -1,0 +1,310 @@
+//! The jobs that await a worker: their order, their batches, and when they are shed.
+//!
+//! The queue sheds only in an overload, which is a backlog that has grown for a whole second in which
+//! the workers ran. A stall adds its backlog at once, so it is none. See `journal/overload-control.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// The jobs that fill the SIMD lanes. A TLS handshake costs about as much as such a batch.
+pub const BATCH_LENGTH: usize = 8;
+/// The batches that a worker takes at once. More would lengthen every step of a login in progress.
+const PASS_BATCH_COUNT: usize = 4;
+/// While packets wait too, one batch in this many is a TLS handshake.
+const CONNECTION_PERIOD: usize = 16;
+/// How long a request is of use. By then its client has retransmitted it, or has finished without it.
+pub const REQUEST_LIFETIME: Duration = Duration::from_secs(1);
+/// Exceeds what one worker serves in [`REQUEST_LIFETIME`], so an overflow proves an overload too.
+const MAX_LENGTH_PER_WORKER: usize = 16_384;
+/// The unit of measurement. While jobs wait only a worker ends an interval, so any stall spans at most two.
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A backlog that has lasted this many intervals is served by rank, and a shorter one by arrival.
+const RANKING_INTERVAL_COUNT: u32 = 3;
+/// A backlog that has grown for this many intervals is an overload.
+const OVERLOAD_INTERVAL_COUNT: u32 = 10;
+
+/// A position in the order of service. The lowest is served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rank {
+    /// The priority.
+    pub level: Level,
+    /// The order within the level. It is equal at all operators, so that they serve the same logins.
+    pub hash: u64,
+    /// Whether the job may wait for others to fill its batch.
+    pub is_deferrable: bool,
+}
+
+/// The priority of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    /// It continues an admitted operation, and does not expire.
+    Continuation,
+    /// It has a valid priority token.
+    Token,
+    /// The first request of an operation.
+    First,
+    /// A later request, which would sustain an overload if it competed with first requests.
+    Retry,
+    /// A copy, a request that has waited in the socket, or one from an unproved address in a flood.
+    Low,
+    /// A TLS handshake. These have a fixed share.
+    Connection,
+}
+
+/// What becomes of a job that leaves the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// If it `is_marginal`, other operators may be shedding its login.
+    Served {
+        is_marginal: bool,
+    },
+    Shed,
+    Expired,
+}
+
+/// The jobs of one interval.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// All that arrived.
+    pub arrival_count: u64,
+    /// The arrivals of [`Level::First`] and the levels before it.
+    pub first_arrival_count: u64,
+    /// Those that a worker took.
+    pub served_count: u64,
+    /// Those that were shed.
+    pub shed_count: u64,
+    /// The sum of the served jobs' times in the queue.
+    pub total_delay: Duration,
+}
+
+/// What the queue has measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// The last complete interval.
+    pub counts: Counts,
+    /// Whether the node sheds.
+    pub is_overloaded: bool,
+    /// Whether a new job would have to wait for a later pass.
+    pub has_backlog: bool,
+    /// How long a deferrable job waits for its batch to fill. It is zero if few jobs arrive.
+    pub batch_delay: Duration,
+}
+
+pub(super) struct Queue<T> {
+    continuations: Lane<T>,
+    packets: Lane<T>,
+    connections: Lane<T>,
+    is_worker_awake: Vec<bool>,
+    overload_timeout: Duration,
+    max_batch_delay: Duration,
+    sequence_number: u64,
+    batches_since_connection: usize,
+    load: Load,
+    counts: Counts,
+    interval_start: Duration,
+    /// The intervals since a worker last found room in its pass, and how many of the last saw growth.
+    backlog_interval_count: u32,
+    growth_interval_count: u32,
+}
+
+/// Jobs that share batches.
+struct Lane<T> {
+    /// With their arrival times.
+    jobs: BTreeMap<Key, (Duration, Rank, T)>,
+    /// In order of arrival, also of jobs that have left.
+    arrivals: VecDeque<Key>,
+}
+
+/// The level, the hash or zero, and the sequence number.
+type Key = (Level, u64, u64);
+
+impl<T> Queue<T> {
+    pub(super) fn new(
+        worker_count: usize,
+        overload_timeout: Duration,
+        max_batch_delay: Duration,
+    ) -> Self {
+        let build_lane = || Lane { jobs: BTreeMap::new(), arrivals: VecDeque::new() };
+        Self {
+            continuations: build_lane(),
+            packets: build_lane(),
+            connections: build_lane(),
+            is_worker_awake: vec![false; worker_count],
+            overload_timeout,
+            max_batch_delay,
+            sequence_number: 0,
+            batches_since_connection: 0,
+            load: Load::default(),
+            counts: Counts::default(),
+            interval_start: Duration::ZERO,
+            backlog_interval_count: 0,
+            growth_interval_count: 0,
+        }
+    }
+
+    pub(super) fn count_jobs(&self) -> usize {
+        self.continuations.jobs.len() + self.packets.jobs.len() + self.connections.jobs.len()
+    }
+
+    pub(super) fn get_load(&self) -> Load {
+        let has_backlog =
+            self.load.is_overloaded || self.count_jobs() >= PASS_BATCH_COUNT * BATCH_LENGTH;
+        Load { has_backlog, ..self.load }
+    }
+
+    /// Adds `job`. If its lane is full, sheds and returns the last job.
+    pub(super) fn push(&mut self, rank: Rank, job: T, now: Duration) -> Option<(Rank, T, Outcome)> {
+        self.sequence_number += 1;
+        self.counts.arrival_count += 1;
+        self.counts.first_arrival_count += u64::from(rank.level <= Level::First);
+        let Load { counts, is_overloaded, .. } = self.load;
+        // An overload by first requests lasts anyway, and retries improve a user's odds against bots.
+        let is_retry_equal = is_overloaded && counts.first_arrival_count > counts.served_count;
+        let level =
+            if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
+        let is_ranked = is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT;
+        let key = (level, if is_ranked { rank.hash } else { 0 }, self.sequence_number);
+        let lane = match level {
+            Level::Continuation => &mut self.continuations,
+            Level::Connection => &mut self.connections,
+            _ => &mut self.packets,
+        };
+        lane.jobs.insert(key, (now, rank, job));
+        lane.arrivals.push_back(key);
+        if lane.jobs.len() <= MAX_LENGTH_PER_WORKER * self.is_worker_awake.len() {
+            return None;
+        }
+        if lane.arrivals.len() > 2 * lane.jobs.len() {
+            lane.arrivals.retain(|key| lane.jobs.contains_key(key));
+        }
+        self.load.is_overloaded = true;
+        self.counts.shed_count += 1;
+        lane.jobs.pop_last().map(|(_, (_, rank, job))| (rank, job, Outcome::Shed))
+    }
+
+    /// Returns a worker to wake, if those that are awake have more than a pass each to take.
+    ///
+    /// The lowest is preferred, so that the load fills the batches and caches of few workers.
+    pub(super) fn poll_worker(&mut self, now: Duration) -> Option<usize> {
+        if self.count_jobs() == 0 {
+            self.end_interval_if_due(now);
+        }
+        let count_batches = |lane: &Lane<T>| lane.count_batches(now, self.load.batch_delay);
+        let batch_count = count_batches(&self.continuations)
+            + count_batches(&self.packets)
+            + self.connections.jobs.len();
+        let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
+        let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
+        self.is_worker_awake[index] = batch_count > PASS_BATCH_COUNT * awake_count;
+        self.is_worker_awake[index].then_some(index)
+    }
+
+    /// Removes a worker's next jobs, and those that have waited too long. If there are none, the worker
+    /// sleeps until [`Self::poll_worker`] returns it.
+    pub(super) fn take_pass(
+        &mut self,
+        worker_index: usize,
+        now: Duration,
+    ) -> Vec<(Rank, T, Outcome)> {
+        self.end_interval_if_due(now);
+        let Load { is_overloaded, batch_delay, .. } = self.load;
+        let (mut jobs, outcome) =
+            (Vec::new(), if is_overloaded { Outcome::Shed } else { Outcome::Expired });
+        let timeout = if is_overloaded { self.overload_timeout } else { REQUEST_LIFETIME };
+        for (lane, timeout) in [
+            (&mut self.continuations, Duration::MAX),
+            (&mut self.packets, timeout),
+            (&mut self.connections, REQUEST_LIFETIME),
+        ] {
+            while let Some((rank, job)) = lane.pop_expired(now, timeout) {
+                self.counts.shed_count += u64::from(is_overloaded);
+                jobs.push((rank, job, outcome));
+            }
+        }
+        for _ in 0..PASS_BATCH_COUNT {
+            self.batches_since_connection += 1;
+            let lane = [&mut self.continuations, &mut self.packets]
+                .into_iter()
+                .find(|lane| lane.count_batches(now, batch_delay) > 0);
+            let has_connection = !self.connections.jobs.is_empty();
+            let (lane, length) = match lane {
+                Some(lane)
+                    if !has_connection || self.batches_since_connection < CONNECTION_PERIOD =>
+                {
+                    (lane, BATCH_LENGTH)
+                }
+                _ if has_connection => {
+                    self.batches_since_connection = 0;
+                    (&mut self.connections, 1)
+                }
+                _ => {
+                    (self.backlog_interval_count, self.growth_interval_count) = (0, 0);
+                    break;
+                }
+            };
+            for (_, (arrival_time, rank, job)) in
+                std::iter::from_fn(|| lane.jobs.pop_first()).take(length)
+            {
+                let delay = now.saturating_sub(arrival_time);
+                self.counts.served_count += 1;
+                self.counts.total_delay += delay;
+                // In an overload, only the ranks near the last one served have to wait.
+                let is_marginal =
+                    is_overloaded && rank.level > Level::Token && delay > self.overload_timeout / 2;
+                jobs.push((rank, job, Outcome::Served { is_marginal }));
+            }
+        }
+        self.is_worker_awake[worker_index] = !jobs.is_empty();
+        jobs
+    }
+
+    fn end_interval_if_due(&mut self, now: Duration) {
+        if now < self.interval_start + INTERVAL {
+            return;
+        }
+        let counts = std::mem::take(&mut self.counts);
+        let duration = now - std::mem::replace(&mut self.interval_start, now);
+        self.backlog_interval_count =
+            if self.count_jobs() > 0 { self.backlog_interval_count + 1 } else { 0 };
+        self.growth_interval_count = if counts.arrival_count > counts.served_count {
+            self.growth_interval_count + 1
+        } else {
+            0
+        };
+        // Waiting pays only if at least two more jobs arrive meanwhile.
+        let is_busy = self.max_batch_delay.mul_f64(counts.arrival_count as f64) >= 2 * duration;
+        self.load = Load {
+            counts,
+            is_overloaded: counts.shed_count > 0
+                || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT,
+            has_backlog: false,
+            batch_delay: if is_busy { self.max_batch_delay } else { Duration::ZERO },
+        };
+    }
+}
+
+impl<T> Lane<T> {
+    /// Counts the full batches, and a partial one if it is alone and one of its jobs is due.
+    fn count_batches(&self, now: Duration, batch_delay: Duration) -> usize {
+        let is_due = |(time, rank, _): &(Duration, Rank, T)| {
+            !rank.is_deferrable || *time + batch_delay <= now
+        };
+        match self.jobs.len() / BATCH_LENGTH {
+            0 => self.jobs.values().any(is_due).into(),
+            count => count,
+        }
+    }
+
+    fn pop_expired(&mut self, now: Duration, timeout: Duration) -> Option<(Rank, T)> {
+        loop {
+            let key = *self.arrivals.front()?;
+            if self.jobs.get(&key).is_some_and(|(time, ..)| now.saturating_sub(*time) < timeout) {
+                return None;
+            }
+            self.arrivals.pop_front();
+            if let Some((_, rank, job)) = self.jobs.remove(&key) {
+                return Some((rank, job));
+            }
+        }
+    }
+}

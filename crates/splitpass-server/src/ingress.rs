@@ -1,0 +1,79 @@
+//! Runs the node's [`Ingress`] on the worker threads.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use splitpass_node::admission::{Admission, PacketResult, SourceClass};
+use splitpass_node::{Ingress, Job, Node};
+use splitpass_protocol::message::{Refusal, Reply, Request};
+use splitpass_protocol::transport::Hint;
+
+use crate::monitoring::RequestKind;
+use crate::server::Server;
+
+/// The most requests in progress, apart from those that complete an operation. They accumulate
+/// only while the disk or another node stalls.
+pub(crate) const MAX_NEW_REQUEST_COUNT: usize = 1 << 15;
+
+impl Ingress for Server {
+    fn get_node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
+    fn get_admission(&self) -> &Admission<Job<Self>> {
+        &self.admission
+    }
+
+    fn wake_worker(&self, worker_index: usize) {
+        self.worker_wakeups[worker_index].notify_one();
+    }
+
+    fn record_packet(&self, class: SourceClass, result: PacketResult) {
+        self.metrics.record_packet(class, result);
+    }
+
+    fn record_refusal(&self, request: &Request, reply: &Reply) {
+        self.metrics.record_request(request.into(), reply, Duration::ZERO);
+    }
+
+    async fn serve_request(&self, request: Request) -> Result<Reply, Hint> {
+        use RequestKind::{Authorize, Confirm, Finish, Release, Start, Write};
+        let (kind, start_time) = (RequestKind::from(&request), Instant::now());
+        let _in_flight = self.shutdown.track_request();
+        // These free guess budget or complete a write, which may wait for a lease.
+        let _permit = (!matches!(kind, Finish | Release | Confirm | Write))
+            .then(|| self.new_requests.try_acquire().ok_or(Hint::Overloaded))
+            .transpose()?;
+        let reply = if matches!(kind, Start | Authorize) && !self.shutdown.admit_start() {
+            self.node.build_reply(Err(Refusal::NotReady("the node is shutting down".to_owned())))
+        } else {
+            self.node.handle_request(request).await
+        };
+        self.metrics.record_request(kind, &reply, start_time.elapsed());
+        Ok(reply)
+    }
+}
+
+/// Takes jobs from the queue whenever the calling worker is woken.
+pub(crate) async fn serve_queue(server: Arc<Server>, worker_index: usize) {
+    loop {
+        server.worker_wakeups[worker_index].notified().await;
+        while server.run_pass(worker_index) {
+            requeue_task().await;
+        }
+    }
+}
+
+/// Moves the calling task to the back of the run queue.
+pub(crate) async fn requeue_task() {
+    let mut is_requeued = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
