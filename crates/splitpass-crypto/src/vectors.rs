@@ -1,6 +1,12 @@
 //! The official ristretto255 vectors of RFC 9497 and RFC 9807, through the production code.
 //!
-//! The files are not part of the repository: `docs/internals/cryptography.md` says where to put them.
+//! The files are not part of the repository. Copy them to `../shared/vectors`, or to the directory in
+//! `SPLITPASS_VECTORS_DIRECTORY`. With the variable set, a missing file fails the tests.
+//!
+//! | File | Source |
+//! |---|---|
+//! | `opaque-vectors.json` | `poc/vectors/vectors.json` in github.com/cfrg/draft-irtf-cfrg-opaque |
+//! | `oprf-allVectors.json` | `poc/vectors/allVectors.json` in github.com/cfrg/draft-irtf-cfrg-voprf |
 
 use std::path::Path;
 use std::sync::Arc;

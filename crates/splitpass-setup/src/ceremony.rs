@@ -121,7 +121,7 @@ pub fn contribute_key(directory: &Path, cluster: &Cluster) -> Result<PathBuf> {
     Ok(path)
 }
 
-/// Step 4: derives the enumeration key, and writes the backup and the nodes' directories.
+/// Step 5: derives the enumeration key, and writes the backup and the nodes' directories.
 pub fn finish_setup(
     directory: &Path,
     contribution_paths: &[PathBuf],

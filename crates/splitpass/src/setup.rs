@@ -56,7 +56,7 @@ pub enum SetupCommand {
         #[arg(long, value_name = "FILE")]
         cluster: PathBuf,
     },
-    /// Step 4, each operator: write the nodes' directories and the encrypted key backup
+    /// Step 5, each operator: write the nodes' directories and the encrypted key backup
     Finish {
         #[command(flatten)]
         directory: OperatorPath,

@@ -5,7 +5,19 @@
 //! It has no message queue: a request can be handled at any time after it was sent, any number of
 //! times, or never. A replaced node keeps running beside its successor, which includes the case that
 //! its disk was lost. [`WriteModel::removed_rule`] disables one rule, to show that the properties can
-//! fail. `docs/internals/writes.md` lists the bounds.
+//! fail.
+//!
+//! The properties are agreement, that no quorum can sign a login at the old version after an
+//! acknowledgement, and that every quorum knows of a proposed value. Liveness is not checked.
+//!
+//! | Ballots | Rebuilding operators | Commits and replies | States |
+//! |---|---|---|---|
+//! | 3 | 0 | yes | 166,963 |
+//! | 2 | 1 | no | 375,282 |
+//! | 1 | 1 | yes | 46,503 |
+//! | 1 | 2 | no | 1,635,414 |
+//! | 2 | 1 | yes | 13,425,290 |
+//! | 3 | 1 | no | 47,127,293 |
 
 mod properties;
 mod state;

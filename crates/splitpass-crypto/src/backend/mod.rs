@@ -1,4 +1,13 @@
 //! Batched group, signature and hash operations. The protocol code is written once on top of them.
+//!
+//! Both SIMD back ends compile `simd`, which has the curve formulas, SHA-512 and the assignment of work
+//! to lanes. Each adds `instructions.rs` and the field product in `product.rs`. The `unsafe` code is in
+//! `instructions.rs` (no instruction has a pointer operand), `simd/vector.rs` and `simd/mod.rs` (entry
+//! after feature detection). `field.rs` and `product.rs` prove the limb bounds at compile time. The
+//! feature `fuzzing` exports the comparison of the back ends as `compare_backends`.
+//!
+//! WebAssembly builds have no precomputed tables. They need `-C target-feature=+simd128` for Argon2, and
+//! an allocator that erases freed memory, as in `splitpass-wasm`.
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
