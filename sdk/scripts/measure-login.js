@@ -24,8 +24,14 @@ import {
   TestCluster,
 } from "../test/support/processes.js";
 
+/** Chromium refuses to start its sandbox as root. */
+const SANDBOX_ARGUMENTS = process.getuid?.() === 0 ? ["--no-sandbox"] : [];
 const BROWSER_OPTIONS = {
-  Chromium: () => ({ executablePath: locateChromium(), headless: "shell", args: ["--no-sandbox"] }),
+  Chromium: () => ({
+    executablePath: locateChromium(),
+    headless: "shell",
+    args: SANDBOX_ARGUMENTS,
+  }),
   Firefox: () => ({ executablePath: locateFirefox(), browser: "firefox" }),
 };
 

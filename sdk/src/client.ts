@@ -7,9 +7,7 @@ import type {
   ClientOptions,
   DeviceStorage,
   LoginOptions,
-  OperationOptions,
   RecoveryReceipt,
-  RegisterOptions,
   Session,
   TicketOptions,
   WriteReceipt,
@@ -23,9 +21,6 @@ const CLUSTER_ITEM = "cluster.bin";
 interface Outcome<T> {
   value: T;
   error?: SplitpassError;
-  deviceState?: Uint8Array;
-  /** Whether only the priority token of `deviceState` is new. */
-  hasSameKeys?: boolean;
 }
 
 /** A user's client of one cluster. Operations reject with a `SplitpassError`, and may overlap. */
@@ -75,34 +70,24 @@ export abstract class BaseClient {
   }
 
   /** Registers a free username. Until `confirmRecoveryCode`, a repetition returns the same code. */
-  register(
-    username: string,
-    password: string,
-    options?: RegisterOptions,
-  ): Promise<RecoveryReceipt> {
-    return this.#runOperation(username, options, (device) =>
-      this.#runtime.core.register(
-        device,
-        username,
-        checkText("password", password),
-        checkOptionalText("ticket", options?.ticket) ?? checkOptionalText("grant", options?.grant),
-      ),
+  register(username: string, password: string, options?: TicketOptions): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (ticket) =>
+      this.#runtime.core.register(username, checkText("password", password), ticket),
     );
   }
 
   /** Logs in through the first three operators that agree. */
   async login(username: string, password: string, options?: LoginOptions): Promise<Session> {
     const challenge = options?.challenge;
-    const session = await this.#runOperation<Session>(username, options, (device) =>
+    const session = await this.#runOperation<Session>(username, options, (ticket) =>
       this.#runtime.core.login(
-        device,
         username,
         checkText("password", password),
         checkOptionalText("recoveryCode", options?.recoveryCode),
         selectAudience(options?.audience ?? this.#audience, challenge),
         challenge && checkText("challenge.nonce", challenge.nonce),
         challenge && checkText("challenge.publicKey", challenge.publicKey),
-        checkOptionalText("ticket", options?.ticket),
+        ticket,
       ),
     );
     // An application that serializes the session must not send the code with it.
@@ -116,13 +101,12 @@ export abstract class BaseClient {
     newPassword: string,
     options?: TicketOptions,
   ): Promise<WriteReceipt> {
-    return this.#runOperation(username, options, (device) =>
+    return this.#runOperation(username, options, (ticket) =>
       this.#runtime.core.changePassword(
-        device,
         username,
         checkText("oldPassword", oldPassword),
         checkText("newPassword", newPassword),
-        checkOptionalText("ticket", options?.ticket),
+        ticket,
       ),
     );
   }
@@ -137,13 +121,13 @@ export abstract class BaseClient {
     newPassword: string,
     options?: TicketOptions,
   ): Promise<RecoveryReceipt> {
-    return this.#runOperation(username, options, (device) =>
+    return this.#runOperation(username, options, (ticket) =>
       this.#runtime.core.reset(
-        device,
         username,
         checkSecret("recoveryCode", recoveryCode, options),
         checkText("newPassword", newPassword),
-        checkOptionalText("ticket", options?.ticket),
+        ticket,
+        createTicketSource(options),
       ),
     );
   }
@@ -154,12 +138,11 @@ export abstract class BaseClient {
     password: string,
     options: TicketOptions,
   ): Promise<RecoveryReceipt> {
-    return this.#runOperation(username, options, (device) =>
+    return this.#runOperation(username, options, (ticket) =>
       this.#runtime.core.replaceRecoveryCode(
-        device,
         username,
         checkText("password", password),
-        checkText("ticket", options.ticket),
+        checkText("ticket", ticket),
       ),
     );
   }
@@ -191,38 +174,33 @@ export abstract class BaseClient {
     password: string | undefined,
     options?: TicketOptions,
   ): Promise<WriteReceipt> {
-    return this.#runOperation(username, options, (device) =>
+    return this.#runOperation(username, options, (ticket) =>
       this.#runtime.core.deleteAccount(
-        device,
         username,
         checkSecret("password", password, options),
-        checkOptionalText("ticket", options?.ticket),
+        ticket,
+        createTicketSource(options),
       ),
     );
   }
 
   async #runOperation<T>(
     username: string,
-    { signal }: OperationOptions = {},
-    start: (deviceState: Uint8Array) => Operation,
+    { signal, ticket }: TicketOptions = {},
+    start: (ticket: string | undefined) => Operation,
   ): Promise<T> {
     const { core, host, workers } = this.#runtime;
-    const deviceItem = `${core.deriveAccount(checkText("username", username))}.device`;
-    const deviceState = await this.#loadItem(deviceItem);
+    checkText("username", username);
+    signal?.throwIfAborted();
+    const ticketText = typeof ticket === "function" ? await ticket() : ticket;
     signal?.throwIfAborted();
     const earlierWorkerError = host.workerError;
-    const operation = start(deviceState ?? new Uint8Array());
+    const operation = start(checkOptionalText("ticket", ticketText));
     workers.prepareWorkers(core.getArgon2MemoryKib());
     // After its last reply, a login looks for the backup of a recovery code.
     this.#prepareStorage?.();
 
     const outcome = await waitForOutcome<T>(operation, signal);
-    if (outcome.deviceState) {
-      // A new priority token must not undo the device key that a concurrent operation has saved.
-      const isSuperseded =
-        outcome.hasSameKeys && (await this.#loadItem(deviceItem))?.join() !== deviceState?.join();
-      if (!isSuperseded) await this.#saveItem(deviceItem, outcome.deviceState);
-    }
     if (core.getClusterDigest() !== this.#savedDigest) {
       this.#savedDigest = core.getClusterDigest();
       await this.#saveItem(CLUSTER_ITEM, core.encodeCluster());
@@ -251,6 +229,11 @@ export abstract class BaseClient {
       console.warn(`splitpass: cannot save ${name}:`, error);
     }
   }
+}
+
+/** The core asks for another ticket if a write has voided the first. */
+function createTicketSource({ ticket }: TicketOptions = {}) {
+  return typeof ticket === "function" ? { fetchTicket: async () => ticket() } : undefined;
 }
 
 /** A secret may be absent beside a ticket, whose action the core checks. */

@@ -1,6 +1,6 @@
 /** The `result` that the command line prints for the same failure. */
 export type ErrorCode =
-  /** A wrong password, recovery code, grant or ticket, an unknown username, or a rejected token. */
+  /** A wrong password, recovery code or ticket, an unknown username, or a rejected token. */
   | "invalid_credentials"
   /** An argument was rejected, and nothing was written. */
   | "invalid_input"
@@ -13,10 +13,26 @@ export type ErrorCode =
   /** The username is taken, or another write won. */
   | "conflict";
 
+/** The cause of a failure, where an application answers differently within one `ErrorCode`. */
+export type ErrorSubcode =
+  | "invalid_username"
+  | "invalid_password"
+  | "password_too_short"
+  | "weak_password"
+  | "malformed_recovery_code"
+  | "ticket_required"
+  | "ticket_superseded"
+  | "ticket_expired"
+  | "invalid_ticket"
+  | "registrar_limited"
+  | "storage_failed"
+  | "username_taken";
+
 /** The failure of any operation. Its message contains no secret. */
 export class SplitpassError extends Error {
   override readonly name = "SplitpassError";
   readonly code: ErrorCode;
+  declare readonly subcode?: ErrorSubcode;
   /** With `throttled`: the time until three operators accept a login. */
   declare readonly retryAfterSeconds?: number;
   /** With `outcome_unknown`: the account's recovery code if the write takes effect. Not enumerable. */
@@ -25,7 +41,10 @@ export class SplitpassError extends Error {
   constructor(
     code: ErrorCode,
     message: string,
-    { recoveryCode, ...details }: { retryAfterSeconds?: number; recoveryCode?: string } = {},
+    {
+      recoveryCode,
+      ...details
+    }: Pick<SplitpassError, "subcode" | "retryAfterSeconds" | "recoveryCode"> = {},
   ) {
     super(message);
     this.code = code;

@@ -87,9 +87,7 @@ function addJsonPath(error: Error, json: string): Error {
 
 /** Returns the relay's absolute URL and the only carrier to use. */
 function selectRoutes(carriers: Carriers, options: ClientOptions): [string?, string?] {
-  const { relay = options.developmentRelay } = options;
-  const isDevelopment = relay !== undefined && relay === options.developmentRelay;
-  const { transport = isDevelopment ? "relay" : undefined } = options;
+  const { relay, transport } = options;
   if (transport === "relay" && relay === undefined) {
     throw new SplitpassError("invalid_input", 'transport "relay" needs the relay option');
   }

@@ -18,8 +18,6 @@ export interface CommonOptions {
   relay?: string | URL;
   /** The only carrier to use, for diagnosis. `"datagram"` needs Node.js. Default: all. */
   transport?: "datagram" | "relay" | "https";
-  /** As `relay` with `transport: "relay"`. Browsers do not trust development nodes' certificates. */
-  developmentRelay?: string;
   /** Called for each sealed reply, and when a request fails on its operator's last route. */
   onReply?: (reply: OperatorReply) => void;
 }
@@ -83,14 +81,14 @@ export interface OperationOptions {
 }
 
 export interface TicketOptions extends OperationOptions {
-  /** The provider's permission, from `TicketIssuer` or `splitpass ticket`. */
-  ticket?: string | undefined;
+  /**
+   * The provider's permission, from `TicketIssuer` or `splitpass ticket`, or a function that fetches a
+   * new one. If another write voids a `reset` or `erase` ticket, the call fetches up to three more.
+   */
+  ticket?: string | (() => string | undefined | Promise<string | undefined>) | undefined;
 }
 
-export interface RegisterOptions extends TicketOptions {
-  /** The result of `Verifier.issueGrant` or `splitpass grant`. Closed sign-up needs it or `ticket`. */
-  grant?: string;
-}
+export type RegisterOptions = TicketOptions;
 
 export interface LoginOptions extends TicketOptions {
   /** From the back end. Without it, the login is for the audience's static key in `cluster.json`. */

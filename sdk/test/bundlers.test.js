@@ -19,6 +19,9 @@ import {
 import { createProject } from "./support/project.js";
 
 const WORKER_ENTRY = { in: "splitpass/worker.js", out: "argon2" };
+/** The guide's policy. The pages contact the operators directly. */
+const POLICY =
+  "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' https:";
 let cluster, browser, optionsJson;
 
 before(async () => {
@@ -69,7 +72,8 @@ for (const format of ["esm", "iife"]) {
       `${program} globalThis.results = logInThrice("/argon2.js");`,
       { format, loader: { ".wasm": "file" } },
     );
-    const page = await openPage(browser, await serveDirectory(directory));
+    const headers = { "content-security-policy": POLICY };
+    const page = await openPage(browser, await serveDirectory(directory, { headers }));
     await page.addScriptTag({ url: "/main.js", type: format === "esm" ? "module" : undefined });
     expectAdviceThenSuccess(await page.evaluate(() => globalThis.results));
   });
@@ -102,8 +106,14 @@ for (const [format, extension] of [
 
 /** Builds and starts a Next.js application with a login page and a route that verifies. */
 async function startNextApplication(context, config) {
+  // Next.js itself needs inline scripts.
+  const value = POLICY.replace("script-src", "script-src 'unsafe-inline'");
+  const routes = [{ source: "/:path*", headers: [{ key: "content-security-policy", value }] }];
   const files = {
-    "next.config.js": `export default ${JSON.stringify({ ...config, experimental: { cpus: 1 } })}`,
+    "next.config.js": `export default {
+      ...${JSON.stringify({ ...config, experimental: { cpus: 1 } })},
+      headers: async () => ${JSON.stringify(routes)},
+    }`,
     "app/layout.js": "export default ({ children }) => <html><body>{children}</body></html>;",
     "app/page.js": `
       "use client";

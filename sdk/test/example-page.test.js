@@ -137,17 +137,70 @@ test("logins continue with one operator paused and with two stopped, but not wit
 test("a tab cannot overwrite the note of a user who logged in in another tab", async () => {
   const first = await signUp("ivan");
   const second = await first.context().newPage();
+  // The first tab misses the second one's messages, as a frozen tab does.
+  await second.addInitScript(() => (BroadcastChannel.prototype.postMessage = () => {}));
   await second.goto(demo.url);
   await submitForm(second, "Log out");
   assert.equal(await submitForm(first, "Save"), "The session has ended.");
   assert.equal(await logIn(first, "ivan", PASSWORD), LOGGED_IN);
 
+  await second.locator("#account-name", { hasText: "ivan" }).waitFor();
+  await submitForm(second, "Log out");
   await second.getByRole("link", { name: "Create an account" }).click();
   await submitForm(second, "Sign up", { Username: "judy", Password: PASSWORD });
   assert.match(await submitForm(second, "Save", { "Private note": "Judy's" }), /^Saved/);
   assert.match(await submitForm(first, "Save", { "Private note": "Ivan's" }), /was not saved/);
   assert.equal(await first.locator("#recovery-code").textContent(), "");
   assert.equal((await (await first.request.get(`${demo.url}/api/session`)).json()).note, "Judy's");
+});
+
+test("a logout or another user's login in a second tab clears the first", async () => {
+  const first = await signUp("olga");
+  await submitForm(first, "Save", { "Private note": "Olga's" });
+  const second = await first.context().newPage();
+  await second.goto(demo.url);
+  await submitForm(second, "Log out");
+  await first.getByRole("heading", { name: "Log in" }).waitFor();
+  assert.equal(await first.locator("#note").inputValue(), "");
+  assert.equal(await first.locator("#recovery-code").textContent(), "");
+  assert.equal(await first.evaluate(() => sessionStorage.length), 0);
+  await second.getByRole("link", { name: "Create an account" }).click();
+  await submitForm(second, "Sign up", { Username: "paul", Password: PASSWORD });
+  await first.locator("#account-name", { hasText: "paul" }).waitFor();
+});
+
+test("a reload shows an unsaved recovery code again, but not a saved one", async () => {
+  const page = await signUp("quinn");
+  const code = await page.locator("#recovery-code").textContent();
+  await page.reload();
+  assert.equal(await page.locator("#recovery-code:not(:empty)").textContent(), code);
+  await submitForm(page, "I have saved it");
+  await page.reload();
+  await page.locator("#account-name:not(:empty)").waitFor();
+  assert.equal(await page.locator("#recovery-code").textContent(), "");
+});
+
+test("a logout needs no operator, also after a reload", async () => {
+  const page = await signUp("rita");
+  await controlOperators(page, "Stop", [1, 2, 3], 2);
+  await page.reload();
+  await page.getByRole("heading", { name: "Your session cannot be checked" }).waitFor();
+  const message = await submitForm(page, "Log out");
+  await controlOperators(page, "Start", [1, 2, 3], 5);
+  assert.equal(message, "You are logged out.");
+  assert.equal(await (await page.request.get(`${demo.url}/api/session`)).json(), null);
+});
+
+test("the back end keeps the device key of a browser from Apple in a cookie", async () => {
+  const page = await openPage(browser, demo.url);
+  await page.addInitScript(() => Object.defineProperty(navigator, "vendor", { value: "Apple" }));
+  await page.reload();
+  await page.getByRole("link", { name: "Create an account" }).click();
+  const saving = page.waitForResponse((response) => response.request().method() === "PUT");
+  await submitForm(page, "Sign up", { Username: "sara", Password: PASSWORD });
+  const copy = await page.request.get((await saving).url());
+  assert.equal(copy.headers()["content-type"], "application/octet-stream");
+  assert.ok((await copy.body()).length > 32);
 });
 
 test("a recovery code leaves the page with its session", async () => {

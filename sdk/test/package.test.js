@@ -100,6 +100,14 @@ test("the archive has at most 335 KB", () => {
   assert.ok(size <= MAX_PACKAGE_BYTES, `the archive has ${size} bytes`);
 });
 
+test("the range of each peer dependency admits only the tested release line", () => {
+  // `argon2` 0.45 crashes Node.js 20.
+  const manifest = JSON.parse(readFileSync(join(SDK_DIRECTORY, "package.json"), "utf8"));
+  for (const [name, range] of Object.entries(manifest.peerDependencies)) {
+    assert.equal(range, manifest.devDependencies[name]);
+  }
+});
+
 test("the archive has its README and licences", () => {
   const readFile = (name) => readFileSync(join(cwd, "node_modules/splitpass", name), "utf8");
   assert.match(readFile("README.md"), /^# splitpass/);
@@ -125,6 +133,16 @@ async function expectWorkingCode(page, username) {
   const options = ["--cluster", "cluster/cluster.json", "--password-stdin", "--timeout", "60"];
   runCommand(BINARY, ["reset", username, ...options], { cwd, env, input: `${code}\n${PASSWORD}` });
 }
+
+test("another user's failed login clears an unconfirmed recovery code", async () => {
+  const page = await openForm("first");
+  await page.getByRole("button", { name: "Sign up" }).click();
+  await page.locator("code:not(:empty)").waitFor();
+  await page.getByLabel("Username").fill("second");
+  await page.getByRole("button", { name: "Log in" }).click();
+  await page.getByText("is incorrect").waitFor();
+  assert.equal(await page.locator("code").textContent(), "");
+});
 
 test("both submissions of a double click on Sign up show the account's code", async () => {
   const page = await openForm("double");
@@ -169,6 +187,50 @@ test("the guide's page also works under Vite's development server", async () => 
   assert.match(await signUpAndLogIn(await runShell(command, /http:\S+\n/), "bob"), /^Logged in as/);
 });
 
+for (const [module, resolution] of [
+  ["nodenext", "nodenext"],
+  ["esnext", "bundler"],
+  ["esnext", "node10"],
+]) {
+  test(`both entry points type-check with moduleResolution ${resolution}`, () => {
+    const program = `
+      import { Client } from "splitpass";
+      import { Verifier, type VerifiedSession } from "splitpass/server";
+      const login = await (await Client.create({ cluster: {} })).login("alice", "password");
+      export const session: VerifiedSession = await (await Verifier.create({ cluster: {} })).verify(login);
+    `;
+    writeFileSync(join(cwd, "types.ts"), program);
+    const options = `--module ${module} --moduleResolution ${resolution} --ignoreDeprecations 6.0`;
+    checkTypes("types.ts", options);
+  });
+}
+
+function checkTypes(name, options) {
+  const typeRoots = join(SDK_DIRECTORY, "node_modules/@types");
+  const args = `--noEmit --strict ${options} --types node --typeRoots`.split(" ");
+  runCommand(join(SDK_DIRECTORY, "node_modules/.bin/tsc"), [...args, typeRoots, name], { cwd });
+}
+
+test("without a home directory, a Node.js program logs in and warns", () => {
+  // `os.homedir` throws for a user without `HOME` and without an entry in the password database.
+  const program = `
+    import { readFileSync } from "node:fs";
+    import { syncBuiltinESMExports } from "node:module";
+    import os from "node:os";
+    os.homedir = () => { throw new Error("uv_os_homedir returned ENOENT"); };
+    syncBuiltinESMExports();
+    console.warn = console.log;
+    const { Client } = await import("splitpass");
+    const cluster = readFileSync("cluster/cluster.json", "utf8");
+    const client = await Client.create({ cluster, timeoutMs: 60_000 });
+    console.log((await client.login("alice", "${PASSWORD}")).operators.length);
+    await client.register("homeless", "${PASSWORD}").catch((error) => console.log(error.subcode));
+  `;
+  writeFileSync(join(cwd, "no-home.js"), program);
+  const output = runCommand("node", ["no-home.js"], { cwd, env: { ...env, XDG_STATE_HOME: "" } });
+  assert.match(output, /^splitpass: .*no home directory.*\n3\nstorage_failed\n$/);
+});
+
 test("a Node.js program with a precompiled module type-checks, logs in and exits", () => {
   const program = `
     import { readFileSync, rmSync } from "node:fs";
@@ -186,12 +248,6 @@ test("a Node.js program with a precompiled module type-checks, logs in and exits
     await client.login("carol").catch(() => {});
   `;
   writeFileSync(join(cwd, "program.js"), program);
-  const typeRoots = join(SDK_DIRECTORY, "node_modules/@types");
-  const options = `--noEmit --strict --checkJs --module nodenext --types node --typeRoots`.split(
-    " ",
-  );
-  runCommand(join(SDK_DIRECTORY, "node_modules/.bin/tsc"), [...options, typeRoots, "program.js"], {
-    cwd,
-  });
+  checkTypes("program.js", "--checkJs --module nodenext");
   assert.equal(runCommand("node", ["program.js"], { cwd, env, timeout: 50_000 }), "0\n");
 });

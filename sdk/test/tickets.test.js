@@ -64,6 +64,23 @@ test("a reset ticket works once and shows in tokens, and an erase ticket deletes
   await assert.rejects(client.login("carol", NEW_PASSWORD), REJECTION);
 });
 
+test("a ticket function replaces a reset or erase ticket that a write has voided", async () => {
+  await client.register("erin", PASSWORD, { ticket: () => issuer.issueTicket("erin", "register") });
+  for (const [action, write] of [
+    ["reset", (ticket) => client.reset("erin", undefined, NEW_PASSWORD, { ticket })],
+    ["erase", (ticket) => client.delete("erin", undefined, { ticket })],
+  ]) {
+    const tickets = [issuer.issueTicket("erin", action)];
+    await (await createDevice()).reset("erin", undefined, PASSWORD, issue("erin", "reset"));
+    await assert.rejects(write(tickets[0]), { ...REJECTION, subcode: "ticket_superseded" });
+    let callCount = 0;
+    const repeatTicket = () => (callCount++, tickets[0]);
+    await assert.rejects(write(repeatTicket), { subcode: "ticket_superseded" });
+    assert.equal(callCount, 4);
+    await write(async () => tickets.pop() ?? issuer.issueTicket("erin", action));
+  }
+});
+
 test("an admit ticket lets a new device in to a throttled account", async () => {
   await client.register("dave", PASSWORD, issue("dave", "register"));
   await cluster.waitForReplication();

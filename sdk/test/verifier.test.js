@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { createLocalJWKSet, flattenedVerify, generalVerify } from "jose";
-import { Client, createFileStorage, Verifier } from "splitpass";
+import { Client, createFileStorage, TicketIssuer, Verifier } from "splitpass";
 
 import {
   BINARY,
@@ -30,11 +30,11 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-function register(username, grantedUsername = username) {
-  const grant = verifier.issueGrant(grantedUsername, {
-    registrarKey: cluster.readFile("registrar.key"),
-  });
-  return client.register(username, PASSWORD, { grant });
+async function register(username, permittedUsername = username) {
+  const registrarKey = cluster.readFile("registrar.key");
+  const issuer = await TicketIssuer.create({ ...options, registrarKey });
+  const ticket = issuer.issueTicket(permittedUsername, "register");
+  return client.register(username, PASSWORD, { ticket });
 }
 
 async function logIn(username = "alice", issuer = verifier) {
@@ -56,8 +56,8 @@ function expectRejection(promise, message) {
   return assert.rejects(promise, { code: "invalid_credentials", message });
 }
 
-test("registration needs a grant for the same username", async () => {
-  await expectRejection(client.register("bob", PASSWORD), /grant/);
+test("registration needs a ticket for the same username", async () => {
+  await expectRejection(client.register("bob", PASSWORD), /ticket/);
   await expectRejection(register("bob", "carol"), /not signed for this username/);
   await register("bob", "BOB");
 });

@@ -5,7 +5,7 @@ use splitpass_protocol::encoding::{DecodeError, decode};
 use splitpass_protocol::transport::PriorityToken;
 use zeroize::Zeroizing;
 
-use super::RecoveryCode;
+use super::{Client, RecoveryCode, Storage, Username};
 
 /// Version 1 has no priority token.
 const FORMAT_VERSION: u8 = 2;
@@ -13,8 +13,8 @@ const FORMAT_VERSION: u8 = 2;
 /// The fields of every version.
 type StoredKeys = (Option<[u8; 32]>, Option<[u8; 32]>, bool);
 
-/// One account's state on one device. Load it before an operation, and save it afterwards even if
-/// the operation failed.
+/// One account's state on one device. A client keeps it in its [`Storage`]. A caller that passes
+/// its own must save it after each operation, even a failed one.
 #[derive(Clone, Debug, Default)]
 pub struct DeviceState {
     /// Admits logins to the reserved part of the guess limit.
@@ -27,6 +27,81 @@ pub struct DeviceState {
     pub priority_token: Option<PriorityToken>,
     /// Admits a device without a device key to the reserved part. It is never saved.
     pub recovery_code: Option<RecoveryCode>,
+}
+
+/// The state of one operation: the caller's own, or else the one in the client's storage.
+pub(super) enum Device<'a> {
+    Provided(&'a mut DeviceState),
+    Stored(Box<StoredDevice<'a>>),
+}
+
+pub(super) struct StoredDevice<'a> {
+    storage: Option<&'a dyn Storage>,
+    key: String,
+    initial_state: DeviceState,
+    state: DeviceState,
+}
+
+impl Client {
+    /// Returns `provided`, or else the stored state of `username`.
+    pub(super) async fn open_device<'a>(
+        &'a self,
+        username: &Username,
+        provided: Option<&'a mut DeviceState>,
+    ) -> Device<'a> {
+        if let Some(state) = provided {
+            return Device::Provided(state);
+        }
+        let (cluster_id, storage) = (*self.get_cluster().get_id(), self.storage.as_deref());
+        let key = format!("{cluster_id}/{}.device", username.derive_account(&cluster_id));
+        let state = match storage {
+            Some(storage) => load_state(storage, &key).await,
+            None => DeviceState::default(),
+        };
+        Device::Stored(Box::new(StoredDevice { storage, key, initial_state: state.clone(), state }))
+    }
+}
+
+impl Device<'_> {
+    pub fn get_state(&mut self) -> &mut DeviceState {
+        match self {
+            Self::Provided(state) => state,
+            Self::Stored(device) => &mut device.state,
+        }
+    }
+
+    /// Saves a stored state that has changed. A failure is only a warning, because the next login
+    /// obtains the device key again.
+    pub async fn save(&self) {
+        let Self::Stored(device) = self else { return };
+        let StoredDevice { storage: Some(storage), key, initial_state, state } = &**device else {
+            return;
+        };
+        let bytes = state.encode();
+        if bytes == initial_state.encode()
+            || (state.has_same_keys(initial_state)
+                && !load_state(*storage, key).await.has_same_keys(initial_state))
+        {
+            return;
+        }
+        if let Err(error) = storage.save_item(key, bytes.to_vec()).await {
+            storage.report_warning(&format!("cannot save the device key: {error}"));
+        }
+    }
+}
+
+/// An unreadable item counts as a new device.
+async fn load_state(storage: &dyn Storage, key: &str) -> DeviceState {
+    let error = match storage.load_item(key).await {
+        Ok(None) => return DeviceState::default(),
+        Ok(Some(bytes)) => match DeviceState::decode(&Zeroizing::new(bytes)) {
+            Ok(state) => return state,
+            Err(error) => error.to_string(),
+        },
+        Err(error) => error.0,
+    };
+    storage.report_warning(&format!("ignoring the device key in {key}: {error}"));
+    DeviceState::default()
 }
 
 impl DeviceState {

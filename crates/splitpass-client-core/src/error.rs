@@ -15,7 +15,7 @@ pub enum ClientError {
     #[error("the username, password or recovery code is incorrect")]
     InvalidCredentials,
     /// Sign-up is closed and the registration has no ticket.
-    #[error("registration requires a grant or a ticket for this username")]
+    #[error("registration requires a ticket for this username")]
     InvalidGrant,
     /// The ticket is missing or unusable.
     #[error(transparent)]
@@ -110,9 +110,15 @@ pub enum InputError {
     /// The text is not a recovery code.
     #[error("the recovery code must consist of 32 letters and digits, apart from hyphens")]
     MalformedRecoveryCode,
+    /// The text has a visible character that no recovery code has.
+    #[error("the recovery code contains {}; it has only ASCII letters, digits and hyphens", describe_character(*.0))]
+    RecoveryCodeCharacter(char),
     /// The text is not a ticket.
     #[error("the ticket is truncated or malformed")]
     MalformedTicket,
+    /// The application's [`super::TicketSource`] failed for this reason.
+    #[error("another write voided the ticket, and its source gave no other: {0}")]
+    TicketSource(String),
     /// The registrar key may not issue tickets for this action.
     #[error("cluster.json does not list the registrar key with the action {0}")]
     ActionNotPermitted(splitpass_protocol::ticket::Action),
@@ -141,21 +147,6 @@ pub enum InputError {
 }
 
 impl ClientError {
-    /// Returns the `result` that the command line prints, and the `code` of the JavaScript SDK.
-    pub fn get_code(&self) -> &'static str {
-        match self {
-            Self::InvalidTicket(TicketError::Suspended | TicketError::CapReached) => "unavailable",
-            Self::InvalidCredentials | Self::InvalidGrant | Self::InvalidTicket(_) => {
-                "invalid_credentials"
-            }
-            Self::InvalidInput(_) => "invalid_input",
-            Self::Throttled { .. } => "throttled",
-            Self::Unavailable(_) | Self::UnknownFormatVersion(_) => "unavailable",
-            Self::OutcomeUnknown { .. } => "outcome_unknown",
-            Self::UsernameTaken | Self::Conflict => "conflict",
-        }
-    }
-
     pub(super) fn build_wrong_statement_error() -> Self {
         Self::Unavailable("three operators signed a statement of another kind".to_owned())
     }

@@ -1,7 +1,7 @@
 //! Normalization of usernames and passwords (RFC 8265).
 
 use icu_properties::CodePointSetData;
-use icu_properties::props::BidiControl;
+use icu_properties::props::DefaultIgnorableCodePoint;
 use precis_profiles::UsernameCaseMapped;
 use precis_profiles::precis_core::profile::Rules;
 use precis_profiles::precis_core::{Error, StringClass, UnexpectedError};
@@ -96,13 +96,15 @@ impl std::fmt::Debug for Password {
 /// Undoes what keyboards and pasting add. The profile disallows every character that this removes
 /// or replaces, so it changes no valid username.
 fn remove_input_artifacts(text: &str) -> String {
-    let is_visible = |&character: &char| {
-        !matches!(character, '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}')
-            && !CodePointSetData::new::<BidiControl>().contains(character)
-    };
-    let visible: String = text.chars().filter(is_visible).collect();
-    let is_space = |character: char| character.is_whitespace() && !character.is_control();
-    visible.trim_matches(is_space).replace(['\u{2018}', '\u{2019}'], "'")
+    // A joiner is valid inside a name in some scripts.
+    let is_kept = |&it: &char| !is_invisible(it) || matches!(it, '\u{200c}' | '\u{200d}');
+    let visible: String = text.chars().filter(is_kept).collect();
+    visible.trim().replace(['\u{2018}', '\u{2019}'], "'")
+}
+
+/// Returns whether a renderer shows nothing for `character`, so that copied text may hide it.
+pub(super) fn is_invisible(character: char) -> bool {
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }
 
 /// Applies UsernameCaseMapped. The library's `enforce` would add 70 KB to the npm package.
@@ -203,6 +205,9 @@ mod tests {
     fn usernames_from_real_keyboards_are_accepted() {
         for (text, expected) in [
             ("alice ", "alice"),
+            ("alice\n", "alice"),
+            ("\talice\r\n", "alice"),
+            ("ali\u{2063}ce\u{fe0f}\u{85}", "alice"),
             ("\u{feff}\u{a0}Alice\u{200b}\u{3000}", "alice"),
             ("O\u{2019}Brien", "o'brien"),
             ("\u{9b0}\u{9be}\u{9df}", "\u{9b0}\u{9be}\u{9af}\u{9bc}"),

@@ -6,6 +6,7 @@ mod credential;
 mod device;
 mod documents;
 mod error;
+mod error_code;
 mod exchange;
 mod input;
 mod login;
@@ -31,6 +32,7 @@ pub use carriers::{Carrier, CarrierError, Carriers};
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
 pub use error::{ClientError, InputError};
+pub use error_code::{ErrorCode, ErrorSubcode};
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
 use parking_lot::Mutex;
@@ -48,7 +50,7 @@ use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
 use splitpass_protocol::ticket::{Action, TicketError};
 use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 pub use storage::{Storage, StorageError};
-pub use ticket::Ticket;
+pub use ticket::{Ticket, TicketSource};
 
 use self::exchange::{Event, Exchange};
 use self::login::{Handshake, prove_password};
@@ -192,8 +194,9 @@ impl Client {
         Self { routes: Arc::default(), ..self.clone() }
     }
 
-    /// Returns a client that backs up new recovery codes in `storage`, and not in the platform's.
-    /// With `None`, a code is lost if the program ends during its write.
+    /// Returns a client that keeps device keys and new recovery codes in `storage`, and not in the
+    /// platform's. With `None`, every login is a new device's, and a code is lost if the program
+    /// ends during its write.
     pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
         Self { storage, ..self.clone() }
     }
@@ -242,12 +245,8 @@ impl Client {
     /// Fetches the operators' `cluster.json` and adopts the updates that three of them hold.
     ///
     /// Other operations do this by themselves when a reply names another document.
-    pub async fn update_cluster(&self) -> Arc<Cluster> {
-        self.try_update_cluster().await.unwrap_or_else(|_| self.get_cluster())
-    }
-
-    /// As [`Self::update_cluster`], but fails if fewer than three operators replied.
-    pub async fn try_update_cluster(&self) -> Result<Arc<Cluster>, ClientError> {
+    /// Fails if fewer than three operators reply.
+    pub async fn update_cluster(&self) -> Result<Arc<Cluster>, ClientError> {
         let account = AccountId(self.shared.platform.generate_bytes());
         let mut exchange = Exchange::new(Operation::new(self, account));
         loop {
@@ -298,8 +297,13 @@ impl Client {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(password, &username).await?;
         let authority = Authority::for_registration(ticket);
-        self.set_password_and_code(&username, &password, WriteKind::Register, authority, device)
-            .await
+        let mut device = self.open_device(&username, device).await;
+        let state = Some(device.get_state());
+        let result = self
+            .set_password_and_code(&username, &password, WriteKind::Register, authority, state)
+            .await;
+        device.save().await;
+        result
     }
 
     /// As [`Self::register`], for a registration that [`build_registration`] has built.
@@ -312,13 +316,13 @@ impl Client {
         self.commit_registration(registration, Authority::for_registration(ticket), device).await
     }
 
-    /// Logs in. With a `device` that has logged in before, a botnet cannot lock the owner out.
+    /// Logs in. On a device that has logged in before, a botnet cannot lock the owner out.
     pub async fn login(
         &self,
         username: &str,
         password: &str,
         request: &SessionRequest,
-        LoginOptions { device, ticket }: LoginOptions<'_>,
+        LoginOptions { device, ticket, recovery_code }: LoginOptions<'_>,
     ) -> Result<Session, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         if ticket.is_some_and(|it| !matches!(it.get_action(), Action::Admit | Action::Change)) {
@@ -334,10 +338,15 @@ impl Client {
             client_key: client_key.get_public_key(),
         };
 
+        let mut device = self.open_device(&username, device).await;
+        let state = device.get_state();
+        state.recovery_code = recovery_code.cloned().or(state.recovery_code.take());
         let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
         let handshake = Handshake::start(&operation, &oprf_input)?;
-        let proof = prove_password(&mut operation, handshake, purpose, device, ticket).await?;
+        let result = prove_password(&mut operation, handshake, purpose, Some(state), ticket).await;
+        device.save().await;
+        let proof = result?;
         let Statement::Session(claims) = proof.certified.statement.clone() else {
             return Err(ClientError::build_wrong_statement_error());
         };
@@ -371,7 +380,12 @@ impl Client {
         let oprf_input = old_password.build_oprf_input(self.get_cluster().get_id(), &username);
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::Password(&oprf_input, ticket);
-        self.set_password(new_password, WriteKind::Change, authority, None, device).await
+        let mut device = self.open_device(&username, device).await;
+        let state = Some(device.get_state());
+        let result =
+            self.set_password(new_password, WriteKind::Change, authority, None, state).await;
+        device.save().await;
+        result
     }
 
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
@@ -389,7 +403,13 @@ impl Client {
         let password = self.parse_new_password(new_password, &username).await?;
         let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
         let authority = Authority::RecoveryKey(&key, ticket);
-        self.set_password_and_code(&username, &password, WriteKind::Reset, authority, device).await
+        let mut device = self.open_device(&username, device).await;
+        let state = Some(device.get_state());
+        let result = self
+            .set_password_and_code(&username, &password, WriteKind::Reset, authority, state)
+            .await;
+        device.save().await;
+        result
     }
 
     /// Deletes the account. The username can then be registered under a new subject.
@@ -402,7 +422,11 @@ impl Client {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
         let authority = Authority::Password(&oprf_input, ticket);
-        self.write_tombstone(&username, WriteValue::Delete, authority, device).await
+        let mut device = self.open_device(&username, device).await;
+        let state = Some(device.get_state());
+        let result = self.write_tombstone(&username, WriteValue::Delete, authority, state).await;
+        device.save().await;
+        result
     }
 
     /// Asks three operators whether the token's password is still current.

@@ -1,11 +1,10 @@
 //! The rules for new passwords. A login applies none of them.
 
 use icu_properties::CodePointSetData;
-use icu_properties::props::{
-    DefaultIgnorableCodePoint, EmojiComponent, JoinControl, VariationSelector,
-};
+use icu_properties::props::{EmojiComponent, JoinControl, VariationSelector};
 use zeroize::Zeroizing;
 
+use super::input::is_invisible;
 use super::{InputError, Password, PlatformFuture, ThreadSafe, Username};
 
 /// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`.
@@ -98,8 +97,7 @@ fn find_invisible_character(text: &str) -> Option<char> {
             || CodePointSetData::new::<EmojiComponent>().contains(character)
     };
     text.char_indices().find_map(|(index, character)| {
-        let is_invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
-            || matches!(character, '\u{2028}' | '\u{2029}');
+        let is_invisible = is_invisible(character) || matches!(character, '\u{2028}' | '\u{2029}');
         let has_base = text[..index].chars().next_back().is_some_and(|base| !base.is_ascii());
         let is_keycap = text[index..].starts_with("\u{fe0f}\u{20e3}");
         (is_invisible && !(has_base && is_modifier(character)) && !is_keycap).then_some(character)

@@ -6,6 +6,7 @@ use splitpass_protocol::AccountId;
 use zeroize::Zeroizing;
 
 use super::InputError;
+use super::input::is_invisible;
 
 /// Crockford's base 32, which has no I, L, O or U.
 const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
@@ -27,18 +28,23 @@ impl RecoveryCode {
         Self(symbols)
     }
 
-    /// Parses a code in any case, ignoring white space and hyphens. O reads as 0; I and L as 1.
+    /// Parses a code in any case, ignoring white space, hyphens and invisible characters. O reads
+    /// as 0; I and L as 1.
     pub fn parse(text: &str) -> Result<Self, InputError> {
-        let is_separator =
-            |c: char| c.is_whitespace() || matches!(c, '-' | '\u{2010}'..='\u{2015}');
-        let mut characters = text.chars().filter(|character| !is_separator(*character));
+        let is_hyphen = |c| matches!(c, '-' | '\u{2010}'..='\u{2015}' | '\u{2212}');
+        let is_ignored =
+            |c: char| c.is_whitespace() || c.is_control() || is_hyphen(c) || is_invisible(c);
+        let mut characters = text.chars().filter(|character| !is_ignored(*character));
+        if let Some(character) = characters.clone().find(|it| !it.is_ascii_alphanumeric()) {
+            return Err(InputError::RecoveryCodeCharacter(character));
+        }
         let mut symbols = Zeroizing::new([0; SYMBOL_COUNT]);
         for symbol in symbols.iter_mut() {
-            *symbol = match characters.next().map(|character| character.to_ascii_uppercase()) {
-                Some('O') => b'0',
-                Some('I' | 'L') => b'1',
-                Some(character) if character.is_ascii_alphanumeric() => character as u8,
-                _ => return Err(InputError::MalformedRecoveryCode),
+            let character = characters.next().ok_or(InputError::MalformedRecoveryCode)?;
+            *symbol = match character.to_ascii_uppercase() {
+                'O' => b'0',
+                'I' | 'L' => b'1',
+                character => character as u8,
             };
         }
         characters
@@ -88,8 +94,20 @@ mod tests {
 
     #[test]
     fn other_lengths_and_characters_are_rejected() {
-        for text in ["", &CODE[1..], &format!("{CODE}0"), &CODE.replace('A', "\u{100}")] {
+        for text in ["", &CODE[1..], &format!("{CODE}0")] {
             assert_eq!(RecoveryCode::parse(text), Err(InputError::MalformedRecoveryCode));
+        }
+        let error = RecoveryCode::parse(&CODE.replace('A', "\u{410}")).unwrap_err();
+        assert!(error.to_string().contains("U+0410"), "{error}");
+    }
+
+    #[test]
+    fn invisible_characters_are_ignored() {
+        for character in "\0\u{ad}\u{200b}\u{200d}\u{200e}\u{202a}\u{2060}\u{fe0f}\u{feff}".chars()
+        {
+            let text =
+                format!("{character}{}{character}", CODE.replace('-', &character.to_string()));
+            assert_eq!(*RecoveryCode::parse(&text).unwrap().expose_text(), CODE);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The device's durable storage, which holds a recovery code until the user has it.
+//! The device's durable storage, which holds device keys, and a recovery code until the user has it.
 
 use super::{PlatformFuture, RecoveryCode, ThreadSafe};
 
@@ -23,6 +23,11 @@ pub trait Storage: ThreadSafe + 'static {
         error: StorageError,
     ) -> Result<(), StorageError> {
         Err(error)
+    }
+
+    /// Reports a failure that does not stop the operation. The default logs a warning.
+    fn report_warning(&self, message: &str) {
+        tracing::warn!("{message}");
     }
 }
 

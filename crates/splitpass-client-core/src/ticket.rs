@@ -1,6 +1,7 @@
 //! Tickets, as a provider issues them and a user presents them.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine as _;
@@ -20,7 +21,12 @@ use zeroize::Zeroizing;
 
 use super::operation::Failure;
 use super::write::Authority;
-use super::{Client, ClientError, InputError, Password, Username, WriteOptions, WriteReceipt};
+use super::{
+    Client, ClientError, InputError, Password, PlatformFuture, Username, WriteOptions, WriteReceipt,
+};
+
+/// How many more tickets a reset or an erasure takes from a [`TicketSource`].
+const MAX_TICKET_RETRY_COUNT: usize = 3;
 
 /// A provider's permission for one action on one account. It is a secret: whoever holds it can use it.
 #[derive(Clone, Debug)]
@@ -28,6 +34,13 @@ pub struct Ticket {
     claims: TicketClaims,
     signature: Signature,
     holder_key: SigningKey,
+    source: Option<Arc<dyn TicketSource>>,
+}
+
+/// Replaces a `reset` or `erase` ticket that another write to the account has voided.
+pub trait TicketSource: Send + Sync + 'static {
+    /// Returns a newly issued ticket for the same account and action, or the reason for having none.
+    fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>>;
 }
 
 /// Each operator's refusal of an operation's ticket. It outlasts retries, because with liars and
@@ -71,7 +84,7 @@ impl Ticket {
         let holder = holder_key.get_public_key();
         let claims = TicketClaims { registrar, action, holder, issued_at, expiry };
         let input = claims.build_signing_input(cluster_id, &username.derive_account(cluster_id));
-        Self { claims, signature: registrar_key.sign(&input), holder_key }
+        Self { claims, signature: registrar_key.sign(&input), holder_key, source: None }
     }
 
     /// Returns the ticket as base64url text, to send to the user over a confidential channel.
@@ -90,7 +103,14 @@ impl Ticket {
             .and_then(|length| decode(&bytes[..length]).ok())
             .ok_or(InputError::MalformedTicket)?;
         let holder_key = SigningKey::from_seed(&Zeroizing::new(seed));
-        Ok(Self { claims, signature, holder_key })
+        Ok(Self { claims, signature, holder_key, source: None })
+    }
+
+    /// Makes [`Client::reset_with_ticket`] and [`Client::erase`] retry with up to three tickets from
+    /// `source`.
+    #[must_use]
+    pub fn with_source(self, source: Arc<dyn TicketSource>) -> Self {
+        Self { source: Some(source), ..self }
     }
 
     /// Returns what the ticket permits.
@@ -123,37 +143,26 @@ impl Ticket {
 impl Client {
     /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone.
     ///
-    /// After [`TicketError::Superseded`] or [`ClientError::Conflict`], repeat it at once with a new
-    /// ticket: for some seconds operators refuse the writes that would void that one.
+    /// Give the ticket a [source](Ticket::with_source), or a thief who keeps writing can void it.
     pub async fn reset_with_ticket(
         &self,
         username: &str,
         new_password: &str,
-        WriteOptions { device, ticket }: WriteOptions<'_>,
+        options: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        let authority = Authority::Ticket(ticket.ok_or(TicketError::Missing)?);
         let username = Username::parse(username)?;
         let password = self.parse_new_password(new_password, &username).await?;
-        self.set_password_and_code(
-            &username,
-            &password,
-            WriteKind::ProviderReset,
-            authority,
-            device,
-        )
-        .await
+        self.write_by_ticket(&username, Some(&password), options).await
     }
 
-    /// Deletes the account with the `erase` ticket in `options` alone. It is repeated as
-    /// [`Self::reset_with_ticket`] is, and fails with `InvalidCredentials` for a free username.
+    /// Deletes the account with the `erase` ticket in `options` alone. It uses the ticket's source as
+    /// [`Self::reset_with_ticket`] does, and fails with `InvalidCredentials` for a free username.
     pub async fn erase(
         &self,
         username: &str,
-        WriteOptions { device, ticket }: WriteOptions<'_>,
+        options: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        let authority = Authority::Ticket(ticket.ok_or(TicketError::Missing)?);
-        self.write_tombstone(&Username::parse(username)?, WriteValue::Erase, authority, device)
-            .await
+        self.write_by_ticket(&Username::parse(username)?, None, options).await
     }
 
     /// Replaces the recovery code and the device key, with the password and a `recovery-code`
@@ -169,14 +178,59 @@ impl Client {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
         let authority = Authority::Password(&oprf_input, Some(ticket.ok_or(TicketError::Missing)?));
-        self.set_password_and_code(
-            &username,
-            &password,
-            WriteKind::ReplaceRecoveryCode,
-            authority,
-            device,
-        )
-        .await
+        let mut device = self.open_device(&username, device).await;
+        let state = Some(device.get_state());
+        let result = self
+            .set_password_and_code(
+                &username,
+                &password,
+                WriteKind::ReplaceRecoveryCode,
+                authority,
+                state,
+            )
+            .await;
+        device.save().await;
+        result
+    }
+
+    /// Resets the account to `new_password`, or erases it without one.
+    ///
+    /// A voided ticket makes operators refuse the writes that would void the next one for some
+    /// seconds, so the retry starts at once.
+    async fn write_by_ticket(
+        &self,
+        username: &Username,
+        new_password: Option<&Password>,
+        WriteOptions { device, ticket }: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        let mut ticket = ticket.ok_or(TicketError::Missing)?.clone();
+        let mut sources = std::iter::repeat_n(ticket.source.take(), MAX_TICKET_RETRY_COUNT);
+        let mut device = self.open_device(username, device).await;
+        loop {
+            let (authority, state) = (Authority::Ticket(&ticket), Some(device.get_state()));
+            let result = match new_password {
+                Some(password) => {
+                    let kind = WriteKind::ProviderReset;
+                    self.set_password_and_code(username, password, kind, authority, state).await
+                }
+                None => self.write_tombstone(username, WriteValue::Erase, authority, state).await,
+            };
+            let is_voided = matches!(
+                result,
+                Err(ClientError::Conflict | ClientError::InvalidTicket(TicketError::Superseded))
+            );
+            let Some(source) = sources.next().flatten().filter(|_| is_voided) else {
+                device.save().await;
+                return result;
+            };
+            ticket = source.fetch_ticket().await.map_err(InputError::TicketSource)?;
+        }
+    }
+}
+
+impl std::fmt::Debug for dyn TicketSource {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("TicketSource")
     }
 }
 

@@ -19,7 +19,6 @@
 mod carriers;
 mod datagrams;
 mod file_storage;
-mod grant;
 mod https;
 mod platform;
 mod state_directory;
@@ -27,13 +26,13 @@ mod state_directory;
 use std::sync::Arc;
 
 pub use file_storage::FileStorage;
-pub use grant::Grant;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
-    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, InputError,
-    LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck, PasswordPolicy,
-    Platform, PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session, SessionRequest,
-    Storage, StorageError, ThreadSafe, Ticket, Username, WriteOptions, WriteReceipt,
+    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, ErrorCode,
+    ErrorSubcode, InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password,
+    PasswordCheck, PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions,
+    RequestError, Session, SessionRequest, Storage, StorageError, ThreadSafe, Ticket, TicketSource,
+    Username, WriteOptions, WriteReceipt,
 };
 pub use splitpass_crypto::{
     Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
@@ -45,7 +44,7 @@ pub use splitpass_protocol::session::{Challenge, Token};
 pub use splitpass_protocol::statement::{Certified, SessionClaims};
 pub use splitpass_protocol::ticket::{Action, TicketError};
 pub use splitpass_protocol::{AccountId, ClusterId, Nonce, OperatorIndex, Timestamp};
-pub use state_directory::{DeviceFile, StateDirectory};
+pub use state_directory::StateDirectory;
 
 /// Returns a client with the default [`NativeOptions`]. Its operations need a Tokio runtime.
 pub fn create_client(cluster: Arc<Cluster>, config: ClientConfig) -> Client {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use splitpass_client::{
-    Challenge, ClientError, DeviceState, FileStorage, LoginOptions, RecoveryCode, RegisterOptions,
+    Challenge, ClientError, FileStorage, LoginOptions, RecoveryCode, RegisterOptions,
     SessionRequest, StateDirectory, Ticket, WriteOptions, WriteReceipt, Zeroizing, create_client,
 };
 
-use crate::SplitpassError;
 use crate::runtime::{BlockingRuntime, build_config, parse_cluster};
+use crate::ticket::parse_ticket;
+use crate::{SplitpassError, TicketSource};
 
 /// Registers, logs in and changes passwords. The password never leaves the process.
 #[derive(uniffi::Object)]
@@ -32,7 +33,7 @@ pub struct ClientOptions {
     /// The URL of a relay to try first.
     #[uniffi(default = None)]
     pub relay: Option<String>,
-    /// The longest that one call waits for operators.
+    /// The longest that one call waits for operators, not counting Argon2id.
     #[uniffi(default = 10000)]
     pub timeout_ms: i32,
 }
@@ -83,7 +84,7 @@ impl Client {
         ticket: Option<String>,
     ) -> Result<WriteResult, SplitpassError> {
         let password = Zeroizing::new(password);
-        self.run_write(username, ticket, async |WriteOptions { device, ticket }| {
+        self.run_write(parse_ticket(ticket, None)?, async |WriteOptions { device, ticket }| {
             self.client.register(username, &password, RegisterOptions { ticket, device }).await
         })
     }
@@ -110,18 +111,11 @@ impl Client {
             None => SessionRequest { audience: self.audience.clone(), ..SessionRequest::default() },
         };
         let recovery_code = recovery_code.map(parse_code).transpose()?;
-        let ticket = parse_ticket(ticket)?;
-        let session = self.run_operation(username, async |device| {
-            device.recovery_code = recovery_code;
-            self.client
-                .login(
-                    username,
-                    &password,
-                    &request,
-                    LoginOptions { device: Some(device), ticket: ticket.as_ref() },
-                )
-                .await
-        })?;
+        let ticket = parse_ticket(ticket, None)?;
+        let (ticket, recovery_code) = (ticket.as_ref(), recovery_code.as_ref());
+        let options = LoginOptions { device: None, ticket, recovery_code };
+        let session =
+            self.run_operation(self.client.login(username, &password, &request, options))?;
         let login = serde_json::json!({ "token": session.encode_token(), "proof": session.compute_proof() });
         Ok(Session {
             login: login.to_string(),
@@ -140,7 +134,7 @@ impl Client {
         ticket: Option<String>,
     ) -> Result<WriteResult, SplitpassError> {
         let [old_password, new_password] = [old_password, new_password].map(Zeroizing::new);
-        self.run_write(username, ticket, async |options| {
+        self.run_write(parse_ticket(ticket, None)?, async |options| {
             self.client.change_password(username, &old_password, &new_password, options).await
         })
     }
@@ -155,20 +149,23 @@ impl Client {
         ticket: Option<String>,
     ) -> Result<WriteResult, SplitpassError> {
         let (code, new_password) = (parse_code(recovery_code)?, Zeroizing::new(new_password));
-        self.run_write(username, ticket, async |options| {
+        self.run_write(parse_ticket(ticket, None)?, async |options| {
             self.client.reset(username, &code, &new_password, options).await
         })
     }
 
-    /// As `reset`, with a `reset` ticket in place of the recovery code.
+    /// As `reset`, with a `reset` ticket in place of the recovery code. If another write voids the
+    /// ticket, it retries with up to three more from `source`.
+    #[uniffi::method(default(source = None))]
     pub fn reset_with_ticket(
         &self,
         username: &str,
         new_password: String,
         ticket: String,
+        source: Option<Arc<dyn TicketSource>>,
     ) -> Result<WriteResult, SplitpassError> {
         let new_password = Zeroizing::new(new_password);
-        self.run_write(username, Some(ticket), async |options| {
+        self.run_write(parse_ticket(Some(ticket), source)?, async |options| {
             self.client.reset_with_ticket(username, &new_password, options).await
         })
     }
@@ -181,7 +178,7 @@ impl Client {
         ticket: String,
     ) -> Result<WriteResult, SplitpassError> {
         let password = Zeroizing::new(password);
-        self.run_write(username, Some(ticket), async |options| {
+        self.run_write(parse_ticket(Some(ticket), None)?, async |options| {
             self.client.replace_recovery_code(username, &password, options).await
         })
     }
@@ -195,14 +192,21 @@ impl Client {
         ticket: Option<String>,
     ) -> Result<WriteResult, SplitpassError> {
         let password = Zeroizing::new(password);
-        self.run_write(username, ticket, async |options| {
+        self.run_write(parse_ticket(ticket, None)?, async |options| {
             self.client.delete(username, &password, options).await
         })
     }
 
-    /// As `delete`, with an `erase` ticket in place of the password.
-    pub fn erase(&self, username: &str, ticket: String) -> Result<WriteResult, SplitpassError> {
-        self.run_write(username, Some(ticket), async |options| {
+    /// As `delete`, with an `erase` ticket in place of the password. It uses `source` as
+    /// `reset_with_ticket` does.
+    #[uniffi::method(default(source = None))]
+    pub fn erase(
+        &self,
+        username: &str,
+        ticket: String,
+        source: Option<Arc<dyn TicketSource>>,
+    ) -> Result<WriteResult, SplitpassError> {
+        self.run_write(parse_ticket(Some(ticket), source)?, async |options| {
             self.client.erase(username, options).await
         })
     }
@@ -222,28 +226,23 @@ impl Client {
 }
 
 impl Client {
-    /// Runs `operation` with the saved state of `username`, and saves the state whatever the result.
+    /// Runs `operation`, and saves any update of `cluster.json` whatever the result.
     fn run_operation<T>(
         &self,
-        username: &str,
-        operation: impl AsyncFnOnce(&mut DeviceState) -> Result<T, ClientError>,
+        operation: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, SplitpassError> {
-        let mut device = self.state.open_device(username)?;
-        let result = self.runtime.block_on(operation(&mut device.state));
+        let result = self.runtime.block_on(operation);
         self.state.save_cluster(&self.client.get_cluster());
         result
     }
 
     fn run_write(
         &self,
-        username: &str,
-        ticket: Option<String>,
+        ticket: Option<Ticket>,
         write: impl AsyncFnOnce(WriteOptions<'_>) -> Result<WriteReceipt, ClientError>,
     ) -> Result<WriteResult, SplitpassError> {
-        let ticket = parse_ticket(ticket)?;
-        let receipt = self.run_operation(username, async |device| {
-            write(WriteOptions { device: Some(device), ticket: ticket.as_ref() }).await
-        })?;
+        let receipt =
+            self.run_operation(write(WriteOptions { device: None, ticket: ticket.as_ref() }))?;
         Ok(WriteResult {
             recovery_code: receipt.recovery_code.map(|code| code.expose_text().to_string()),
         })
@@ -252,8 +251,4 @@ impl Client {
 
 fn parse_code(text: String) -> Result<RecoveryCode, SplitpassError> {
     Ok(RecoveryCode::parse(&Zeroizing::new(text))?)
-}
-
-fn parse_ticket(text: Option<String>) -> Result<Option<Ticket>, SplitpassError> {
-    Ok(text.map(|text| Ticket::parse(&Zeroizing::new(text))).transpose()?)
 }

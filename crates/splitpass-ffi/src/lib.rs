@@ -7,10 +7,12 @@
 mod client;
 mod error;
 mod runtime;
+mod ticket;
 mod verifier;
 
 pub use client::{Client, ClientOptions, Session, WriteResult};
 pub use error::SplitpassError;
+pub use ticket::{TicketIssuer, TicketSource};
 pub use verifier::{ExpiringStore, VerifiedSession, Verifier, VerifierOptions};
 
 uniffi::setup_scaffolding!("splitpass");

@@ -22,6 +22,7 @@ impl BlockingRuntime {
             .build();
         let runtime = runtime.map_err(|error| SplitpassError::Unavailable {
             reason: format!("cannot start a thread: {error}"),
+            subcode: None,
         })?;
         Ok(Self { runtime: Some(runtime), process_id: std::process::id() })
     }
@@ -36,6 +37,7 @@ impl BlockingRuntime {
         let runtime = runtime.ok_or_else(|| SplitpassError::InvalidInput {
             reason: "the object was created before a fork; create it in the child process"
                 .to_owned(),
+            subcode: None,
         })?;
         runtime.block_on(future).map_err(Into::into)
     }
@@ -63,6 +65,7 @@ pub(crate) fn build_config(
     Ok(ClientConfig {
         relay,
         timeout: parse_duration("timeout_ms", timeout_ms)?,
+        exclude_argon2_from_timeout: true,
         ..ClientConfig::default()
     })
 }
@@ -71,6 +74,7 @@ pub(crate) fn build_config(
 pub(crate) fn parse_duration(name: &str, milliseconds: i32) -> Result<Duration, SplitpassError> {
     let milliseconds = u64::try_from(milliseconds).map_err(|_| SplitpassError::InvalidInput {
         reason: format!("{name} is {milliseconds}; it must not be negative"),
+        subcode: None,
     })?;
     Ok(Duration::from_millis(milliseconds))
 }

@@ -131,6 +131,7 @@ impl Verifier {
 fn parse_untrusted<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, SplitpassError> {
     serde_json::from_str(json).map_err(|error| SplitpassError::InvalidCredentials {
         reason: format!("the JSON is malformed: {error}"),
+        subcode: None,
     })
 }
 

@@ -143,7 +143,10 @@ impl Relay {
     /// Adopts the updates that three operators hold, as every client does.
     async fn follow_cluster(self: Arc<Self>) {
         loop {
-            self.links.follow_cluster(&*self.client.update_cluster().await);
+            if let Err(error) = self.client.update_cluster().await {
+                tracing::warn!(%error, "cannot fetch updates of cluster.json");
+            }
+            self.links.follow_cluster(&self.client.get_cluster());
             tokio::time::sleep(MIN_CLUSTER_POLL_INTERVAL).await;
             let _ =
                 tokio::time::timeout(CLUSTER_POLL_INTERVAL, self.has_unknown_node.notified()).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ClientError, MalformedToken, SignatureError, StoreError};
+use crate::{ClientError, ErrorCode, MalformedToken, SignatureError, StoreError};
 
 /// Why a login was not accepted. [`Self::get_code`] tells a rejection from a failure to decide.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,12 +53,17 @@ pub enum VerifyError {
 }
 
 impl VerifyError {
+    /// Returns the class of the failure.
+    pub fn classify(&self) -> ErrorCode {
+        match self {
+            Self::Unavailable(_) | Self::Store(_) => ErrorCode::Unavailable,
+            _ => ErrorCode::InvalidCredentials,
+        }
+    }
+
     /// Returns the `result` that the command line prints, and the `code` of the JavaScript SDK.
     pub fn get_code(&self) -> &'static str {
-        match self {
-            Self::Unavailable(_) | Self::Store(_) => "unavailable",
-            _ => "invalid_credentials",
-        }
+        self.classify().into()
     }
 
     /// Returns whether a newer `cluster.json` could make the token valid.

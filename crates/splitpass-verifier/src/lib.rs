@@ -30,7 +30,7 @@ mod store;
 mod updates;
 mod verifier;
 
-pub use splitpass_client_core::{Client, ClientError, PlatformFuture, ThreadSafe};
+pub use splitpass_client_core::{Client, ClientError, ErrorCode, PlatformFuture, ThreadSafe};
 pub use splitpass_crypto::{Digest, Element, ExchangeKey, SymmetricKey};
 pub use splitpass_protocol::cluster::{
     Cluster, ClusterError, SignatureError, parse_application_key,

@@ -76,7 +76,7 @@ impl ClusterUpdater {
         }
         self.state.lock().started_count += 1;
         let start_time = ClockReading::read(&self.client);
-        *error = self.client.try_update_cluster().await.err();
+        *error = self.client.update_cluster().await.err();
         let mut state = self.state.lock();
         (state.finished_count, state.last_time) = (state.started_count, Some(start_time));
         error.clone()

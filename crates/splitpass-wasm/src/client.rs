@@ -1,5 +1,6 @@
 //! The user's side: the client's operations.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use js_sys::Array;
@@ -15,7 +16,7 @@ use splitpass_protocol::ticket::Action;
 use wasm_bindgen::prelude::*;
 
 use crate::operation::Operation;
-use crate::platform::{Host, WebPlatform};
+use crate::platform::{Host, WebPlatform, WebTicketSource};
 use crate::values::{Error, build_object, export_json, export_key, export_recovery_code};
 
 /// A client of one cluster.
@@ -128,7 +129,6 @@ impl Core {
     /// Starts [`Client::register`].
     pub fn register(
         &self,
-        device_state: Vec<u8>,
         username: String,
         password: String,
         ticket: Option<String>,
@@ -136,13 +136,13 @@ impl Core {
         let client = self.client.clone();
         let password = Zeroizing::new(password);
         let ticket = parse_ticket(ticket);
-        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+        Operation::start(&self.platform, async move {
             Ok(export_receipt(
                 client
                     .register(
                         &username,
                         &password,
-                        RegisterOptions { ticket: ticket?.as_ref(), device: Some(device) },
+                        RegisterOptions { ticket: ticket?.as_ref(), device: None },
                     )
                     .await?,
             ))
@@ -153,7 +153,6 @@ impl Core {
     #[expect(clippy::too_many_arguments, reason = "only the package's `login` calls it")]
     pub fn login(
         &self,
-        device_state: Vec<u8>,
         username: String,
         password: String,
         recovery_code: Option<String>,
@@ -172,14 +171,18 @@ impl Core {
             application_key: (application_key.map(|text| text.parse()).transpose())
                 .map_err(|error| Error::from_argument("challenge.publicKey", error))?,
         };
-        Ok(Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
-            device.recovery_code = code.as_deref().map(RecoveryCode::parse).transpose()?;
+        Ok(Operation::start(&self.platform, async move {
+            let code = code.as_deref().map(RecoveryCode::parse).transpose()?;
             let session = client
                 .login(
                     &username,
                     &password,
                     &request,
-                    LoginOptions { device: Some(device), ticket: ticket.as_ref() },
+                    LoginOptions {
+                        device: None,
+                        ticket: ticket.as_ref(),
+                        recovery_code: code.as_ref(),
+                    },
                 )
                 .await?;
             let operators = session.get_operators().map(|index| JsValue::from(u8::from(index)));
@@ -197,7 +200,6 @@ impl Core {
     #[wasm_bindgen(js_name = changePassword)]
     pub fn change_password(
         &self,
-        device_state: Vec<u8>,
         username: String,
         old_password: String,
         new_password: String,
@@ -205,14 +207,14 @@ impl Core {
     ) -> Operation {
         let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
         let (old, new) = (Zeroizing::new(old_password), Zeroizing::new(new_password));
-        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+        Operation::start(&self.platform, async move {
             Ok(export_receipt(
                 client
                     .change_password(
                         &username,
                         &old,
                         &new,
-                        WriteOptions { device: Some(device), ticket: ticket?.as_ref() },
+                        WriteOptions { device: None, ticket: ticket?.as_ref() },
                     )
                     .await?,
             ))
@@ -222,17 +224,17 @@ impl Core {
     /// Starts [`Client::reset`], or with a `reset` ticket [`Client::reset_with_ticket`].
     pub fn reset(
         &self,
-        device_state: Vec<u8>,
         username: String,
         recovery_code: String,
         new_password: String,
         ticket: Option<String>,
+        source: Option<WebTicketSource>,
     ) -> Operation {
-        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
+        let (client, ticket) = (self.client.clone(), parse_renewable_ticket(ticket, source));
         let (password, code) = (Zeroizing::new(new_password), Zeroizing::new(recovery_code));
-        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+        Operation::start(&self.platform, async move {
             let ticket = ticket?;
-            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            let options = WriteOptions { device: None, ticket: ticket.as_ref() };
             Ok(export_receipt(match options.ticket.map(Ticket::get_action) {
                 Some(Action::Reset) => {
                     client.reset_with_ticket(&username, &password, options).await
@@ -248,16 +250,15 @@ impl Core {
     #[wasm_bindgen(js_name = replaceRecoveryCode)]
     pub fn replace_recovery_code(
         &self,
-        device_state: Vec<u8>,
         username: String,
         password: String,
         ticket: Option<String>,
     ) -> Operation {
         let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
         let password = Zeroizing::new(password);
-        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+        Operation::start(&self.platform, async move {
             let ticket = ticket?;
-            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            let options = WriteOptions { device: None, ticket: ticket.as_ref() };
             Ok(export_receipt(client.replace_recovery_code(&username, &password, options).await?))
         })
     }
@@ -266,7 +267,7 @@ impl Core {
     #[wasm_bindgen(js_name = confirmRecoveryCode)]
     pub fn confirm_recovery_code(&self, username: String) -> Operation {
         let client = self.client.clone();
-        Operation::start(&self.platform, &[], async move |_| {
+        Operation::start(&self.platform, async move {
             client.confirm_recovery_code(&username).await?;
             Ok(JsValue::UNDEFINED)
         })
@@ -276,16 +277,16 @@ impl Core {
     #[wasm_bindgen(js_name = deleteAccount)]
     pub fn delete_account(
         &self,
-        device_state: Vec<u8>,
         username: String,
         password: String,
         ticket: Option<String>,
+        source: Option<WebTicketSource>,
     ) -> Operation {
-        let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
+        let (client, ticket) = (self.client.clone(), parse_renewable_ticket(ticket, source));
         let password = Zeroizing::new(password);
-        Operation::start(&self.platform, &Zeroizing::new(device_state), async move |device| {
+        Operation::start(&self.platform, async move {
             let ticket = ticket?;
-            let options = WriteOptions { device: Some(device), ticket: ticket.as_ref() };
+            let options = WriteOptions { device: None, ticket: ticket.as_ref() };
             Ok(export_receipt(match options.ticket.map(Ticket::get_action) {
                 Some(Action::Erase) => client.erase(&username, options).await,
                 _ => client.delete(&username, &password, options).await,
@@ -305,6 +306,16 @@ fn parse_carrier(name: &str) -> Result<Carrier, Error> {
 
 fn parse_ticket(text: Option<String>) -> Result<Option<Ticket>, Error> {
     Ok(Zeroizing::new(text).as_deref().map(Ticket::parse).transpose()?)
+}
+
+fn parse_renewable_ticket(
+    text: Option<String>,
+    source: Option<WebTicketSource>,
+) -> Result<Option<Ticket>, Error> {
+    Ok(match (parse_ticket(text)?, source) {
+        (Some(ticket), Some(source)) => Some(ticket.with_source(Arc::new(source))),
+        (ticket, _) => ticket,
+    })
 }
 
 fn export_receipt(receipt: WriteReceipt) -> JsValue {

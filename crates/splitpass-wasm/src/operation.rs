@@ -1,4 +1,4 @@
-//! A running client operation: its result, its device state and its cancellation.
+//! A running client operation: its result and its cancellation.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use js_sys::{Promise, Uint8Array};
-use splitpass_client_core::{DeviceState, Platform};
+use js_sys::Promise;
+use splitpass_client_core::Platform;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::future_to_promise;
 
@@ -37,8 +37,7 @@ pub struct Cancellation {
 
 #[wasm_bindgen]
 impl Operation {
-    /// Resolves to `{value, deviceState}` or `{error, deviceState}`, unless it was cancelled.
-    /// `deviceState` is absent if it has not changed.
+    /// Resolves to `{value}` or `{error}`, unless it was cancelled.
     #[wasm_bindgen(getter)]
     pub fn outcome(&self) -> Promise {
         self.outcome.clone()
@@ -53,29 +52,18 @@ impl Operation {
 }
 
 impl Operation {
-    /// Starts `run` with the decoded `device_state`. An undecodable state counts as a new device.
+    /// Starts `operation`.
     pub fn start(
         platform: &WebPlatform,
-        device_state: &[u8],
-        run: impl AsyncFnOnce(&mut DeviceState) -> Result<JsValue, Error> + 'static,
+        operation: impl Future<Output = Result<JsValue, Error>> + 'static,
     ) -> Self {
         let (sender, receiver) = oneshot::channel();
         let sender = RefCell::new(Some(sender));
         let cancellation = Rc::new(Cancellation { sender, has_sent_write: Cell::new(false) });
-        let mut device = DeviceState::decode(device_state).unwrap_or_default();
-        let operation = async move {
-            let initial_state = device.clone();
-            let result = match run(&mut device).await {
-                Ok(value) => ("value", value),
-                Err(error) => ("error", error.into()),
-            };
-            let state = Some(device.encode()).filter(|state| *state != initial_state.encode());
-            build_object(&[
-                result,
-                ("hasSameKeys", device.has_same_keys(&initial_state).into()),
-                ("deviceState", state.map(|state| Uint8Array::from(&state[..])).into()),
-            ])
-        };
+        let operation = operation.map(|result| match result {
+            Ok(value) => build_object(&[("value", value)]),
+            Err(error) => build_object(&[("error", error.into())]),
+        });
         let outcome =
             drive(operation.boxed_local(), platform.clone(), cancellation.clone(), receiver);
         Self { outcome: future_to_promise(outcome.map(Ok)), cancellation }

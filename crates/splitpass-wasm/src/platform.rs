@@ -8,7 +8,7 @@ use std::time::Duration;
 use js_sys::{Promise, Uint8Array};
 use splitpass_client_core::{
     Carriers, Client, ClientConfig, PasswordCheck, Platform, PlatformFuture, Storage, StorageError,
-    Username,
+    Ticket, TicketSource, Username,
 };
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use splitpass_protocol::cluster::Cluster;
@@ -41,6 +41,11 @@ extern "C" {
     #[wasm_bindgen(method, js_name = checkPassword)]
     fn check(this: &Host, password: &str, username: &str) -> Promise;
 
+    /// The application's `ticket` function.
+    pub type WebTicketSource;
+    #[wasm_bindgen(method, js_name = fetchTicket)]
+    fn fetch(this: &WebTicketSource) -> Promise;
+
     pub type Task;
     #[wasm_bindgen(method, getter)]
     fn result(this: &Task) -> Promise;
@@ -49,6 +54,8 @@ extern "C" {
 
     #[wasm_bindgen(js_name = String)]
     pub fn describe_exception(error: &JsValue) -> String;
+    #[wasm_bindgen(js_namespace = console)]
+    fn warn(prefix: &str, message: &str);
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn get_monotonic_ms() -> f64;
     #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
@@ -160,6 +167,20 @@ impl Storage for Host {
 
     fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
         wait_for_storage(self.remove(key), drop)
+    }
+
+    fn report_warning(&self, message: &str) {
+        warn("splitpass:", message);
+    }
+}
+
+impl TicketSource for WebTicketSource {
+    fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>> {
+        let result = JsFuture::from(self.fetch());
+        Box::pin(async {
+            let text = result.await.map_err(|error| describe_exception(&error))?;
+            Ticket::parse(&text.as_string().unwrap_or_default()).map_err(|error| error.to_string())
+        })
     }
 }
 

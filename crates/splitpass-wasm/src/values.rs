@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use js_sys::{Object, Reflect, Uint8Array};
-use splitpass_client_core::{ClientError, InputError, RecoveryCode};
+use splitpass_client_core::{ClientError, ErrorCode, InputError, RecoveryCode};
 use splitpass_crypto::{SymmetricKey, Zeroizing};
 use wasm_bindgen::prelude::*;
 
@@ -20,7 +20,7 @@ extern "C" {
 impl Error {
     /// Reports a rejected argument.
     pub fn from_input(error: impl Display) -> Self {
-        Self::new("invalid_input", &error.to_string(), JsValue::UNDEFINED)
+        Self::new(ErrorCode::InvalidInput.into(), &error.to_string(), JsValue::UNDEFINED)
     }
 
     /// Reports that the argument `name` was rejected.
@@ -31,16 +31,16 @@ impl Error {
 
 impl From<ClientError> for Error {
     fn from(error: ClientError) -> Self {
-        let details = match &error {
+        let detail = match &error {
             ClientError::Throttled { retry_after_s } => {
-                build_object(&[("retryAfterSeconds", (*retry_after_s).into())])
+                ("retryAfterSeconds", (*retry_after_s).into())
             }
             ClientError::OutcomeUnknown { recovery_code, .. } => {
-                build_object(&[("recoveryCode", export_recovery_code(recovery_code.as_ref()))])
+                ("recoveryCode", export_recovery_code(recovery_code.as_ref()))
             }
-            _ => JsValue::UNDEFINED,
+            _ => ("subcode", error.get_subcode().map(<&str>::from).into()),
         };
-        Self::new(error.get_code(), &error.to_string(), details)
+        Self::new(error.get_code(), &error.to_string(), build_object(&[detail]))
     }
 }
 

@@ -142,5 +142,5 @@ fn parse_token(json: &str) -> Result<Token, Error> {
 }
 
 fn build_rejection(reason: &str) -> Error {
-    Error::new("invalid_credentials", reason, JsValue::UNDEFINED)
+    Error::new(splitpass_verifier::ErrorCode::InvalidCredentials.into(), reason, JsValue::UNDEFINED)
 }

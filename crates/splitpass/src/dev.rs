@@ -35,7 +35,7 @@ pub struct DevArguments {
     #[arg(long)]
     init_only: bool,
     /// The relay's plain HTTP port [default: the first after the nodes' ports]
-    #[arg(long, value_name = "PORT", alias = "browser-relay", conflicts_with = "init_only")]
+    #[arg(long, value_name = "PORT", conflicts_with = "init_only")]
     relay_port: Option<u16>,
     /// The address on which the nodes and the relay accept clients, for a container
     #[arg(long, value_name = "IP", conflicts_with = "hosts")]

@@ -1,4 +1,4 @@
-//! `splitpass ticket`, `grant` and `request-reset`: inputs to a user's commands.
+//! `splitpass ticket` and `request-reset`: inputs to a user's commands.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -30,21 +30,6 @@ pub struct TicketArguments {
     lifetime: u64,
 }
 
-/// The options of `splitpass grant`.
-#[derive(clap::Args)]
-pub struct GrantArguments {
-    /// The username that the grant's holder may register
-    username: String,
-    #[command(flatten)]
-    cluster: ClusterFile,
-    /// The private key of a registrar that cluster.json lists
-    #[arg(long, value_name = "FILE")]
-    registrar_key: PathBuf,
-    /// How long the grant is valid
-    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
-    lifetime: u32,
-}
-
 /// The options of `splitpass request-reset`.
 #[derive(clap::Args)]
 pub struct RequestResetArguments {
@@ -67,13 +52,6 @@ pub fn issue_ticket(arguments: TicketArguments) -> Result<()> {
             .context("no ticket was issued; `splitpass update-cluster` fetches new settings")?;
     println!("{}", *ticket.expose_text());
     Ok(())
-}
-
-/// Prints a `register` ticket.
-pub fn issue_grant(arguments: GrantArguments) -> Result<()> {
-    let GrantArguments { username, cluster, registrar_key, lifetime } = arguments;
-    let (action, lifetime) = (Action::Register, lifetime.into());
-    issue_ticket(TicketArguments { username, action, cluster, registrar_key, lifetime })
 }
 
 /// Reads a registrar's key, and checks that `cluster` lists it.

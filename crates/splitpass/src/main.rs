@@ -46,8 +46,6 @@ enum Command {
     RequestReset(enrollment::RequestResetArguments),
     /// Sign a ticket as a registrar
     Ticket(enrollment::TicketArguments),
-    /// Sign a `register` ticket that lasts an hour
-    Grant(enrollment::GrantArguments),
     /// Move a provider's bcrypt, Argon2 and PBKDF2 hashes into the cluster
     Import(import::ImportArguments),
     /// Show which operators are ready
@@ -85,7 +83,6 @@ fn run_command(command: Command) -> ExitCode {
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::RequestReset(arguments) => enrollment::request_reset(arguments),
         Command::Ticket(arguments) => enrollment::issue_ticket(arguments),
-        Command::Grant(arguments) => enrollment::issue_grant(arguments),
         Command::Import(arguments) => import::run(arguments),
         Command::Status(arguments) => block_on(status::print_status(arguments)),
         Command::UpdateCluster(file) => block_on(status::update_cluster(file)),

@@ -29,7 +29,7 @@ pub struct SettingsChanges {
     /// Argon2id cost of new credentials: default, minimal (insecure) or MEMORY_KIB,PASSES,LANES
     #[arg(long, value_name = "PROFILE", value_parser = parse_argon2_profile)]
     argon2: Option<Argon2Profile>,
-    /// Who may register: the holder of a registrar's grant, or anyone
+    /// Who may register: the holder of a `register` ticket, or anyone
     #[arg(long, value_name = "grant|open", value_parser = parse_sign_up)]
     sign_up: Option<SignUp>,
     /// Fewest characters of a new password [initially: 8]

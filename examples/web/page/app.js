@@ -6,6 +6,8 @@ let client;
 /** The session that this tab shows: `null` if there is none, `undefined` if that is unknown. */
 let account;
 let isBusy = false;
+/** Tells the other tabs the new subject after a login, and `null` after a logout. */
+const tabs = new BroadcastChannel("session");
 
 async function loadSession() {
   try {
@@ -14,7 +16,11 @@ async function loadSession() {
       timeoutMs: 5000,
       onReply: (reply) => notifySidePanel("reply", reply),
     });
+    const unsaved = JSON.parse(sessionStorage.getItem("unsaved-code"));
     showAccount(await callApi("GET", "/api/session"));
+    if (account && unsaved?.subject === account.subject) {
+      showRecoveryCode(account.username, unsaved.recoveryCode);
+    }
   } catch (error) {
     showAccount(error.status === 401 ? null : undefined);
     throw error;
@@ -35,6 +41,7 @@ async function logIn(username, password, options) {
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });
   await saveSessionKey(sessionKey);
   showAccount(session);
+  tabs.postMessage(session.subject);
   if (recoveryCode) showRecoveryCode(username, recoveryCode);
 }
 
@@ -94,9 +101,11 @@ const actions = {
       throw new ApiError(`you are still logged in, because ${error.message}`);
     });
     showAccount(null);
+    tabs.postMessage(null);
     await deleteSessionKey();
     return "You are logged out.";
   },
+  "retry-log-out-form": () => actions["log-out-form"](),
   async "recovery-form"({ username }) {
     await client.confirmRecoveryCode(username);
     showRecoveryCode();
@@ -133,7 +142,7 @@ async function submitForm(form) {
   notifySidePanel("start");
   const fields = Object.fromEntries(new FormData(form));
   // Without a session, the next form may come from another user.
-  if (!account) showRecoveryCode();
+  if (account === null) showRecoveryCode();
   try {
     showMessages({ status: await actions[form.id](fields) });
   } catch (error) {
@@ -152,8 +161,9 @@ async function submitForm(form) {
 }
 
 function showAccount(session) {
-  if (!session || session.subject !== account?.subject) showRecoveryCode();
+  const isSameUser = session && session.subject === account?.subject;
   account = session;
+  if (!isSameUser) showRecoveryCode();
   getElement("log-in-recovery").hidden = true;
   const secretInputs = document.querySelectorAll("[type=password], [name=recoveryCode]");
   for (const input of secretInputs) input.value = "";
@@ -178,6 +188,13 @@ function showRecoveryCode(username = "", recoveryCode = "") {
   getElement("recovery-username").value = username;
   getElement("recovery-code").textContent = recoveryCode;
   getElement("recovery").hidden = !recoveryCode;
+  // This tab shows the code again after a reload, until the user has saved it or the session ends.
+  if (account && recoveryCode) {
+    const { subject } = account;
+    sessionStorage.setItem("unsaved-code", JSON.stringify({ subject, recoveryCode }));
+  } else if (account !== undefined) {
+    sessionStorage.removeItem("unsaved-code");
+  }
 }
 
 function showMessages({ status = "", error = "" }) {
@@ -204,6 +221,14 @@ for (const type of ["focusin", "input"]) {
     if (target.type === "password") client.preconnect(target.form.elements.username.value);
   });
 }
+tabs.onmessage = async ({ data: subject }) => {
+  if (account !== undefined && subject === (account?.subject ?? null)) return;
+  showMessages({});
+  showAccount(null);
+  if (subject) await loadSession().catch((error) => showMessages({ error: describeError(error) }));
+};
+// A page in the back-forward cache gets no message.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", () => {
   showMessages({});
   showSection();

@@ -9,7 +9,9 @@
 //! | `GET /api/session` | The cookie's user, after a revocation check |
 //! | `PUT /api/note` | A request that also needs a MAC under the session key |
 //! | `DELETE /api/session` | Logs out |
+//! | `GET`, `PUT /.well-known/splitpass/...` | Keeps Safari's device keys in cookies |
 
+mod device_cookies;
 mod expiring_map;
 mod login;
 mod session;
@@ -27,7 +29,7 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde_json::json;
 use splitpass_client::{Client, ClientConfig, create_client};
-use splitpass_verifier::{Cluster, Subject, Verifier, VerifierConfig, VerifyError};
+use splitpass_verifier::{Cluster, ErrorCode, Subject, Verifier, VerifierConfig, VerifyError};
 use tower_http::services::ServeDir;
 use tower_http::set_header::SetResponseHeaderLayer;
 
@@ -102,6 +104,10 @@ pub fn build_router(config: Config) -> Router {
         .route("/api/login", post(login::log_in))
         .route("/api/session", get(session::get_session).delete(session::log_out))
         .route("/api/note", put(session::save_note))
+        .route(
+            "/.well-known/splitpass/{cluster_id}/{item}",
+            get(device_cookies::get_item).put(device_cookies::save_item),
+        )
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(SetResponseHeaderLayer::overriding(header::CONTENT_SECURITY_POLICY, policy))
         .layer(set_header("cache-control", "private, no-cache"))
@@ -126,7 +132,9 @@ async fn get_client_options(State(application): State<Arc<Application>>) -> impl
 /// Keeps the `cluster.json` that pages get current, also while nobody logs in.
 async fn follow_cluster_updates(application: Weak<Application>) {
     while let Some(client) = application.upgrade().map(|application| application.client.clone()) {
-        client.update_cluster().await;
+        if let Err(error) = client.update_cluster().await {
+            eprintln!("cannot fetch updates of cluster.json: {error}");
+        }
         tokio::time::sleep(CLUSTER_UPDATE_INTERVAL).await;
     }
 }
@@ -139,8 +147,8 @@ impl ApiError {
 
 impl From<VerifyError> for ApiError {
     fn from(error: VerifyError) -> Self {
-        match error.get_code() {
-            "unavailable" => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        match error.classify() {
+            ErrorCode::Unavailable => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
             _ => Self::build_unauthorized(error),
         }
     }

@@ -4,7 +4,7 @@ import type { ClientOptions } from "../types.js";
 import { carriers } from "./carriers.js";
 import { createBrowserStorage, prepareDatabase } from "./storage.js";
 
-export { type ErrorCode, SplitpassError } from "../error.js";
+export { type ErrorCode, type ErrorSubcode, SplitpassError } from "../error.js";
 export type * from "../types.js";
 export { createBrowserStorage } from "./storage.js";
 
@@ -23,8 +23,10 @@ const environment: Environment = {
 
   threads: {
     startWorker(source, onOutput, onError) {
+      // The options differ, so that the minifier cannot merge the calls. Vite would then treat the
+      // script as an asset, and inline it as a `data:` URL that a content security policy forbids.
       const worker = source
-        ? new Worker(source, { type: "module" })
+        ? new Worker(source, { type: "module", name: "splitpass" })
         : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
       worker.onmessage = ({ data }: MessageEvent<Uint8Array>) => onOutput(data);
       worker.onerror = (event) => {

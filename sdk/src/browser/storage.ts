@@ -1,13 +1,19 @@
+import { mirrorInCookies } from "./device-cookies.js";
 import type { DeviceStorage } from "../types.js";
 
 const STORE_NAME = "items";
 
 /**
  * Device keys and `cluster.json` updates are in `localStorage`. Backups of recovery codes are in
- * IndexedDB, because only that reports when an item has reached the disk.
+ * IndexedDB, because only that reports when an item has reached the disk. In WebKit, which erases
+ * both after a week without a visit, `handleDeviceCookies` also keeps each device key in a cookie.
  */
 export function createBrowserStorage(): Required<DeviceStorage> {
-  const select = (key: string) => (/\.(device|bin)$/.test(key) ? localItems : durableItems);
+  const deviceItems = navigator.vendor?.startsWith("Apple")
+    ? mirrorInCookies(localItems)
+    : localItems;
+  const select = (key: string) =>
+    key.endsWith(".device") ? deviceItems : key.endsWith(".bin") ? localItems : durableItems;
   return {
     get: (key) => select(key).get(key),
     set: (key, value) => select(key).set(key, value),

@@ -1,11 +1,21 @@
 import { mkdir, open, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
-import { dirname, join } from "node:path";
+import { dirname, isAbsolute, join } from "node:path";
 
 import type { DeviceStorage } from "../types.js";
 
+/** A login works and warns. A write that must save a recovery code fails with this reason. */
+const UNWRITABLE_STORAGE: DeviceStorage = {
+  get: () => undefined,
+  set() {
+    throw new Error("there is no home directory; pass createFileStorage(directory) as storage");
+  },
+  delete: () => undefined,
+};
+
 /** Stores one file per item, in the layout of the command line's `--state-dir`. */
-export function createFileStorage(directory: string = getStateDirectory()): DeviceStorage {
+export function createFileStorage(directory = findStateDirectory()): DeviceStorage {
+  if (directory === undefined) return UNWRITABLE_STORAGE;
   return {
     async get(key) {
       try {
@@ -29,10 +39,15 @@ export function createFileStorage(directory: string = getStateDirectory()): Devi
   };
 }
 
-function getStateDirectory(): string {
-  const root =
-    process.platform === "darwin"
-      ? join(homedir(), "Library", "Application Support")
-      : process.env.XDG_STATE_HOME || join(homedir(), ".local", "state");
-  return join(root, "splitpass");
+function findStateDirectory(): string | undefined {
+  const { XDG_STATE_HOME = "" } = process.env;
+  const isMacOs = process.platform === "darwin";
+  if (!isMacOs && isAbsolute(XDG_STATE_HOME)) return join(XDG_STATE_HOME, "splitpass");
+  try {
+    const root = join(homedir(), isMacOs ? "Library/Application Support" : ".local/state");
+    return isAbsolute(root) ? join(root, "splitpass") : undefined;
+  } catch {
+    // `homedir` throws if `HOME` is unset and the user has no entry in the password database.
+    return undefined;
+  }
 }

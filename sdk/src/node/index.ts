@@ -2,8 +2,9 @@ import { BaseClient } from "../client.js";
 import type { ClientOptions } from "../types.js";
 import { environment } from "./environment.js";
 
-export { type ErrorCode, SplitpassError } from "../error.js";
+export { type ErrorCode, type ErrorSubcode, SplitpassError } from "../error.js";
 export type * from "../types.js";
+export { handleDeviceCookies } from "./device-cookies.js";
 export type { ExpiringStore } from "./expiring-store.js";
 export { createFileStorage } from "./file-storage.js";
 export * from "./legacy.js";

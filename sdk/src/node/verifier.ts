@@ -132,6 +132,11 @@ export class Verifier {
     }
   }
 
+  /** Returns the identifier under which operators and their audit logs know `username`. */
+  getAccountId(username: string): string {
+    return this.#core.deriveAccount(checkText("username", username));
+  }
+
   /** Returns the operators' active signing keys. A token's signatures alone prove no login. */
   getJwks(): JsonWebKeySet {
     const keys = this.#core.listSigningKeys() as {
@@ -144,19 +149,6 @@ export class Verifier {
         return { kty: "OKP", crv: "Ed25519", alg: "EdDSA", kid, x };
       }),
     };
-  }
-
-  /** Returns a `register` ticket for `username`. `registrarKey` is the text of a registrar's key file. */
-  issueGrant(
-    username: string,
-    options: { registrarKey: string; lifetimeSeconds?: number },
-  ): string {
-    return this.#core.issueTicket(
-      checkText("registrarKey", options.registrarKey),
-      checkText("username", username),
-      "register",
-      checkInteger("lifetimeSeconds", options.lifetimeSeconds ?? 3600, 1),
-    ) as string;
   }
 }
 

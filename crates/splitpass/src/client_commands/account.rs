@@ -6,7 +6,7 @@ use anyhow::Context;
 use serde_json::json;
 use splitpass_client::{
     Action, Client, InputError, LoginOptions, RecoveryCode, RegisterOptions, SessionRequest,
-    Ticket, WriteOptions, WriteReceipt,
+    Ticket, Username, WriteOptions, WriteReceipt,
 };
 use splitpass_crypto::Element;
 use splitpass_protocol::Nonce;
@@ -15,7 +15,6 @@ use splitpass_protocol::cluster::Settings;
 use super::CommonOptions;
 use super::input::{SecretReader, read_text};
 use super::output::{Output, Report};
-use super::state::StateDirectory;
 
 /// The arguments of every command that names an account.
 #[derive(clap::Args)]
@@ -30,16 +29,6 @@ pub struct AccountArguments {
     ticket: Option<PathBuf>,
     #[command(flatten)]
     pub(super) options: CommonOptions,
-}
-
-/// The arguments of `register`.
-#[derive(clap::Args)]
-pub struct RegisterArguments {
-    #[command(flatten)]
-    pub(super) account: AccountArguments,
-    /// The output of `splitpass grant`, which is a `register` ticket
-    #[arg(long, value_name = "FILE", conflicts_with = "ticket")]
-    grant: Option<PathBuf>,
 }
 
 /// The arguments of `login`.
@@ -62,52 +51,43 @@ pub struct LoginArguments {
 }
 
 pub(super) async fn register(
-    RegisterArguments { account, grant }: &RegisterArguments,
+    account: &AccountArguments,
     client: &Client,
-    state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
-    let grant = grant.as_ref().map(|path| parse_file(path, Ticket::parse)).transpose()?;
     let ticket = account.read_ticket()?;
-    let mut device = state.open_device(&account.username)?;
-    let password = account.create_reader().read_new_secret("new password")?;
-    let device = Some(&mut device.state);
+    let password = account.create_reader()?.read_new_secret("new password")?;
     output.begin_write()?;
     let receipt = client
         .register(
             &account.username,
             &password,
-            RegisterOptions { ticket: ticket.or(grant).as_ref(), device },
+            RegisterOptions { ticket: ticket.as_ref(), device: None },
         )
         .await?;
     Ok(report_write("Registered the account.", &receipt))
 }
 
-pub(super) async fn log_in(
-    arguments: &LoginArguments,
-    client: &Client,
-    state: &StateDirectory,
-) -> anyhow::Result<Report> {
+pub(super) async fn log_in(arguments: &LoginArguments, client: &Client) -> anyhow::Result<Report> {
     let account = &arguments.account;
     let ticket = account.read_ticket()?;
-    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
-    if arguments.with_recovery_code {
-        device.state.recovery_code =
-            Some(RecoveryCode::parse(&reader.read_secret("recovery code")?)?);
-    }
+    let mut reader = account.create_reader()?;
+    let code = match arguments.with_recovery_code {
+        true => Some(RecoveryCode::parse(&reader.read_secret("recovery code")?)?),
+        false => None,
+    };
     let password = reader.read_secret("password")?;
     let request = SessionRequest {
         audience: arguments.audience.clone(),
         nonce: arguments.nonce,
         application_key: arguments.application_public_key,
     };
-    let device = Some(&mut device.state);
     let session = client
         .login(
             &account.username,
             &password,
             &request,
-            LoginOptions { device, ticket: ticket.as_ref() },
+            LoginOptions { device: None, ticket: ticket.as_ref(), recovery_code: code.as_ref() },
         )
         .await?;
 
@@ -133,21 +113,19 @@ pub(super) async fn log_in(
 pub(super) async fn change_password(
     account: &AccountArguments,
     client: &Client,
-    state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
     let ticket = account.read_ticket()?;
-    let (mut device, mut reader) = (state.open_device(&account.username)?, account.create_reader());
+    let mut reader = account.create_reader()?;
     let (old, new) =
         (reader.read_secret("current password")?, reader.read_new_secret("new password")?);
-    let device = Some(&mut device.state);
     output.begin_write()?;
     let receipt = client
         .change_password(
             &account.username,
             &old,
             &new,
-            WriteOptions { device, ticket: ticket.as_ref() },
+            WriteOptions { device: None, ticket: ticket.as_ref() },
         )
         .await?;
     Ok(report_write("Changed the password.", &receipt))
@@ -156,12 +134,11 @@ pub(super) async fn change_password(
 pub(super) async fn reset_password(
     account: &AccountArguments,
     client: &Client,
-    state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
     let (username, ticket) = (&account.username, account.read_ticket()?);
-    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
-    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let mut reader = account.create_reader()?;
+    let options = WriteOptions { device: None, ticket: ticket.as_ref() };
     let code = match options.ticket.map(Ticket::get_action) {
         Some(Action::Reset) => None,
         _ => Some(RecoveryCode::parse(&reader.read_secret("recovery code")?)?),
@@ -178,12 +155,11 @@ pub(super) async fn reset_password(
 pub(super) async fn replace_recovery_code(
     account: &AccountArguments,
     client: &Client,
-    state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
     let (username, ticket) = (&account.username, account.read_ticket()?);
-    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
-    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let mut reader = account.create_reader()?;
+    let options = WriteOptions { device: None, ticket: ticket.as_ref() };
     let password = reader.read_secret("password")?;
     output.begin_write()?;
     let receipt = client.replace_recovery_code(username, &password, options).await?;
@@ -193,12 +169,11 @@ pub(super) async fn replace_recovery_code(
 pub(super) async fn delete_account(
     account: &AccountArguments,
     client: &Client,
-    state: &StateDirectory,
     output: &Output,
 ) -> anyhow::Result<Report> {
     let (username, ticket) = (&account.username, account.read_ticket()?);
-    let (mut device, mut reader) = (state.open_device(username)?, account.create_reader());
-    let options = WriteOptions { device: Some(&mut device.state), ticket: ticket.as_ref() };
+    let mut reader = account.create_reader()?;
+    let options = WriteOptions { device: None, ticket: ticket.as_ref() };
     let password = match options.ticket.map(Ticket::get_action) {
         Some(Action::Erase) => None,
         _ => Some(reader.read_secret("password")?),
@@ -212,8 +187,10 @@ pub(super) async fn delete_account(
 }
 
 impl AccountArguments {
-    fn create_reader(&self) -> SecretReader {
-        SecretReader::new(self.password_stdin)
+    /// Fails for an invalid username, so that nobody types a password in vain.
+    fn create_reader(&self) -> Result<SecretReader, InputError> {
+        Username::parse(&self.username)?;
+        Ok(SecretReader::new(self.password_stdin))
     }
 
     fn read_ticket(&self) -> anyhow::Result<Option<Ticket>> {

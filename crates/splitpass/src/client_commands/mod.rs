@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use splitpass_client::{Carrier, Client, ClientConfig, FileStorage, create_client};
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
-use self::account::{AccountArguments, LoginArguments, RegisterArguments};
+use self::account::{AccountArguments, LoginArguments};
 pub use self::input::SecretReader;
 use self::legacy::CheckLegacyArguments;
 use self::output::{Output, Report};
@@ -34,7 +34,7 @@ const EXIT_DELAY: Duration = Duration::from_millis(50);
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
     /// Create an account and print its recovery code
-    Register(RegisterArguments),
+    Register(AccountArguments),
     /// Log in and print the session key
     Login(LoginArguments),
     /// Change the password (standard input: old password, new password)
@@ -118,7 +118,7 @@ pub fn run(command: ClientCommand) -> ExitCode {
 impl ClientCommand {
     fn get_options(&self) -> &CommonOptions {
         match self {
-            Self::Register(RegisterArguments { account, .. })
+            Self::Register(account)
             | Self::Login(LoginArguments { account, .. })
             | Self::Passwd(account)
             | Self::Reset(account)
@@ -132,9 +132,9 @@ impl ClientCommand {
     /// Returns the username if the command's output is where its user expects a recovery code.
     fn get_code_recipient(&self) -> Option<&str> {
         match self {
-            Self::Register(RegisterArguments { account, .. })
-            | Self::Reset(account)
-            | Self::RecoveryCode(account) => Some(&account.username),
+            Self::Register(account) | Self::Reset(account) | Self::RecoveryCode(account) => {
+                Some(&account.username)
+            }
             // A program that reads the JSON of a login usually discards all but the token.
             Self::Login(LoginArguments { account, .. }) if !account.options.json => {
                 Some(&account.username)
@@ -150,20 +150,14 @@ impl ClientCommand {
         output: &Output,
     ) -> anyhow::Result<Report> {
         match self {
-            Self::Register(arguments) => account::register(arguments, client, state, output).await,
-            Self::Login(arguments) => account::log_in(arguments, client, state).await,
-            Self::Passwd(arguments) => {
-                account::change_password(arguments, client, state, output).await
-            }
-            Self::Reset(arguments) => {
-                account::reset_password(arguments, client, state, output).await
-            }
+            Self::Register(arguments) => account::register(arguments, client, output).await,
+            Self::Login(arguments) => account::log_in(arguments, client).await,
+            Self::Passwd(arguments) => account::change_password(arguments, client, output).await,
+            Self::Reset(arguments) => account::reset_password(arguments, client, output).await,
             Self::RecoveryCode(arguments) => {
-                account::replace_recovery_code(arguments, client, state, output).await
+                account::replace_recovery_code(arguments, client, output).await
             }
-            Self::Delete(arguments) => {
-                account::delete_account(arguments, client, state, output).await
-            }
+            Self::Delete(arguments) => account::delete_account(arguments, client, output).await,
             Self::CheckLegacy(arguments) => legacy::check_password(arguments, client).await,
             Self::Verify(arguments) => verify::verify_login(arguments, client, state).await,
         }

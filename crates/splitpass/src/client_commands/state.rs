@@ -41,6 +41,10 @@ impl Storage for CodeStorage {
         self.files.remove_item(key)
     }
 
+    fn report_warning(&self, message: &str) {
+        super::output::print_warning(message);
+    }
+
     fn show_unsaved_code(
         &self,
         code: &RecoveryCode,

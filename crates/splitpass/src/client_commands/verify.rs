@@ -29,9 +29,6 @@ pub struct VerifyArguments {
     /// The challenge that the token must answer
     #[arg(long, value_name = "HEX")]
     nonce: Option<Nonce>,
-    /// No effect: `verify` always asks three operators whether the password is still current
-    #[arg(long, hide = true)]
-    check_revocation: bool,
     #[command(flatten)]
     pub(super) options: CommonOptions,
 }

@@ -160,7 +160,8 @@ fn device_key_and_recovery_code_admit_the_owner_of_a_throttled_account() {
 fn grant_reset_and_deletion_work_with_an_operator_down() {
     let cluster = start_cluster(|settings| settings.sign_up = SignUp::Grant);
     cluster.kill_operator(2);
-    let mut command = cluster.build_command(&["grant", "alice", "--registrar-key"]);
+    let mut command =
+        cluster.build_command(&["ticket", "alice", "--action=register", "--registrar-key"]);
     command.arg(cluster.get_directory().get_registrar_key_path());
     let grant_path = cluster.build_path("grant");
     let mut issue_grant = || {
@@ -169,7 +170,7 @@ fn grant_reset_and_deletion_work_with_an_operator_down() {
     };
     issue_grant();
     let register = |username| {
-        cluster.run_client(&["register", username, "--grant", &grant_path], &[OLD_PASSWORD])
+        cluster.run_client(&["register", username, "--ticket", &grant_path], &[OLD_PASSWORD])
     };
     cluster.register("alice", OLD_PASSWORD).assert_result("invalid_credentials");
     register("bob").assert_result("invalid_credentials");
@@ -177,9 +178,7 @@ fn grant_reset_and_deletion_work_with_an_operator_down() {
     register("alice").assert_result("conflict");
     let login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
     let held_login = cluster.login("alice", OLD_PASSWORD).assert_result("ok");
-    let subject = verify_login(&cluster, &login, &["--check-revocation"])
-        .assert_result("ok")
-        .get_string("subject");
+    let subject = verify_login(&cluster, &login, &[]).assert_result("ok").get_string("subject");
 
     let reset = |code: &str| cluster.run_client(&["reset", "alice"], &[code, NEW_PASSWORD]);
     let new_code = reset(&code.to_lowercase().replace('-', " ")).get_string("recovery_code");

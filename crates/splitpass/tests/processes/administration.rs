@@ -73,7 +73,9 @@ fn closed_sign_up_needs_an_unused_grant_of_a_listed_registrar() {
     let output = run_program(&cluster, &["setup", "registrar-key", &key_path]).assert_success();
     let public_key = output.stdout.trim();
     run_program(&cluster, &["setup", "registrar-key", &key_path]).assert_error("exists");
-    let issue_grant = |name| run_program(&cluster, &["grant", name, "--registrar-key", &key_path]);
+    let issue_grant = |name| {
+        run_program(&cluster, &["ticket", name, "--action=register", "--registrar-key", &key_path])
+    };
     issue_grant("alice").assert_error("does not list the registrar");
     let arguments =
         ["propose-settings", &path, "--sign-up", "grant", "--add-registrar", public_key];
@@ -83,7 +85,7 @@ fn closed_sign_up_needs_an_unused_grant_of_a_listed_registrar() {
 
     run_program(&cluster, &["update-cluster"]).assert_success();
     let register =
-        |name| cluster.run_client(&["register", name, "--grant", &grant_path], &[PASSWORD]);
+        |name| cluster.run_client(&["register", name, "--ticket", &grant_path], &[PASSWORD]);
     std::fs::write(&grant_path, issue_grant("Alice").assert_success().stdout).unwrap();
     register("bob").assert_result("invalid_credentials");
     register("alice").assert_result("ok");

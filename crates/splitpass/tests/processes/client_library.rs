@@ -121,8 +121,9 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
     let (cluster_id, key) = (*client.get_cluster().get_id(), read_registrar_key(cluster));
     for (username, point) in CRASH_CASES {
         let name = Username::parse(username).unwrap();
-        let expiry = Timestamp::from(std::time::SystemTime::now()) + 10 * TIMEOUT;
-        let grant = Grant::issue(&cluster_id, &name, &key, expiry, &mut rand::rng());
+        let now = Timestamp::from(std::time::SystemTime::now());
+        let (validity, rng) = (now..now + 10 * TIMEOUT, &mut rand::rng());
+        let grant = Ticket::sign(&cluster_id, &name, Action::Register, &key, validity, rng);
         crasher.schedule_crash(point);
         client
             .register(
@@ -152,7 +153,7 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
         for step in ["prepare", "activate"] {
             administer(cluster, 1, &["rotate", step]);
         }
-        client.update_cluster().await;
+        client.update_cluster().await.unwrap();
         crasher.schedule_crash(point);
         let log_in = async || {
             let session = client

@@ -121,13 +121,15 @@ fn five_operators_set_up_a_cluster_from_public_files() {
     }
     nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
 
-    let grant =
-        provider.run("grant alice --cluster cluster.json --registrar-key registrar.key", "");
+    let grant = provider.run(
+        "ticket alice --action register --cluster cluster.json --registrar-key registrar.key",
+        "",
+    );
     fs::write(user.get_path("grant"), grant.assert_success().stdout).unwrap();
     let options =
         "alice --cluster cluster.json --state-dir state --timeout 60 --password-stdin --json";
     user.run(&format!("register {options}"), PASSWORD).assert_result("invalid_credentials");
-    user.run(&format!("register {options} --grant grant"), PASSWORD).assert_result("ok");
+    user.run(&format!("register {options} --ticket grant"), PASSWORD).assert_result("ok");
     for subset in ["1,2,3", "3,4,5"] {
         let login = user
             .run(&format!("login {options} --operators {subset}"), PASSWORD)

@@ -142,7 +142,9 @@ impl Clients {
     /// Finds each account's password, then uses it on each subset of three operators.
     pub(super) async fn log_in_on_all_subsets(self: Arc<Self>) {
         eprintln!("{} us: logging in on all ten subsets", get_time().as_micros());
-        self.updater.update_cluster().await;
+        if let Err(error) = self.updater.update_cluster().await {
+            eprintln!("cannot update cluster.json: {error}");
+        }
         let log_in = |account| {
             let clients = Arc::clone(&self);
             let task = tokio::spawn(async move {
@@ -171,8 +173,9 @@ impl Clients {
 
     async fn follow_cluster_updates(self: Arc<Self>) {
         loop {
-            let cluster = self.updater.update_cluster().await;
-            self.cluster_versions.lock().insert(cluster);
+            // An injected fault may fail the update, and the next one follows soon.
+            self.updater.update_cluster().await.ok();
+            self.cluster_versions.lock().insert(self.updater.get_cluster());
             tokio::time::sleep(CLUSTER_UPDATE_INTERVAL).await;
         }
     }

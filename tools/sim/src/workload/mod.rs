@@ -340,7 +340,7 @@ impl Workload {
                         username,
                         &format_password(password),
                         &request,
-                        LoginOptions { device, ticket },
+                        LoginOptions { device, ticket, ..Default::default() },
                     )
                     .await?;
                 let version = session.certified.statement.generation;

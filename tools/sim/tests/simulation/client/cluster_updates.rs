@@ -101,7 +101,7 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
 fn begin_delayed_refresh(seed: u64) -> Fixture {
     let fixture = Fixture::new(seed);
     fixture.rotate_keys();
-    fixture.block_on(fixture.client.update_cluster());
+    fixture.block_on(fixture.client.update_cluster()).unwrap();
     fixture.delay_requests(|_, request| {
         let is_refresh = matches!(request, Request::Start(StartRequest {
             purpose: Purpose::Write(intent), ..
@@ -191,7 +191,7 @@ fn verifier_accepts_new_keys_after_an_update() {
     };
     assert!(verify(fixture.client.get_cluster()).unwrap_err().may_need_cluster_update());
     fixture.pause(get_name(1));
-    verify(fixture.block_on(fixture.client.update_cluster())).unwrap();
+    verify(fixture.block_on(fixture.client.update_cluster()).unwrap()).unwrap();
 }
 
 #[test]

@@ -71,13 +71,13 @@ fn confirmed_update_stays_when_three_operators_deny_it_later() {
     let fixture = Fixture::new(3);
     let genesis = fixture.get_cluster();
     fixture.rotate_keys();
-    let rotated = fixture.block_on(fixture.client.update_cluster());
+    let rotated = fixture.block_on(fixture.client.update_cluster()).unwrap();
     assert_eq!(rotated.get_key_epochs(), [1; 5]);
     fixture.edit_replies(move |_, reply| {
         reply.cluster_digest = *genesis.get_digest();
         reply.result = Ok(Response::Cluster(Box::new(genesis.get_document().clone())));
     });
-    assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs(), [1; 5]);
+    assert_eq!(fixture.block_on(fixture.client.update_cluster()).unwrap().get_key_epochs(), [1; 5]);
 }
 
 #[test]
@@ -167,7 +167,10 @@ fn login_succeeds_through_one_operator_that_has_rotated_and_two_that_missed_it()
         fixture.get_node(get_name(1)).update_cluster(cluster.get_document()).unwrap();
         fixture.advance_time(10 * SECOND);
         if is_client_current {
-            assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs()[0], 1);
+            assert_eq!(
+                fixture.block_on(fixture.client.update_cluster()).unwrap().get_key_epochs()[0],
+                1
+            );
         }
         [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
         [2, 3].into_iter().for_each(|operator| fixture.resume(get_name(operator)));
@@ -183,7 +186,7 @@ fn write_waits_for_a_third_operator_that_has_yet_to_learn_a_signers_key() {
     let [_, activated, _] = fixture.prepare_rotation(get_name(1).operator);
     fixture.get_node(get_name(1)).update_cluster(activated.get_document()).unwrap();
     fixture.advance_time(10 * SECOND);
-    assert_eq!(fixture.block_on(fixture.client.update_cluster()).get_key_epochs()[0], 1);
+    assert_eq!(fixture.block_on(fixture.client.update_cluster()).unwrap().get_key_epochs()[0], 1);
     [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
     fixture.resume(get_name(3));
     assert_eq!(get_node_cluster(&fixture, 3).get_key_epochs(), [0; 5]);

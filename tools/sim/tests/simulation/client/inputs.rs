@@ -132,7 +132,7 @@ fn raised_minimum_length_does_not_prevent_the_refresh_of_a_shorter_password() {
     publish_minimum_length(&fixture, 20);
     fixture.rotate_keys();
     let client = fixture.client.with_config(ClientConfig::default());
-    fixture.block_on(client.update_cluster());
+    fixture.block_on(client.update_cluster()).unwrap();
     for expected_version in [1, 2] {
         let session = fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
         assert_eq!(session.certified.statement.version, expected_version);
@@ -148,7 +148,7 @@ fn invalid_input_is_refused_before_any_request() {
         ("bob", "", InputError::EmptyPassword),
         ("bob", &oversized, InputError::PasswordTooLong),
         (&oversized, PASSWORD, InputError::UsernameLength(1 << 20)),
-        ("bob\n", PASSWORD, InputError::UsernameCharacter('\n')),
+        ("b\nob", PASSWORD, InputError::UsernameCharacter('\n')),
     ] {
         let request = SessionRequest::default();
         let errors = [

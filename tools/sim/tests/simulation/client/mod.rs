@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster_updates;
+mod device_storage;
 mod equivocation;
 mod inputs;
 mod liars;

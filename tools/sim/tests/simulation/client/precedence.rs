@@ -70,7 +70,7 @@ fn pending_reset_refuses_every_write_by_password_until_it_expires() {
     let fixture = Fixture::new(1);
     let code = register_victim(&fixture);
     fixture.rotate_keys();
-    fixture.block_on(fixture.client.update_cluster());
+    fixture.block_on(fixture.client.update_cluster()).unwrap();
     fixture.delay_requests(|_, it| delay_if(get_write_kind(it) == Some(WriteKind::Reset), NEVER));
     let client = &fixture.client;
     let write_by_password = async {

@@ -11,6 +11,10 @@ fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
     (fixture.create_client().with_storage(Some(storage.clone())), storage)
 }
 
+fn has_only_device_keys(storage: &MemoryStorage) -> bool {
+    storage.items.lock().keys().all(|key| key.ends_with(".device"))
+}
+
 /// Resets `username` with `old_code`, or registers it without one.
 async fn write(
     client: &Client,
@@ -93,7 +97,7 @@ fn backup_is_encrypted_and_ends_with_confirmation_or_retention() {
             fixture.advance_time(SECOND * 600);
             assert_eq!(get_code_at_login(&fixture, &client), code);
         }
-        assert!(storage.items.lock().is_empty());
+        assert!(has_only_device_keys(&storage));
         assert_eq!(get_code_at_login(&fixture, &client), None);
     }
 }
@@ -114,7 +118,7 @@ fn backup_outlasts_changes_and_refreshes_until_it_is_confirmed() {
     }
     let version = fixture.block_on(change()).unwrap().version;
     fixture.rotate_keys();
-    fixture.block_on(client.update_cluster());
+    fixture.block_on(client.update_cluster()).unwrap();
     for _ in 0..2 {
         assert_eq!(get_code_at_login(&fixture, &client), code);
         fixture.block_on(client.wait_until_idle());
@@ -133,12 +137,12 @@ fn confirmation_during_a_refresh_leaves_no_backup() {
         let (client, storage) = create_device(&fixture);
         fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
         fixture.rotate_keys();
-        fixture.block_on(client.update_cluster());
+        fixture.block_on(client.update_cluster()).unwrap();
         get_code_at_login(&fixture, &client).unwrap();
         fixture.advance_time(ROUND_TRIP * step);
         fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
         fixture.block_on(client.wait_until_idle());
-        assert!(storage.items.lock().is_empty(), "step {step}");
+        assert!(has_only_device_keys(&storage), "step {step}");
     }
 }
 

@@ -2,11 +2,28 @@
 
 use std::cell::{Cell, RefCell};
 
+use std::sync::Arc;
+
+use futures::channel::{mpsc, oneshot};
 use futures::future::join;
+use futures::{FutureExt, StreamExt};
+use splitpass_client_core::{PlatformFuture, TicketSource};
 
 use super::*;
 
-/// Returns how many tickets the owner needs, each of which arrives a second after its issue.
+/// Forwards each request to the test, which has the registrar's key.
+struct ChannelSource(mpsc::UnboundedSender<oneshot::Sender<Ticket>>);
+
+impl TicketSource for ChannelSource {
+    fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.unbounded_send(sender).unwrap();
+        receiver.map(|result| result.map_err(|error| error.to_string())).boxed()
+    }
+}
+
+/// Returns how many tickets one call of the owner takes, each of which arrives a second after its
+/// issue.
 fn count_tickets_against(fixture: &Fixture, action: Action, steal: impl AsyncFn()) -> usize {
     let is_done = Cell::new(false);
     let thief = async {
@@ -14,22 +31,24 @@ fn count_tickets_against(fixture: &Fixture, action: Action, steal: impl AsyncFn(
             steal().await;
         }
     };
+    let (sender, requests) = mpsc::unbounded::<oneshot::Sender<_>>();
+    let provider = requests.then(async |reply| {
+        let ticket = fixture.issue_ticket(action);
+        fixture.sleep(SECOND).await;
+        reply.send(ticket).unwrap();
+    });
     let owner = async {
-        let mut ticket_count = 0;
-        while !is_done.get() {
-            let ticket = fixture.issue_ticket(action);
-            ticket_count += 1;
-            fixture.sleep(SECOND).await;
-            let options = build_options(Some(&ticket));
-            let result = match action {
-                Action::Erase => fixture.client.erase(USERNAME, options).await,
-                _ => fixture.client.reset_with_ticket(USERNAME, NEW_PASSWORD, options).await,
-            };
-            is_done.set(result.is_ok() || ticket_count == 10);
-        }
-        ticket_count
+        let source = Arc::new(ChannelSource(sender));
+        let ticket = source.fetch_ticket().await.unwrap().with_source(source);
+        let options = build_options(Some(&ticket));
+        let result = match action {
+            Action::Erase => fixture.client.erase(USERNAME, options).await,
+            _ => fixture.client.reset_with_ticket(USERNAME, NEW_PASSWORD, options).await,
+        };
+        result.unwrap();
+        is_done.set(true);
     };
-    fixture.block_on(join(thief, owner)).1
+    fixture.block_on(join(join(thief, owner), provider.count())).1
 }
 
 #[test]

@@ -240,7 +240,7 @@ fn tokens_carry_the_providers_last_reset_through_every_later_write() {
 
 /// Returns the account's version after a login and its background work.
 fn log_in_and_refresh(fixture: &Fixture, ticket: Option<&Ticket>) -> u64 {
-    fixture.block_on(fixture.client.update_cluster());
+    fixture.block_on(fixture.client.update_cluster()).unwrap();
     fixture.log_in(PASSWORD, ticket).unwrap();
     fixture.block_on(fixture.client.wait_until_idle());
     fixture.log_in(PASSWORD, None).unwrap().certified.statement.version

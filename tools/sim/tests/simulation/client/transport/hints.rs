@@ -244,7 +244,8 @@ fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
             }
             _ => network.transmit_packet(transmission),
         });
-    assert_eq!(fixture.block_on(client.update_cluster()).get_key_epochs(), [0; 5]);
+    assert!(fixture.block_on(client.update_cluster()).is_err());
+    assert_eq!(client.get_cluster().get_key_epochs(), [0; 5]);
     let is_provisional = |it: &&Transmission| matches!(&it.packet.body, RequestBody::Sealed(sealed) if sealed.key_epoch == 1);
     let transmissions = capture.list_transmissions();
     assert_eq!(

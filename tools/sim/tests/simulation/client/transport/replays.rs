@@ -178,7 +178,7 @@ fn start_that_is_withheld_until_after_a_write_leaves_no_entry() {
         let fixture = Fixture::new(8);
         if is_refresh {
             fixture.rotate_keys();
-            fixture.block_on(fixture.client.update_cluster());
+            fixture.block_on(fixture.client.update_cluster()).unwrap();
         }
         let capture = fixture.intercept_packets(|network, transmission| {
             match transmission.destination.operator.get() > 3 {
