@@ -11,6 +11,7 @@ mod driver;
 pub mod equivocation;
 pub mod guesser;
 pub mod hooks;
+pub mod load;
 pub mod malicious;
 mod network;
 mod relay;

@@ -1,0 +1,119 @@
+//! The results of a run, by the second in which each operation was scheduled.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use splitpass_protocol::OPERATOR_COUNT;
+
+use super::LoginKind;
+
+/// Stands for the latency of a correct login that failed.
+const INFINITY_US: u32 = u32::MAX;
+
+/// The results of a run.
+#[derive(Default)]
+pub struct Report {
+    seconds: Vec<Interval>,
+}
+
+/// The results of a period. Times are in microseconds.
+#[derive(Clone, Default)]
+pub struct Interval {
+    /// Of all logins with a correct password.
+    pub latencies: Vec<u32>,
+    /// Of those with a priority token.
+    pub returning_latencies: Vec<u32>,
+    /// The best latency that the schedule allows each correct login.
+    pub floors: Vec<u32>,
+    /// For each typo, the time of its verdict beyond a round trip to the slowest operator.
+    pub verdict_delays: Vec<u32>,
+    /// The logins that succeeded in this period, whenever they began.
+    pub success_count: usize,
+    /// The operations that began.
+    pub operation_count: usize,
+    /// The packets that each node received, and those that it shed.
+    pub packet_counts: [usize; OPERATOR_COUNT],
+    /// See `packet_counts`.
+    pub shed_counts: [usize; OPERATOR_COUNT],
+    /// The connections that all nodes received.
+    pub connection_count: usize,
+    /// The processor time of each node.
+    pub cpu_times: [f64; OPERATOR_COUNT],
+}
+
+impl Report {
+    /// Returns the results of `period_s`, which may exceed the run.
+    pub fn get_interval(&self, period_s: Range<u64>) -> Interval {
+        let mut total = Interval::default();
+        let seconds = self.seconds.iter().take(period_s.end as usize);
+        for second in seconds.skip(period_s.start as usize) {
+            total.latencies.extend(&second.latencies);
+            total.returning_latencies.extend(&second.returning_latencies);
+            total.floors.extend(&second.floors);
+            total.verdict_delays.extend(&second.verdict_delays);
+            total.success_count += second.success_count;
+            total.operation_count += second.operation_count;
+            total.connection_count += second.connection_count;
+            for operator in 0..OPERATOR_COUNT {
+                total.packet_counts[operator] += second.packet_counts[operator];
+                total.shed_counts[operator] += second.shed_counts[operator];
+                total.cpu_times[operator] += second.cpu_times[operator];
+            }
+        }
+        total
+    }
+
+    pub(super) fn get_second(&mut self, time: Duration) -> &mut Interval {
+        let index = time.as_secs() as usize;
+        if self.seconds.len() <= index {
+            self.seconds.resize_with(index + 1, Interval::default);
+        }
+        &mut self.seconds[index]
+    }
+
+    pub(super) fn record_floor(&mut self, start_time: Duration, floor: Duration) {
+        self.get_second(start_time).floors.push(floor.as_micros() as u32);
+    }
+
+    /// `latency` is `None` if the operation timed out.
+    pub(super) fn record_result(
+        &mut self,
+        kind: LoginKind,
+        start_time: Duration,
+        latency: Option<Duration>,
+        slowest_round_trip: Duration,
+    ) {
+        let convert = |time: Option<Duration>| time.map_or(INFINITY_US, |it| it.as_micros() as u32);
+        let second = self.get_second(start_time);
+        if kind == LoginKind::Typo {
+            let delay = latency.map(|it| it.saturating_sub(slowest_round_trip));
+            return second.verdict_delays.push(convert(delay));
+        }
+        second.latencies.push(convert(latency));
+        if kind == LoginKind::Returning {
+            second.returning_latencies.push(convert(latency));
+        }
+        if let Some(latency) = latency {
+            self.get_second(start_time + latency).success_count += 1;
+        }
+    }
+}
+
+impl Interval {
+    /// Returns the `fraction` quantile of `samples` in milliseconds, or 0 if there are none.
+    pub fn compute_quantile(samples: &[u32], fraction: f64) -> f64 {
+        if samples.is_empty() {
+            return 0.0;
+        }
+        let rank = ((samples.len() as f64 * fraction).ceil() as usize).max(1);
+        match *samples.to_vec().select_nth_unstable(rank - 1).1 {
+            INFINITY_US => f64::INFINITY,
+            time_us => f64::from(time_us) / 1e3,
+        }
+    }
+
+    /// Returns how many of `samples` timed out.
+    pub fn count_failures(samples: &[u32]) -> usize {
+        samples.iter().filter(|it| **it == INFINITY_US).count()
+    }
+}

@@ -1,0 +1,207 @@
+//! The inputs of a run: loads, network, machines and faults.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::{Rng, RngExt as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use splitpass_protocol::OPERATOR_COUNT;
+
+use super::Costs;
+
+/// The operations per second of `peak.toml`. Its 30,000 logins include 3% typos, 1% unknown usernames
+/// and 0.5% abandoned ones. A botnet's guess never finishes.
+const PEAK_MIX: [(LoginKind, f64); 4] = [
+    (LoginKind::Correct, 28_650.0 + 100.0),
+    (LoginKind::Typo, 1_200.0),
+    (LoginKind::Abandoned, 150.0 + 555.0),
+    (LoginKind::Change, 500.0),
+];
+
+/// Everything that a run depends on, apart from its seed.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Open-loop Poisson arrivals. Every operation has a new client.
+    pub loads: Vec<Load>,
+    /// The range from which each client draws its round trip to each operator.
+    pub round_trips: [Range<Duration>; OPERATOR_COUNT],
+    /// The most that a round trip exceeds the client's own.
+    pub jitter: Duration,
+    /// The probability that a datagram is lost, in each direction.
+    pub loss: f64,
+    /// The cores of each node.
+    pub core_count: usize,
+    /// The speed of every core, relative to `costs`.
+    pub speed: f64,
+    /// What each kind of work costs.
+    pub costs: Costs,
+    /// Whether each node stops for 20 to 100 ms about every 2 s, and for 500 ms once a minute.
+    pub has_stalls: bool,
+    /// Pauses and slow periods.
+    pub faults: Vec<Fault>,
+    /// The rules of release 0.2.0 that can be switched.
+    pub rules: Rules,
+}
+
+/// The suspects for the tail of release 0.2.0.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    /// How long a job waits in an overload.
+    pub overload_timeout: Duration,
+    /// How long a backlog lasts before it is an overload.
+    pub onset: Duration,
+    /// Whether all workers take from one queue.
+    pub has_shared_queue: bool,
+    /// Whether a silent operator gets a connection.
+    pub has_connections: bool,
+    /// The retransmission timeout before the first reply.
+    pub initial_timeout: Duration,
+    /// Whether a stalled login sends new starts.
+    pub has_early_retries: bool,
+    /// How long each start blocks its worker in a page fault.
+    pub read_latency: Duration,
+}
+
+/// Operations that arrive at a constant mean rate.
+#[derive(Clone, Debug)]
+pub struct Load {
+    /// When they arrive.
+    pub period: Range<Duration>,
+    /// Operations per second.
+    pub rate: f64,
+    /// The relative frequency of each kind.
+    pub mix: Vec<(LoginKind, f64)>,
+}
+
+/// What a client does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoginKind {
+    /// Has the correct password and no saved state.
+    Correct,
+    /// Has the correct password and a priority token.
+    Returning,
+    /// Proves the password, after which every operator takes part in a write.
+    Change,
+    /// Has a wrong password or an unknown username, and waits for the verdict.
+    Typo,
+    /// Sends its starts once and never finishes, as a stuffing attempt does.
+    Abandoned,
+}
+
+/// A period in which one node is slow or paused.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// The operator's offset, from 0.
+    pub operator: usize,
+    /// When it applies.
+    pub period: Range<Duration>,
+    /// The factor of the node's speed. With 0 it is paused, and its socket buffer fills.
+    pub speed: f64,
+}
+
+impl Scenario {
+    /// Returns the reference network and machines, without load or faults.
+    pub fn build_idle() -> Self {
+        let round_trips = [(5, 55), (5, 55), (5, 55), (5, 55), (70, 120)];
+        Self {
+            loads: Vec::new(),
+            round_trips: round_trips
+                .map(|(min, max)| Duration::from_millis(min)..Duration::from_millis(max)),
+            jitter: Duration::from_millis(5),
+            loss: 0.001,
+            core_count: 1,
+            speed: 1.0,
+            costs: Costs::IFMA,
+            has_stalls: false,
+            faults: Vec::new(),
+            rules: Rules {
+                overload_timeout: Duration::from_millis(60),
+                onset: Duration::from_millis(200),
+                has_shared_queue: false,
+                has_connections: true,
+                initial_timeout: Duration::from_millis(200),
+                has_early_retries: true,
+                read_latency: Duration::ZERO,
+            },
+        }
+    }
+
+    /// Adds three minutes at 60% of capacity with stalls. One operator is paused for the second
+    /// minute, and another runs at half speed for 20 s. `seed` selects both, and the time of the latter.
+    pub fn with_reference_schedule(mut self, seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let paused = rng.random_range(0..OPERATOR_COUNT);
+        let slow = (paused + rng.random_range(1..OPERATOR_COUNT)) % OPERATOR_COUNT;
+        let slow_start = rng.random_range(0..=160);
+        self.has_stalls = true;
+        self.with_peak_load(0..180, 0.6).with_fault(paused, 60..120, 0.0).with_fault(
+            slow,
+            slow_start..slow_start + 20,
+            0.5,
+        )
+    }
+
+    /// Adds the mix of `peak.toml` at `utilization` times the capacity.
+    pub fn with_peak_load(self, period_s: Range<u64>, utilization: f64) -> Self {
+        self.with_load(period_s, utilization, &PEAK_MIX)
+    }
+
+    /// Adds `mix` at `utilization` times [`Self::compute_capacity`].
+    pub fn with_load(
+        mut self,
+        period_s: Range<u64>,
+        utilization: f64,
+        mix: &[(LoginKind, f64)],
+    ) -> Self {
+        let rate = utilization * self.compute_capacity();
+        self.loads.push(Load { period: convert_seconds(period_s), rate, mix: mix.to_vec() });
+        self
+    }
+
+    /// Adds a [`Fault`].
+    pub fn with_fault(mut self, operator: usize, period_s: Range<u64>, speed: f64) -> Self {
+        self.faults.push(Fault { operator, period: convert_seconds(period_s), speed });
+        self
+    }
+
+    /// Returns the operations per second of the peak's mix that use all of a node's processor time,
+    /// with full batches and no retransmission.
+    pub fn compute_capacity(&self) -> f64 {
+        let [start, finish] = self.costs.get_round_costs();
+        let get_cost = |kind| match kind {
+            LoginKind::Correct | LoginKind::Returning => start + finish,
+            LoginKind::Change => start + finish + self.costs.change,
+            LoginKind::Typo | LoginKind::Abandoned => start,
+        };
+        let total_cost: f64 = PEAK_MIX.iter().map(|(kind, rate)| rate * get_cost(*kind)).sum();
+        let total_rate: f64 = PEAK_MIX.iter().map(|it| it.1).sum();
+        let commit_cost = self.costs.commit / self.costs.commit_interval.as_secs_f64();
+        (1e6 * self.speed * self.core_count as f64 - commit_cost) * total_rate / total_cost
+    }
+
+    /// Returns when the last load ends.
+    pub fn get_duration(&self) -> Duration {
+        self.loads.iter().map(|load| load.period.end).max().unwrap_or_default()
+    }
+}
+
+impl Load {
+    pub(super) fn draw_kind(&self, rng: &mut impl Rng) -> LoginKind {
+        let mut weight = rng.random::<f64>() * self.mix.iter().map(|it| it.1).sum::<f64>();
+        let entry = self.mix.iter().find(|it| {
+            weight -= it.1;
+            weight < 0.0
+        });
+        entry.unwrap_or(&self.mix[0]).0
+    }
+}
+
+impl LoginKind {
+    pub(super) fn is_correct(self) -> bool {
+        matches!(self, Self::Correct | Self::Returning | Self::Change)
+    }
+}
+
+fn convert_seconds(period_s: Range<u64>) -> Range<Duration> {
+    Duration::from_secs(period_s.start)..Duration::from_secs(period_s.end)
+}
