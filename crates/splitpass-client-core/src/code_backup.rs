@@ -15,22 +15,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
-use splitpass_crypto::{Digest, ExchangeKey, SymmetricKey, compute_digest};
-use splitpass_protocol::account::WriteKind;
-use splitpass_protocol::cluster::Settings;
+use splitpass_crypto::{Digest, SymmetricKey, compute_digest};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::Purpose;
-use splitpass_protocol::session::LEASE_DURATION;
-use splitpass_protocol::statement::Statement;
-use splitpass_protocol::ticket::TicketError;
-use splitpass_protocol::{AccountId, Nonce, Timestamp};
+use splitpass_protocol::{AccountId, Timestamp};
 
-use super::login::{Handshake, prove_password};
-use super::operation::Operation;
-use super::write::Authority;
 use super::{
-    Client, ClientError, DeviceState, InputError, Password, PlatformRng, RecoveryCode, Storage,
-    StorageError, Username, WriteReceipt,
+    Client, ClientError, InputError, PlatformRng, RecoveryCode, Storage, StorageError, Username,
 };
 
 /// A login this long after a code was first returned removes its backup, even if it is unconfirmed.
@@ -91,64 +81,6 @@ impl Client {
         Ok(())
     }
 
-    /// Commits a write of `kind` with a new recovery code, which is saved before the write is sent.
-    /// If an earlier or concurrent copy of the request has committed, returns that copy's code.
-    pub(super) async fn set_password_and_code(
-        &self,
-        username: &Username,
-        password: &Password,
-        kind: WriteKind,
-        authority: Authority<'_>,
-        mut device: Option<&mut DeviceState>,
-    ) -> Result<WriteReceipt, ClientError> {
-        let account = username.derive_account(self.get_cluster().get_id());
-        let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
-        let request = match authority {
-            Authority::RecoveryKey(key, _) => encode(&(account, Some(key.get_public_key()))),
-            _ if kind == WriteKind::Register => encode(&(account, None::<()>)),
-            // A repetition may have another ticket.
-            _ => encode(&(account, kind)),
-        };
-        let backup = Items::open(self, account).map(|items| CodeBackup {
-            items,
-            request_digest: compute_digest("splitpass/1/request", &[&request]),
-            code: code.clone(),
-            saved_id: Mutex::default(),
-        });
-        let mut new_password = self.prepare_password(username, password);
-        new_password.backup = backup.as_ref();
-        let result = self
-            .set_password(new_password, kind, authority, Some(code), device.as_deref_mut())
-            .await;
-
-        let Some(backup) = backup else { return result };
-        match result {
-            Ok(receipt) => {
-                let saved_id = *backup.saved_id.lock();
-                if let Some(backup_id) = saved_id {
-                    backup.items.mark_returned(backup_id, backup.request_digest).await;
-                }
-                Ok(receipt)
-            }
-            Err(
-                error @ (ClientError::UsernameTaken
-                | ClientError::Conflict
-                | ClientError::InvalidCredentials
-                | ClientError::InvalidGrant
-                | ClientError::InvalidTicket(TicketError::Superseded)),
-            ) => {
-                let receipt = backup.find_earlier_write(username, password, device).await?;
-                let receipt = receipt.ok_or(error)?;
-                // A login shows the commit at once, but leases on the old password may remain.
-                if receipt.version > 1 && !kind.keeps_password() {
-                    self.shared.platform.sleep(LEASE_DURATION).await;
-                }
-                Ok(receipt)
-            }
-            Err(error) => Err(error),
-        }
-    }
-
     /// Returns the unconfirmed recovery code that belongs to the credential with `export_key`.
     pub(super) async fn find_unconfirmed_code(
         &self,
@@ -173,6 +105,21 @@ impl Client {
 }
 
 impl CodeBackup {
+    /// Returns `None` if `client` has no storage. `request` is equal for a write and its repetitions.
+    pub fn new(
+        client: &Client,
+        account: AccountId,
+        request: &[u8],
+        code: &RecoveryCode,
+    ) -> Option<Self> {
+        Some(Self {
+            items: Items::open(client, account)?,
+            request_digest: compute_digest("splitpass/1/request", &[request]),
+            code: code.clone(),
+            saved_id: Mutex::default(),
+        })
+    }
+
     /// Must succeed before a write with the credential of `export_key` is sent.
     ///
     /// A failed write's item stays, because an operator can still commit that write until its
@@ -197,43 +144,25 @@ impl CodeBackup {
         Ok(())
     }
 
-    /// Logs in to learn whether the account's credential is from this device's copy of the request.
-    async fn find_earlier_write(
-        &self,
-        username: &Username,
-        password: &Password,
-        device: Option<&mut DeviceState>,
-    ) -> Result<Option<WriteReceipt>, ClientError> {
-        let Self { items, request_digest, .. } = self;
-        // Each attempt to register a taken username would otherwise cost its owner a guess.
-        if items.load::<()>(request_digest, "sent").await.is_none() {
-            return Ok(None);
+    /// Starts the retention period of the code, whose write has committed.
+    pub async fn mark_returned(&self) {
+        let saved_id = *self.saved_id.lock();
+        if let Some(backup_id) = saved_id {
+            self.items.mark_returned(backup_id, self.request_digest).await;
         }
-        let platform = &*items.client.shared.platform;
-        let mut operation = Operation::new(&items.client, items.account);
-        let oprf_input = password.build_oprf_input(operation.cluster.get_id(), username);
-        let handshake = Handshake::start(&operation, &oprf_input)?;
-        // The session's private key is discarded, so its token has no proof.
-        let purpose = Purpose::Session {
-            audience: Settings::DEFAULT_AUDIENCE.to_owned(),
-            nonce: Nonce(platform.generate_bytes()),
-            client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
-        };
-        let proof = match prove_password(&mut operation, handshake, purpose, device, None).await {
-            Err(ClientError::InvalidCredentials) => return Ok(None),
-            result => result?,
-        };
-        let Statement::Session(claims) = &proof.certified.statement else {
-            return Err(ClientError::build_wrong_statement_error());
-        };
-        let export_key = proof.get_export_key();
-        match items.load_code(&export_key).await {
-            Some((code, digest)) if digest == *request_digest => {
-                items.mark_returned(derive_backup_id(&export_key), digest).await;
-                Ok(Some(WriteReceipt { version: claims.version, recovery_code: Some(code) }))
-            }
-            _ => Ok(None),
-        }
+    }
+
+    /// Returns whether this device has sent the same request before.
+    pub async fn is_sent(&self) -> bool {
+        self.items.load::<()>(&self.request_digest, "sent").await.is_some()
+    }
+
+    /// Returns the code of this request's copy that set the credential with `export_key`.
+    pub async fn find_code(&self, export_key: &SymmetricKey) -> Option<RecoveryCode> {
+        let (code, digest) =
+            self.items.load_code(export_key).await.filter(|it| it.1 == self.request_digest)?;
+        self.items.mark_returned(derive_backup_id(export_key), digest).await;
+        Some(code)
     }
 }
 

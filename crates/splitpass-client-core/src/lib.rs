@@ -1,10 +1,14 @@
 //! The client's flows: registration, login, change, reset, deletion and revocation check.
 
 mod carriers;
+mod channels;
 mod code_backup;
 mod credential;
+#[doc(hidden)]
+pub mod delivery;
 mod device;
 mod documents;
+mod driver;
 mod error;
 mod error_code;
 mod exchange;
@@ -16,9 +20,9 @@ mod platform;
 mod policy;
 mod quorum;
 mod raw;
+mod recovery;
 mod recovery_code;
 mod refresh;
-mod router;
 mod shared;
 mod storage;
 mod ticket;
@@ -48,14 +52,14 @@ use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request,
 use splitpass_protocol::session::{Challenge, Token, derive_session_key};
 use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
 use splitpass_protocol::ticket::{Action, TicketError};
-use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{AccountId, Nonce, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use storage::{Storage, StorageError};
 pub use ticket::{Ticket, TicketSource};
 
+use self::delivery::Route;
 use self::exchange::{Event, Exchange};
 use self::login::{Handshake, prove_password};
 use self::operation::Operation;
-use self::router::RouteCache;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword};
 
@@ -67,7 +71,7 @@ const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Client {
     shared: Arc<Shared>,
     config: Arc<ClientConfig>,
-    routes: Arc<Mutex<RouteCache>>,
+    routes: Arc<Mutex<[Route; OPERATOR_COUNT]>>,
     storage: Option<Arc<dyn Storage>>,
     password_check: Option<Arc<dyn PasswordCheck>>,
     /// See `for_legacy_accounts`.
@@ -253,7 +257,7 @@ impl Client {
             let view = self.shared.get_view();
             exchange.operation.adopt_cluster();
             for operator in exchange.operation.list_silent_operators().iter() {
-                exchange.request_document(operator, ());
+                exchange.send(operator, &encode(&Request::GetCluster), ());
             }
             while let Event::Reply(_) | Event::Retry = exchange.wait_for_event().await {}
             // One reply may have shown the others' keys, or where their nodes are now.

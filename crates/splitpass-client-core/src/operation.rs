@@ -15,8 +15,8 @@ use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
+use super::channels::Channels;
 use super::documents::ClusterView;
-use super::router::Channels;
 use super::{Client, Platform};
 
 /// An expiry that is closer than this is replaced before a retry.

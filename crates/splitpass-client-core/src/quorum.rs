@@ -5,6 +5,7 @@ use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::statement::{Certified, OperatorSignature, Signable};
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
+use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::ThreadSafe;
@@ -137,4 +138,29 @@ fn find_agreement<V: Copy + PartialEq>(votes: &[Option<(V, Epochs)>; OPERATOR_CO
         });
         Epochs::reconcile(&reports.collect::<Option<Vec<_>>>()?).map(|_| vote)
     })
+}
+
+/// Each operator's refusal of an operation's ticket. It outlasts retries, because with liars and
+/// unequal round trips three refusals may never be the latest replies at one time.
+#[derive(Default)]
+pub(super) struct TicketRefusals([Option<TicketError>; OPERATOR_COUNT]);
+
+impl TicketRefusals {
+    /// Records the refusal in `failure`, if that is one of the ticket.
+    pub(super) fn record_failure(&mut self, operator: OperatorIndex, failure: &Failure) {
+        if let Failure::Refused(Refusal::InvalidTicket(error)) = failure {
+            self.0[operator.to_offset()] = Some(*error);
+        }
+    }
+
+    /// Fails if three operators, and so an honest one, have refused the ticket. The reason is the
+    /// most frequent one.
+    pub(super) fn check_count(&self) -> Result<(), TicketError> {
+        let errors = || self.0.iter().flatten();
+        let count_equal = |error: &&TicketError| errors().filter(|other| other == error).count();
+        match errors().max_by_key(count_equal) {
+            Some(error) if errors().count() >= THRESHOLD => Err(*error),
+            _ => Ok(()),
+        }
+    }
 }

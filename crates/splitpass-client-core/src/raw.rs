@@ -8,8 +8,10 @@ use splitpass_protocol::transport::Hint;
 use splitpass_protocol::{AccountId, NodeId, OPERATOR_COUNT, OperatorIndex};
 
 use crate::Client;
+use crate::delivery::timers::REQUEST_TIMEOUT;
+use crate::delivery::{Mode, RequestKind};
+use crate::driver::{Driver, DriverEvent};
 use crate::operation::Operation;
-use crate::router::{RequestKind, Router, RouterEvent, Urgency};
 
 /// Why [`Client::send_request`] has no reply. The operator may still have served the request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,44 +59,42 @@ impl Client {
     ) -> Vec<Result<Reply, RequestError>> {
         let account = request.get_account().unwrap_or(AccountId([0; 32]));
         let mut operation = Operation::new(self, account);
-        let mut router = Router::new(operators.iter().copied().collect());
-        let kind = match request {
-            Request::GetCluster => RequestKind::Document,
-            _ => RequestKind::Awaited,
-        };
+        let mut driver = Driver::new(&operation, operators.iter().copied().collect());
         let request = encode(request);
         let mut results: [Option<Result<Reply, RequestError>>; OPERATOR_COUNT] = Default::default();
-        let mut event = Some(RouterEvent::NewRoute);
+        let mut event = Some(DriverEvent::NewRoute);
         loop {
             match event {
-                Some(RouterEvent::NewRoute) => {
+                Some(DriverEvent::NewRoute) => {
                     operation.adopt_cluster();
                     for &operator in operators.iter().filter(|it| results[it.to_offset()].is_none())
                     {
-                        let node = node.unwrap_or_else(|| operation.get_owner(operator).id);
-                        router.send(&operation, (operator, node), &request, kind);
+                        driver.send(&operation, (operator, node), &request, RequestKind::Awaited);
                     }
                 }
-                Some(RouterEvent::Reply(operator, _, reply)) => {
+                Some(DriverEvent::Reply(operator, _, reply)) => {
                     results[operator.to_offset()] = Some(decode(&reply).map_err(Into::into));
                 }
-                Some(RouterEvent::Shed(operator, _, hint)) => {
-                    let build_silence = || RequestError::NoReply(router.describe_silence(operator));
-                    let error = hint.map_or_else(build_silence, RequestError::Shed);
-                    results[operator.to_offset()].get_or_insert(Err(error));
+                Some(DriverEvent::Shed(operator, hint)) => {
+                    results[operator.to_offset()].get_or_insert(Err(RequestError::Shed(hint)));
+                    // The silence of the others probably means the same, so they get no retry.
+                    operation.deadline =
+                        operation.deadline.min(operation.get_monotonic_time() + REQUEST_TIMEOUT);
                 }
                 None => break,
             }
             if operators.iter().all(|operator| results[operator.to_offset()].is_some()) {
                 break;
             }
-            let (urgency, deadline) = (Urgency::Waiting, operation.deadline);
-            event =
-                poll_fn(|context| router.poll_event(&operation, context, urgency, deadline)).await;
+            let get_deadline = |_: &Driver| operation.deadline;
+            event = poll_fn(|context| {
+                driver.poll_event(&operation, context, Mode::Blocked, get_deadline)
+            })
+            .await;
         }
         let take_result = |operator: &OperatorIndex| {
             let result = results[operator.to_offset()].take();
-            result.unwrap_or_else(|| Err(RequestError::NoReply(router.describe_silence(*operator))))
+            result.unwrap_or_else(|| Err(RequestError::NoReply(driver.describe_silence(*operator))))
         };
         operators.iter().map(take_result).collect()
     }

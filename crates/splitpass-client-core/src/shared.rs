@@ -1,11 +1,12 @@
 //! The state that all clones of a client share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, RwLock};
-use splitpass_crypto::Digest;
+use splitpass_crypto::{Digest, SymmetricKey};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
@@ -16,6 +17,9 @@ use super::documents::{ClusterView, Documents};
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most credentials that one client refreshes at a time.
 const MAX_REFRESH_COUNT: usize = 16;
+
+/// The most accounts whose blind seeds one client keeps.
+const MAX_BLIND_SEED_COUNT: usize = 65_536;
 
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
@@ -30,6 +34,7 @@ struct State {
     /// For sealed and for unsealed requests.
     next_update_times: [[Duration; OPERATOR_COUNT]; 2],
     refreshing_accounts: Vec<AccountId>,
+    blind_seeds: BTreeMap<AccountId, SymmetricKey>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
@@ -39,6 +44,17 @@ pub(super) struct TaskGuard(Arc<Shared>);
 
 /// Excludes other refreshes of an account until it is dropped.
 pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
+
+/// Keeps `seed` for the account's next login when it is dropped, which covers cancellation.
+///
+/// A seed and a password determine the blinded element, by which operators count attempts. So a
+/// password that is repeated after a login without a verdict is one attempt, and its success removes
+/// the earlier entries. Other passwords get unrelated elements, and the client keeps no password.
+pub(super) struct BlindSeedGuard {
+    pub shared: Arc<Shared>,
+    pub account: AccountId,
+    pub seed: Option<SymmetricKey>,
+}
 
 impl Shared {
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
@@ -115,6 +131,10 @@ impl Shared {
         self.state.lock().clock_correction = correction;
     }
 
+    pub fn take_blind_seed(&self, account: &AccountId) -> Option<SymmetricKey> {
+        self.state.lock().blind_seeds.remove(account)
+    }
+
     pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
         self.state.lock().task_count += 1;
         TaskGuard(Arc::clone(self))
@@ -154,6 +174,18 @@ impl Drop for TaskGuard {
         state.task_count -= 1;
         if state.task_count == 0 {
             state.idle_waiters.clear();
+        }
+    }
+}
+
+impl Drop for BlindSeedGuard {
+    fn drop(&mut self) {
+        if let Some(seed) = self.seed.take() {
+            let seeds = &mut self.shared.state.lock().blind_seeds;
+            if seeds.len() == MAX_BLIND_SEED_COUNT {
+                seeds.pop_first();
+            }
+            seeds.insert(self.account, seed);
         }
     }
 }

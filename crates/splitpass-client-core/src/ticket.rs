@@ -8,25 +8,15 @@ use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rand_core::CryptoRng;
 use splitpass_crypto::{Signature, SigningKey};
-use splitpass_protocol::account::{WriteIntent, WriteKind, WriteValue};
+use splitpass_protocol::account::WriteIntent;
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_ticket_proof_input;
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::Refusal;
-use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
-use splitpass_protocol::{
-    AccountId, ClusterId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp,
-};
+use splitpass_protocol::ticket::{Action, TicketClaims, TicketProof};
+use splitpass_protocol::{AccountId, ClusterId, Timestamp};
 use zeroize::Zeroizing;
 
-use super::operation::Failure;
-use super::write::Authority;
-use super::{
-    Client, ClientError, InputError, Password, PlatformFuture, Username, WriteOptions, WriteReceipt,
-};
-
-/// How many more tickets a reset or an erasure takes from a [`TicketSource`].
-const MAX_TICKET_RETRY_COUNT: usize = 3;
+use super::{InputError, PlatformFuture, Username};
 
 /// A provider's permission for one action on one account. It is a secret: whoever holds it can use it.
 #[derive(Clone, Debug)]
@@ -34,7 +24,7 @@ pub struct Ticket {
     claims: TicketClaims,
     signature: Signature,
     holder_key: SigningKey,
-    source: Option<Arc<dyn TicketSource>>,
+    pub(super) source: Option<Arc<dyn TicketSource>>,
 }
 
 /// Replaces a `reset` or `erase` ticket that another write to the account has voided.
@@ -42,11 +32,6 @@ pub trait TicketSource: Send + Sync + 'static {
     /// Returns a newly issued ticket for the same account and action, or the reason for having none.
     fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>>;
 }
-
-/// Each operator's refusal of an operation's ticket. It outlasts retries, because with liars and
-/// unequal round trips three refusals may never be the latest replies at one time.
-#[derive(Default)]
-pub(super) struct TicketRefusals([Option<TicketError>; OPERATOR_COUNT]);
 
 impl Ticket {
     /// The lifetime that the command line and the JavaScript SDK give a ticket by default.
@@ -140,116 +125,8 @@ impl Ticket {
     }
 }
 
-impl Client {
-    /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone.
-    ///
-    /// Give the ticket a [source](Ticket::with_source), or a thief who keeps writing can void it.
-    pub async fn reset_with_ticket(
-        &self,
-        username: &str,
-        new_password: &str,
-        options: WriteOptions<'_>,
-    ) -> Result<WriteReceipt, ClientError> {
-        let username = Username::parse(username)?;
-        let password = self.parse_new_password(new_password, &username).await?;
-        self.write_by_ticket(&username, Some(&password), options).await
-    }
-
-    /// Deletes the account with the `erase` ticket in `options` alone. It uses the ticket's source as
-    /// [`Self::reset_with_ticket`] does, and fails with `InvalidCredentials` for a free username.
-    pub async fn erase(
-        &self,
-        username: &str,
-        options: WriteOptions<'_>,
-    ) -> Result<WriteReceipt, ClientError> {
-        self.write_by_ticket(&Username::parse(username)?, None, options).await
-    }
-
-    /// Replaces the recovery code and the device key, with the password and a `recovery-code`
-    /// ticket. Sessions continue.
-    ///
-    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
-    pub async fn replace_recovery_code(
-        &self,
-        username: &str,
-        password: &str,
-        WriteOptions { device, ticket }: WriteOptions<'_>,
-    ) -> Result<WriteReceipt, ClientError> {
-        let (username, password) = (Username::parse(username)?, Password::parse(password)?);
-        let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
-        let authority = Authority::Password(&oprf_input, Some(ticket.ok_or(TicketError::Missing)?));
-        let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
-        let result = self
-            .set_password_and_code(
-                &username,
-                &password,
-                WriteKind::ReplaceRecoveryCode,
-                authority,
-                state,
-            )
-            .await;
-        device.save().await;
-        result
-    }
-
-    /// Resets the account to `new_password`, or erases it without one.
-    ///
-    /// A voided ticket makes operators refuse the writes that would void the next one for some
-    /// seconds, so the retry starts at once.
-    async fn write_by_ticket(
-        &self,
-        username: &Username,
-        new_password: Option<&Password>,
-        WriteOptions { device, ticket }: WriteOptions<'_>,
-    ) -> Result<WriteReceipt, ClientError> {
-        let mut ticket = ticket.ok_or(TicketError::Missing)?.clone();
-        let mut sources = std::iter::repeat_n(ticket.source.take(), MAX_TICKET_RETRY_COUNT);
-        let mut device = self.open_device(username, device).await;
-        loop {
-            let (authority, state) = (Authority::Ticket(&ticket), Some(device.get_state()));
-            let result = match new_password {
-                Some(password) => {
-                    let kind = WriteKind::ProviderReset;
-                    self.set_password_and_code(username, password, kind, authority, state).await
-                }
-                None => self.write_tombstone(username, WriteValue::Erase, authority, state).await,
-            };
-            let is_voided = matches!(
-                result,
-                Err(ClientError::Conflict | ClientError::InvalidTicket(TicketError::Superseded))
-            );
-            let Some(source) = sources.next().flatten().filter(|_| is_voided) else {
-                device.save().await;
-                return result;
-            };
-            ticket = source.fetch_ticket().await.map_err(InputError::TicketSource)?;
-        }
-    }
-}
-
 impl std::fmt::Debug for dyn TicketSource {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("TicketSource")
-    }
-}
-
-impl TicketRefusals {
-    /// Records the refusal in `failure`, if that is one of the ticket.
-    pub(super) fn record_failure(&mut self, operator: OperatorIndex, failure: &Failure) {
-        if let Failure::Refused(Refusal::InvalidTicket(error)) = failure {
-            self.0[operator.to_offset()] = Some(*error);
-        }
-    }
-
-    /// Fails if three operators, and so an honest one, have refused the ticket. The reason is the
-    /// most frequent one.
-    pub(super) fn check_count(&self) -> Result<(), TicketError> {
-        let errors = || self.0.iter().flatten();
-        let count_equal = |error: &&TicketError| errors().filter(|other| other == error).count();
-        match errors().max_by_key(count_equal) {
-            Some(error) if errors().count() >= THRESHOLD => Err(*error),
-            _ => Ok(()),
-        }
     }
 }

@@ -15,12 +15,11 @@ use splitpass_protocol::statement::{Authorization, Certified, Statement};
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use super::code_backup::{BackupTransfer, CodeBackup};
+use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
-use super::operation::Operation;
-use super::quorum::{SignatureCollector, collect_votes};
-use super::router::preconnect;
-use super::ticket::TicketRefusals;
+use super::operation::{Failure, Operation};
+use super::quorum::{SignatureCollector, TicketRefusals, collect_votes};
 use super::{
     Client, ClientError, DeviceState, Password, RecoveryCode, Registration, Ticket, Username,
     WriteReceipt,
@@ -202,7 +201,7 @@ impl Write<'_> {
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         if self.value.get_credential().is_some() {
-            preconnect(operation);
+            Driver::preconnect(operation);
         }
         let mut commit_count = 0;
         loop {
@@ -402,7 +401,9 @@ async fn authorize_by_evidence(
     let result = loop {
         match event {
             Event::Retry => {
-                let is_epoch_refused = !exchange.list_stale_epochs().is_empty();
+                let is_stale =
+                    |it: &Failure| matches!(it, Failure::Refused(Refusal::StaleEpochs(_)));
+                let is_epoch_refused = !exchange.list_failed(is_stale).is_empty();
                 let is_refused = [Refusal::UsernameTaken, Refusal::InvalidProof]
                     .into_iter()
                     .any(|refusal| !exchange.list_refused(refusal).is_empty());

@@ -89,6 +89,20 @@ impl ClientLogin {
         Self::start_with_randomness(oprf_input, cluster_id, server_keys, blind, &randomness)
     }
 
+    /// As [`Self::start`], but the secret random `seed` and `oprf_input` determine the blind, so equal
+    /// arguments give an equal blinded element. The rest of `KE1` is fresh.
+    pub fn start_with_seed(
+        oprf_input: &[u8],
+        cluster_id: &[u8; 32],
+        server_keys: &[Element; OPERATOR_COUNT],
+        seed: &SymmetricKey,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Self, CryptoError> {
+        let key = seed.derive("splitpass/2/blind", &[oprf_input]);
+        let blind = Zeroizing::new(opaque::derive_private_key(key.expose_secret()));
+        Self::start_with_randomness(oprf_input, cluster_id, server_keys, blind, &draw_bytes(rng))
+    }
+
     /// Returns the message for every operator.
     pub fn get_ke1(&self) -> &Ke1 {
         &self.ke1

@@ -19,6 +19,8 @@ use crate::{Network, NodeName, Transmission};
 
 /// How long a relay waits for the replies that a request asks for.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long it then waits for the other replies.
+const DUE_REPLY_DELAY: Duration = Duration::from_millis(4);
 /// How long a repeated packet may get the reply to its first copy.
 const CACHE_LIFETIME: Duration = Duration::from_secs(2);
 /// The delay between a client and a relay, in each direction.
@@ -185,7 +187,8 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
         }
         replies.push(reply);
     }
-    while let Some(Some((_, reply))) = forwarded.next().now_or_never() {
+    let mut timeout = network.scheduler.sleep(DUE_REPLY_DELAY * u32::from(request.reply_count > 0));
+    while let Either::Left((Some((_, reply)), _)) = select(forwarded.next(), &mut timeout).await {
         replies.push(reply);
     }
     replies

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, OpenedEnvelope, OprfOutput,
-    StretchedOutput, is_on_polynomial, validate_element,
+    StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
 };
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::message::Evaluation;
@@ -26,6 +26,10 @@ pub(super) const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(crate) struct Handshake {
     login: ClientLogin,
+    /// See [`crate::shared::BlindSeedGuard`]. The first use of the handshake takes it.
+    pub(super) blind_seed: Option<SymmetricKey>,
+    /// Whether an earlier operation has used that seed.
+    pub(super) is_repetition: bool,
     /// The epoch of each 3DH key in `login`.
     key_epochs: [u32; OPERATOR_COUNT],
     stretched: Vec<(OprfOutput, Argon2Profile, StretchedOutput)>,
@@ -55,8 +59,18 @@ impl Handshake {
         let server_keys = OperatorIndex::ALL
             .map(|operator| cluster.get_operator(operator).get_current_keys().exchange_key);
         let rng = &mut PlatformRng(operation.get_platform());
-        let login = ClientLogin::start(oprf_input, &cluster.get_id().0, &server_keys, rng)?;
-        Ok(Self { login, key_epochs: cluster.get_key_epochs(), stretched: Vec::new() })
+        let seed = operation.client.shared.take_blind_seed(&operation.account);
+        let is_repetition = seed.is_some();
+        let seed = seed.unwrap_or_else(|| SymmetricKey::generate(rng));
+        let login = ClientLogin::start_with_seed(
+            oprf_input,
+            &cluster.get_id().0,
+            &server_keys,
+            &seed,
+            rng,
+        )?;
+        let (key_epochs, blind_seed) = (cluster.get_key_epochs(), Some(seed));
+        Ok(Self { login, blind_seed, is_repetition, key_epochs, stretched: Vec::new() })
     }
 
     pub fn get_ke1(&self) -> &Ke1 {

@@ -7,6 +7,8 @@ mod decision;
 mod handshake;
 mod state;
 
+use std::sync::Arc;
+
 use splitpass_crypto::{
     ClientSession, Digest, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
@@ -26,10 +28,12 @@ use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_ac
 pub(super) use self::handshake::Handshake;
 use self::handshake::{Candidate, MIN_TIME_AFTER_SEARCH, SearchResult};
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
+use super::delivery::timers::LINGER_DURATION;
+use super::delivery::{Mode, Scheduler};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
-use super::quorum::SignatureCollector;
-use super::ticket::TicketRefusals;
+use super::quorum::{SignatureCollector, TicketRefusals};
+use super::shared::BlindSeedGuard;
 use super::{ClientError, DeviceState, Ticket};
 
 /// What three operators returned for the password.
@@ -84,15 +88,21 @@ type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
 /// Proves the password in `handshake`. The attempt's cleanup continues in the background.
 pub(super) async fn prove_password(
     operation: &mut Operation,
-    handshake: Handshake,
+    mut handshake: Handshake,
     purpose: Purpose,
     device: Option<&mut DeviceState>,
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
     operation.priority_token = device.as_ref().and_then(|device| device.priority_token.clone());
+    let is_repetition = handshake.is_repetition;
+    let (shared, seed) = (Arc::clone(&operation.client.shared), handshake.blind_seed.take());
+    let mut seed_guard = BlindSeedGuard { shared, account: operation.account, seed };
     let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref(), ticket);
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
+    if matches!(result, Ok(_) | Err(ClientError::InvalidCredentials)) {
+        seed_guard.seed = None;
+    }
     match (&result, device) {
         (Ok(proof), Some(device)) => {
             device.failed_on_partial_answers = false;
@@ -112,7 +122,7 @@ pub(super) async fn prove_password(
         operation.save_clock_correction();
     }
     let certified = result.as_ref().ok().map(|proof| proof.certified.clone());
-    operation.client.spawn(login.clean_up(certified));
+    operation.client.spawn(login.clean_up(certified, is_repetition));
     result
 }
 
@@ -223,10 +233,13 @@ impl Login {
 
     /// Copies into `state` what the exchange and the clock determine.
     fn update_state(&mut self) {
+        let Scheduler { deliveries, conditions, .. } = &self.exchange.driver.scheduler;
+        let now = self.exchange.get_time();
         for operator in self.state.contacted.iter() {
             let state = self.state.get_operator_mut(operator);
-            state.request = self.exchange.get_status(operator);
-            state.last_carrier_time = self.exchange.get_last_carrier_time(operator);
+            let delivery = &deliveries[operator.to_offset()];
+            state.reachability = delivery.get_reachability(now, conditions);
+            state.last_carrier_time = delivery.silence.last_carrier_time;
         }
         let operation = &self.exchange.operation;
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
@@ -458,7 +471,13 @@ impl Login {
             SearchResult::Opened(envelope, sessions) => {
                 if self.opened.replace((envelope, profile_index)).is_none() {
                     // The second round probably succeeds without the silent operators.
-                    self.exchange.postpone_rerouting();
+                    let now = self.exchange.get_time();
+                    self.exchange
+                        .driver
+                        .scheduler
+                        .deliveries
+                        .iter_mut()
+                        .for_each(|it| it.fallback_time = now);
                 }
                 (self.state.is_opened, self.state.rejection) = (true, None);
                 self.send_finish(members, sessions);
@@ -466,8 +485,11 @@ impl Login {
             SearchResult::Rejected { is_consistent } => {
                 let previous = self.state.rejection;
                 let was_consistent = previous.is_none_or(|it| it.is_consistent);
-                if was_consistent && !is_consistent {
-                    // The absent operators may need a retry, which had to wait for the search.
+                let is_timeout_short =
+                    self.exchange.operation.client.config.timeout < MIN_TIME_AFTER_SEARCH;
+                if was_consistent && !is_consistent || previous.is_none() && is_timeout_short {
+                    // The absent operators may need a retry, which had to wait for the search, and
+                    // the verdict needs their silence.
                     self.exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
                 }
                 self.state.rejection = Some(Rejection {
@@ -524,16 +546,25 @@ impl Login {
     /// Frees what the login holds at each operator: by `KE3`, by `certified`, or by a release.
     ///
     /// An operator that stays silent drops an abandoned start or asks its peers for signatures.
-    async fn clean_up(mut self, certified: Option<Certified<Statement>>) {
-        self.exchange.begin_linger();
+    async fn clean_up(mut self, certified: Option<Certified<Statement>>, is_repetition: bool) {
+        let mut end_time = self.exchange.get_time() + LINGER_DURATION;
         let (account, attempt) = (self.exchange.operation.account, self.attempt);
+        // A relay is not asked for late evaluations, and a silent operator may hold an earlier try's entry.
+        let relayed = self.exchange.driver.scheduler.list_operators(|it| it.awaits_only_relay());
+        let mut unanswered = OperatorSet::from_fn(|it| {
+            certified.is_some()
+                && self.state.contacted.contains(it)
+                && self.state.get_operator(it).offer.is_none()
+                && (is_repetition || relayed.contains(it))
+        });
+        unanswered.iter().for_each(|it| self.state.get_operator_mut(it).may_hold_capacity = true);
         let request = certified.map_or(Request::Release { account, attempt }, Request::Confirm);
         loop {
             let state = &self.state;
             if state.has_new_evaluation && !state.is_opened && state.rejection.is_none() {
                 // The login timed out. Without a `KE3`, a correct password would count as a guess.
                 self.process_evaluations().await.ok();
-                self.exchange.begin_linger();
+                end_time = self.exchange.get_time() + LINGER_DURATION;
             } else if state.has_new_evaluation {
                 self.finish_late_evaluations();
             }
@@ -541,11 +572,15 @@ impl Login {
             if matches!(request, Request::Release { .. }) {
                 holders = holders - self.state.list_evaluated();
             }
-            for operator in (holders - self.exchange.list_outstanding()).iter() {
+            let pending = self.exchange.driver.scheduler.list_operators(|it| it.pending.is_some());
+            for operator in (holders - (pending - std::mem::take(&mut unanswered))).iter() {
                 self.state.get_operator_mut(operator).may_hold_capacity = false;
                 self.exchange.notify(operator, &request);
             }
-            let Some(reply) = self.exchange.wait_for_reply().await else { return };
+            let Some(reply) = self.exchange.wait_for_late_reply(Mode::Lingering, end_time).await
+            else {
+                return;
+            };
             self.handle_replies(reply);
         }
     }

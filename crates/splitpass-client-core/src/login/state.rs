@@ -9,7 +9,7 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use super::handshake::Candidate;
-use crate::exchange::RequestStatus;
+use crate::delivery::Reachability;
 
 /// The input of [`super::decision::select_action`]. All times are monotonic.
 pub(super) struct State {
@@ -55,7 +55,7 @@ pub(crate) struct Context {
 
 #[derive(Default)]
 pub(super) struct OperatorState {
-    pub request: RequestStatus,
+    pub reachability: Reachability,
     /// Since when the operator is silent on every carrier.
     pub last_carrier_time: Option<Duration>,
     /// The latest reply. It stays while the request is repeated.
@@ -227,7 +227,7 @@ impl Reply {
 impl OperatorState {
     /// Returns the reply, unless the latest request has none.
     pub fn get_current_reply(&self) -> Option<Reply> {
-        self.reply.filter(|_| self.request == RequestStatus::Idle)
+        self.reply.filter(|_| self.reachability == Reachability::Idle)
     }
 
     /// Returns whether the operator has reported a tag other than `version_tag` under `context`.
@@ -239,7 +239,7 @@ impl OperatorState {
     /// Returns whether the operator has done what no honest one does.
     ///
     /// A version has one profile, and at least one member of `rejection` is honest.
-    pub fn has_lied(&self, rejection: Rejection) -> bool {
+    pub fn is_malicious(&self, rejection: Rejection) -> bool {
         self.has_sent_invalid_element
             || self.profile.is_some_and(|(version_tag, profile_index)| {
                 version_tag == rejection.version_tag && profile_index != rejection.profile_index

@@ -9,7 +9,7 @@ use splitpass_crypto::{
     ChannelKeys, EncapsulatedKey, PublicSealingKey, SymmetricKey, Zeroizing, encapsulate_batch,
 };
 
-use super::SealedRequest;
+use super::{RequestId, SealedRequest};
 use crate::encoding::encode_with_domain;
 use crate::{ClusterId, NodeId, OperatorIndex};
 
@@ -55,6 +55,11 @@ impl ClientChannel {
     /// Returns the epoch of the transport key that the channel is sealed to.
     pub fn get_key_epoch(&self) -> u32 {
         self.key_epoch
+    }
+
+    /// Returns whether `id` names a request on this channel.
+    pub fn has_request(&self, id: RequestId) -> bool {
+        self.encapsulated_key.0.starts_with(&id.channel) && id.counter < self.request_count
     }
 
     /// Encrypts the channel's next request for `node`. A retransmission must send the result again.

@@ -13,11 +13,12 @@ use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 
 use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
-use crate::exchange::RequestStatus;
+use crate::delivery::Reachability;
+use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 
 /// A timeout this soon after the guess limit was full is due to the limit. It covers a backoff, a
 /// wait for capacity, and the rounds and the search that follow.
-const FULL_LIMIT_DELAY: Duration = Duration::from_secs(3);
+const FULL_LIMIT_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 1);
 /// It also stands for [`Reply::Busy`], which names no delay.
 const MIN_RETRY_AFTER_S: u32 = 1;
 
@@ -117,7 +118,7 @@ fn select_timeout_verdict(state: &State, now: Duration) -> Verdict {
 
 /// Fails if no three operators can serve the login under any owner key. Otherwise backs off.
 fn select_stall_action(state: &State, now: Duration) -> Action {
-    let is_unreachable = |it: &OperatorState| it.request == RequestStatus::Unreachable;
+    let is_unreachable = |it: &OperatorState| it.reachability == Reachability::Unreachable;
     let unable = state.list_operators(|it| {
         is_unreachable(it) || matches!(it.get_current_reply(), Some(Reply::Throttled { .. }))
     });
@@ -145,7 +146,8 @@ fn select_retry(state: &State, now: Duration) -> Retry {
         || is_epoch_refused
         || state.is_opened
         || state.rejection.is_some() && has_reply(Reply::Unusable);
-    let due = state.list_operators(|it| it.request.get_due_time().is_none_or(|time| time <= now));
+    let due =
+        state.list_operators(|it| it.reachability.get_due_time().is_none_or(|time| time <= now));
     // An unknown key becomes usable once three operators' replies confirm the new cluster.json.
     let needs_all = needs_sync || has_reply(Reply::Unusable);
     Retry {
@@ -192,7 +194,7 @@ fn compute_retry_delay(
 fn list_releasable(state: &State, now: Duration) -> OperatorSet {
     let is_expected = |it: &OperatorState| {
         it.reply == Some(Reply::Accepted)
-            && it.request.get_due_time().is_some_and(|time| time > now)
+            && it.reachability.get_due_time().is_some_and(|time| time > now)
     };
     state.list_offers(|offer| {
         let is_member =

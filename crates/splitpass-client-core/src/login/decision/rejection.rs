@@ -2,7 +2,7 @@
 //!
 //! Only five evaluations prove that the password is wrong: any fewer include at most two honest ones
 //! if two operators lie, and their lies can be consistent. So the password counts as wrong only if
-//! every absent operator is [`Absence::Excluded`]. It is then either wrong, or fewer than three
+//! every absent operator is [`Availability::Excluded`]. It is then either wrong, or fewer than three
 //! honest operators are in service.
 
 use std::time::Duration;
@@ -10,22 +10,23 @@ use std::time::Duration;
 use splitpass_protocol::subsets::OperatorSet;
 
 use super::{Action, KeyChange, MIN_RETRY_AFTER_S, Verdict, list_releasable};
-use crate::exchange::RequestStatus;
+use crate::delivery::Reachability;
+use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 use crate::login::state::{OperatorState, Rejection, Reply, State};
 
 /// How long after the third evaluation a rejection waits for an operator that has never replied.
 /// It covers a start that waits for capacity, for a slow disk, or for its repetition after a loss,
 /// and leaves 250 ms for the first round of a verdict within 2 s.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
+const SILENCE_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 7, 4);
 /// How long it waits after a slow search, during which no request is repeated.
-const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
+const REPETITION_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 1, 2);
 /// How long it waits after the request began to use the last carrier, which a slow search or a relay
 /// can delay. It covers a round trip and a start that waits for capacity.
-const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
+const LAST_CARRIER_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 3, 4);
 
 /// What is known about an operator whose evaluation a rejected search lacked.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Absence {
+enum Availability {
     /// It has lied, has declared itself out of service, or does not reply on any carrier.
     Excluded,
     /// It has shown no sign of service, and is excluded if it stays silent until this time.
@@ -41,16 +42,16 @@ pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) 
     let mut end_times = Vec::new();
     for index in (state.contacted - rejection.members).iter() {
         let operator = state.get_operator(index);
-        match classify_absence(state, operator, rejection, now) {
-            Absence::Throttling => {}
-            Absence::Expected => return None,
+        match classify_operator(state, operator, rejection, now) {
+            Availability::Throttling => {}
+            Availability::Expected => return None,
             _ if is_awaited_until_timeout(state, operator, rejection) => return None,
-            Absence::Excluded => {}
-            Absence::Silent(end_time) => end_times.push((index, end_time)),
+            Availability::Excluded => {}
+            Availability::Silent(end_time) => end_times.push((index, end_time)),
         }
     }
     let get_due_time =
-        |index| state.get_operator(index).request.get_due_time().unwrap_or(Duration::MAX);
+        |index| state.get_operator(index).reachability.get_due_time().unwrap_or(Duration::MAX);
     let overdue: OperatorSet =
         end_times.iter().map(|it| it.0).filter(|index| get_due_time(*index) <= now).collect();
     if !overdue.is_empty() {
@@ -76,7 +77,7 @@ pub(super) fn select_verdict(
 ) -> Option<Verdict> {
     let mut remaining = ((state.contacted - rejection.members).iter())
         .map(|index| state.get_operator(index))
-        .filter(|it| classify_absence(state, it, rejection, now) != Absence::Excluded)
+        .filter(|it| classify_operator(state, it, rejection, now) != Availability::Excluded)
         .peekable();
     if remaining.peek().is_none() {
         return Some(Verdict::InvalidCredentials);
@@ -90,46 +91,48 @@ pub(super) fn select_verdict(
     Some(Verdict::Throttled { retry_after_s })
 }
 
-fn classify_absence(
+fn classify_operator(
     state: &State,
     operator: &OperatorState,
     rejection: Rejection,
     now: Duration,
-) -> Absence {
+) -> Availability {
     let Rejection { context, version_tag, .. } = rejection;
     match operator.reply {
-        _ if operator.has_lied(rejection) => Absence::Excluded,
+        _ if operator.is_malicious(rejection) => Availability::Excluded,
         // The operator or the only honest member is stale, and may catch up by a sync.
-        _ if operator.has_other_tag(context, version_tag) => Absence::Expected,
+        _ if operator.has_other_tag(context, version_tag) => Availability::Expected,
         // A refusal of another owner key says nothing about this one.
         Some(Reply::Throttled { .. }) => {
             match context.owner_key.is_none()
                 || operator.version_tag == Some((context, version_tag))
             {
-                true => Absence::Throttling,
-                false => Absence::Expected,
+                true => Availability::Throttling,
+                false => Availability::Expected,
             }
         }
-        Some(Reply::Refused) if operator.request == RequestStatus::Idle => Absence::Excluded,
+        Some(Reply::Refused) if operator.reachability == Reachability::Idle => {
+            Availability::Excluded
+        }
         None | Some(Reply::Refused) => {
             let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
                 .max(rejection.end_time + REPETITION_TIMEOUT)
                 .max(operator.last_carrier_time.unwrap_or(now) + LAST_CARRIER_TIMEOUT);
-            if now < end_time { Absence::Silent(end_time) } else { Absence::Excluded }
+            if now < end_time { Availability::Silent(end_time) } else { Availability::Excluded }
         }
-        _ if operator.request == RequestStatus::Unreachable => Absence::Excluded,
+        _ if operator.reachability == Reachability::Unreachable => Availability::Excluded,
         // It has refused this very timestamp, so its clock is wrong.
         _ if operator.get_current_reply() == Some(Reply::ClockSkew) && state.is_timestamp_fresh => {
-            Absence::Excluded
+            Availability::Excluded
         }
-        Some(_) => Absence::Expected,
+        Some(_) => Availability::Expected,
     }
 }
 
 /// Returns whether an operator that seems out of service still gets the whole timeout to return.
 fn is_awaited_until_timeout(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
-    !rejection.is_consistent && !operator.has_lied(rejection)
+    !rejection.is_consistent && !operator.is_malicious(rejection)
         || state.requires_all_answers
             && operator.reply.is_none()
-            && operator.request != RequestStatus::Unreachable
+            && operator.reachability != Reachability::Unreachable
 }

@@ -13,14 +13,12 @@ const WAIT: Action = Action::Wait(Duration::MAX);
 const INVALID: Action = Action::Fail(Verdict::InvalidCredentials);
 const UNAVAILABLE: Action = Action::Fail(Verdict::Unavailable);
 /// Pending requests are due for their repetition after every time that a test uses.
-const PENDING: RequestStatus = RequestStatus::Pending { due_time: Duration::from_secs(100) };
+const PENDING: Reachability = Reachability::Pending { due_time: Duration::from_secs(100) };
 
 /// What one operator has done. `u8` is a version tag, and `u32` is `retry_after_s`.
 #[derive(Clone, Copy, Debug)]
 enum Script {
     Silent,
-    /// An unsealed hint says that the first request was shed.
-    Interrupted,
     Unreachable,
     Reserves(u8),
     Evaluates(u8),
@@ -28,8 +26,6 @@ enum Script {
     Refuses(Reply),
     /// The request is pending again after this reply.
     IsAskedAgain(Reply),
-    /// An unsealed hint says that the request after this reply was shed.
-    IsShedAfter(Reply),
     SendsInvalidElement,
     /// Evaluates under this version tag and Argon2 profile, which `cluster.json` does not pin.
     NamesProfile(u8, u8),
@@ -52,20 +48,18 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
     let mut state = State { owner_keys, ..State::new(OperatorSet::from_fn(|_| true), context) };
     for (operator, script) in OperatorIndex::ALL.into_iter().zip(scripts) {
         let own = state.get_operator_mut(operator);
-        (own.request, own.reply) = match script {
+        (own.reachability, own.reply) = match script {
             Silent => (PENDING, None),
-            Interrupted => (RequestStatus::Shed, None),
-            Unreachable => (RequestStatus::Unreachable, None),
-            Reserves(_) | Evaluates(_) => (RequestStatus::Idle, Some(Reply::Accepted)),
+            Unreachable => (Reachability::Unreachable, None),
+            Reserves(_) | Evaluates(_) => (Reachability::Idle, Some(Reply::Accepted)),
             Throttles(_, retry_after_s) => {
-                (RequestStatus::Idle, Some(Reply::Throttled { retry_after_s }))
+                (Reachability::Idle, Some(Reply::Throttled { retry_after_s }))
             }
-            Refuses(reply) => (RequestStatus::Idle, Some(reply)),
+            Refuses(reply) => (Reachability::Idle, Some(reply)),
             IsAskedAgain(reply) => (PENDING, Some(reply)),
-            IsShedAfter(reply) => (RequestStatus::Shed, Some(reply)),
-            SendsInvalidElement | NamesProfile(..) => (RequestStatus::Idle, Some(Reply::Unusable)),
+            SendsInvalidElement | NamesProfile(..) => (Reachability::Idle, Some(Reply::Unusable)),
         };
-        own.last_carrier_time = (own.request != RequestStatus::Idle).then_some(Duration::ZERO);
+        own.last_carrier_time = (own.reachability != Reachability::Idle).then_some(Duration::ZERO);
         own.has_lacked_capacity = own.reply.is_some_and(Reply::lacks_capacity);
         own.has_sent_invalid_element = matches!(script, SendsInvalidElement);
         if let NamesProfile(tag, profile_index) = script {
@@ -177,9 +171,7 @@ fn disagreement_is_retried_with_sync_and_ends_as_unavailable() {
 
 #[test]
 fn rejection_waits_equally_for_a_silent_fourth_and_fifth_operator() {
-    for others in
-        [[Silent, Silent], [EVALUATES, Silent], [Unreachable, Silent], [EVALUATES, Interrupted]]
-    {
+    for others in [[Silent, Silent], [EVALUATES, Silent], [Unreachable, Silent]] {
         let state = build_rejected(others, 0);
         assert_eq!(select_at(&state, 1749), wait_until(1750), "{others:?}");
         assert_eq!(select_at(&state, 1750), INVALID, "{others:?}");
@@ -189,14 +181,14 @@ fn rejection_waits_equally_for_a_silent_fourth_and_fifth_operator() {
 #[test]
 fn rejection_follows_a_repetition_to_each_silent_operator_and_a_pause_after_the_search() {
     let mut state = build_rejected([Silent, Silent], 0);
-    state.operators[4].request = RequestStatus::Pending { due_time: Duration::from_secs(1) };
+    state.operators[4].reachability = Reachability::Pending { due_time: Duration::from_secs(1) };
     let repeat = Action::Repeat(build_set(&[5]));
     for (time_ms, expected) in [(0, wait_until(1000)), (1000, repeat)] {
         assert_eq!(select_at(&state, time_ms), expected, "{time_ms}");
     }
     state.rejection.as_mut().unwrap().end_time = Duration::from_secs(5);
     assert_eq!(select_at(&state, 5000), repeat);
-    state.operators[4].request = PENDING;
+    state.operators[4].reachability = PENDING;
     assert_eq!(select_at(&state, 5000), wait_until(5500));
 }
 
@@ -215,7 +207,6 @@ fn rejection_is_final_unless_an_absent_operator_may_still_answer() {
         (NamesProfile(1, 1), WAIT),
         // It has refused an earlier timestamp.
         (IsAskedAgain(Reply::ClockSkew), WAIT),
-        (IsShedAfter(Reply::ClockSkew), WAIT),
         (Evaluates(1), WAIT),
         (Reserves(1), WAIT),
         (BUSY, WAIT),
@@ -249,7 +240,7 @@ fn timeout_does_not_shorten_the_wait_for_a_silent_operator() {
 
 #[test]
 fn silence_counts_only_after_the_last_carrier_was_tried() {
-    for fifth in [Silent, Interrupted, IsAskedAgain(Reply::Refused), IsShedAfter(Reply::Refused)] {
+    for fifth in [Silent, IsAskedAgain(Reply::Refused)] {
         for (last_carrier_time_ms, expected) in
             [(None, wait_until(3750)), (Some(2251), wait_until(3001)), (Some(2250), INVALID)]
         {
@@ -268,9 +259,9 @@ fn timeout_is_throttled_if_the_guess_limit_has_delayed_an_absent_operator() {
 }
 
 #[test]
-fn hint_does_not_make_an_earlier_refusal_current() {
-    let shed = IsShedAfter(Reply::Throttled { retry_after_s: 60 });
-    let state = build_state([shed, shed, shed, Reserves(0), Reserves(0)], 0);
+fn refusal_is_not_current_while_its_request_is_repeated() {
+    let repeated = IsAskedAgain(Reply::Throttled { retry_after_s: 60 });
+    let state = build_state([repeated, repeated, repeated, Reserves(0), Reserves(0)], 0);
     assert_eq!(select_in(Phase::Stalled, state), back_off(&[4, 5], None));
 }
 
@@ -308,7 +299,7 @@ fn rejection_after_a_proven_lie_needs_five_replies_or_the_timeout() {
 
 #[test]
 fn rejection_after_an_incomplete_one_waits_for_silent_operators_until_the_timeout() {
-    for (fifth, expected) in [(Silent, WAIT), (Interrupted, WAIT), (Unreachable, INVALID)] {
+    for (fifth, expected) in [(Silent, WAIT), (Unreachable, INVALID)] {
         let state = State { requires_all_answers: true, ..build_rejected([EVALUATES, fifth], 0) };
         assert_eq!(select_at(&state, 9000), expected, "{fifth:?}");
     }
@@ -425,7 +416,7 @@ fn retry_after_an_unusable_reply_asks_evaluated_operators_for_their_cluster_dige
 
 #[test]
 fn retry_skips_evaluated_operators_and_requests_that_are_not_due() {
-    let scripts = [EVALUATES, BUSY, Interrupted, Unreachable, Silent];
+    let scripts = [EVALUATES, BUSY, SHEDS, Unreachable, Silent];
     for (is_opened, time_s, expected) in [
         (false, 99, build_retry(&[2, 3, 4], false)),
         (false, 100, build_retry(&[2, 3, 4, 5], false)),

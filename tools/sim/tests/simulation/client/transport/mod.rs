@@ -4,6 +4,7 @@ mod hints;
 mod relays;
 mod replays;
 mod routes;
+mod timing;
 
 use futures::future::ready;
 use splitpass_client_core::{Carrier, CarrierError, Platform};

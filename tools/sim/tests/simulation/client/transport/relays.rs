@@ -57,10 +57,38 @@ fn login_takes_three_relay_requests_and_finishes_at_every_running_operator() {
         let config = ClientConfig { relay, ..Default::default() };
         let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
         assert!(fixture.measure_login(&client) < 135 * MILLISECOND);
+        // The relay responds to the last request before it has forwarded it.
+        fixture.advance_time(60 * MILLISECOND);
         assert_eq!(hooks.0.load(Ordering::Relaxed), 3, "{paused:?}");
         assert_eq!(fixture.list_receivers(is_finish).len(), 5 - paused.len());
         assert_eq!(fixture.list_attempt_counts(), [0; 5]);
     }
+}
+
+#[test]
+fn login_takes_two_relay_requests_if_the_first_response_has_every_running_operator() {
+    for crashed in [&[][..], &[1], &[1, 2]] {
+        let (fixture, hooks) = (Fixture::new(0), PostCounter::default());
+        crashed.iter().for_each(|operator| fixture.crash(get_name(*operator)));
+        let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+        let platform =
+            HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let config = ClientConfig { relay, ..Default::default() };
+        fixture.measure_login(&Client::new(fixture.get_cluster(), Arc::new(platform), config));
+        fixture.advance_time(ROUND_TRIP);
+        assert_eq!(hooks.0.load(Ordering::Relaxed), 2, "{crashed:?}");
+        assert_eq!(fixture.list_receivers(is_finish).len(), 5 - crashed.len());
+    }
+}
+
+#[test]
+fn evaluation_that_misses_both_relay_responses_is_confirmed_by_the_token() {
+    let fixture = Fixture::new(0);
+    fixture.set_round_trips([10, 10, 10, 10, 100]);
+    fixture.measure_login(&fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::Honest)));
+    fixture.advance_time(100 * MILLISECOND);
+    assert!(fixture.list_receivers(|it| matches!(it, Request::Confirm(_))).contains(&5));
+    assert_eq!(fixture.list_attempt_counts(), [0; 5]);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn any_single_loss_beside_a_paused_operator_leaves_a_login_under_300_ms() {
 
 #[test]
 fn retransmission_follows_the_round_trips_and_repeats_the_sealed_request() {
-    for (round_trip_ms, expected_ms) in [(10, 70..80), (100, 250..260)] {
+    for (round_trip_ms, expected_ms) in [(10, 22..26), (100, 135..139)] {
         let fixture = Fixture::new(2);
         fixture.set_round_trips([round_trip_ms; 5]);
         let client = fixture.create_client_through(&[1, 2, 3]);

@@ -1,0 +1,61 @@
+//! The keys and connections that all phases of one operation share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use splitpass_crypto::{PublicSealingKey, Zeroizing};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::transport::{ClientChannel, RequestId, SealedRequest};
+use splitpass_protocol::{NodeId, OperatorIndex};
+
+use crate::delivery::PerCarrier;
+use crate::operation::Operation;
+use crate::{Carriers, PlatformRng};
+
+#[derive(Default)]
+pub(crate) struct Channels {
+    /// A channel outlasts the rotation of its key, because replies on it may still arrive.
+    entries: Vec<((OperatorIndex, u32, PublicSealingKey), ClientChannel)>,
+    /// Clearing it gives later requests another rank at overloaded nodes.
+    pub shedding_tag: Option<u32>,
+    /// The first phase's, whose connections the later ones use.
+    pub carriers: Option<Arc<dyn Carriers>>,
+    /// The longest so far.
+    pub round_trips: PerCarrier<Option<Duration>>,
+}
+
+impl Channels {
+    /// Returns `None` if the client knows no transport key of `operator`. One batch opens the
+    /// missing channels to all of `operators`.
+    pub fn seal_request(
+        &mut self,
+        operation: &Operation,
+        operators: OperatorSet,
+        (operator, node): (OperatorIndex, NodeId),
+        request: &[u8],
+    ) -> Option<SealedRequest> {
+        let get_recipient = |operator| {
+            let entry = operation.get_route(operator).get_operator(operator);
+            let key_epoch = entry.get_key_epoch();
+            Some((operator, key_epoch, *entry.get_transport_key(key_epoch)?))
+        };
+        let (platform, recipient) = (operation.get_platform(), get_recipient(operator)?);
+        let is_missing = |recipient: &_| self.entries.iter().all(|it| it.0 != *recipient);
+        if is_missing(&recipient) {
+            let recipients: Vec<_> =
+                operators.iter().filter_map(get_recipient).filter(is_missing).collect();
+            let rng = &mut PlatformRng(platform);
+            let channels = ClientChannel::open_all(operation.cluster.get_id(), &recipients, rng);
+            let entries = std::iter::zip(recipients, channels);
+            self.entries.extend(entries.filter_map(|(it, channel)| Some((it, channel?))));
+        }
+        let (_, channel) = self.entries.iter_mut().find(|it| it.0 == recipient)?;
+        let tag =
+            self.shedding_tag.get_or_insert_with(|| u32::from_le_bytes(platform.generate_bytes()));
+        Some(channel.seal_request(node, *tag, request))
+    }
+
+    pub fn open_reply(&self, id: RequestId, reply: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        self.entries.iter().find(|it| it.1.has_request(id))?.1.open_reply(id.counter, reply)
+    }
+}

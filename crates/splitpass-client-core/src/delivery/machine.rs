@@ -1,0 +1,539 @@
+//! The delivery of requests to one operator, as a state machine without I/O.
+//!
+//! A request starts on the first [`Carrier`] that can take it, and silence or an error adds the
+//! next. Only a reply that opens ends it, so nothing else can change more than routes and timing.
+
+use std::time::Duration;
+
+use splitpass_protocol::NodeId;
+use splitpass_protocol::transport::{
+    Cookie, Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket,
+};
+
+use super::timers::*;
+use crate::Carrier::{self, Datagram, Https, Relay};
+
+/// A cookie causes an immediate retransmission only of a datagram that was sent at most this often.
+const MAX_COOKIE_COUNT: u32 = 3;
+
+/// One value for each [`Carrier`].
+pub type PerCarrier<T> = [T; 3];
+
+/// What a client remembers about its way to one operator. None of it affects a result.
+#[derive(Clone, Default)]
+pub struct Route {
+    /// The carrier of the last reply, and since when it has been that.
+    carrier: Option<(Carrier, Duration)>,
+    round_trips: PerCarrier<Option<Duration>>,
+    cookies: Vec<(NodeId, Cookie)>,
+}
+
+/// How much the caller needs the outstanding replies.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Mode {
+    /// It is computing. Only datagrams are retransmitted.
+    #[default]
+    Idle,
+    /// It has its result, and cleans up. A relay is asked for no reply.
+    Lingering,
+    /// It cannot continue without a reply.
+    Blocked,
+}
+
+/// What all operators' machines together know about the network.
+#[derive(Clone, Copy, Default)]
+pub struct Conditions {
+    pub mode: Mode,
+    /// The longest of this operation, on each carrier that has delivered a reply.
+    pub round_trips: PerCarrier<Option<Duration>>,
+    pub has_three_replies: bool,
+    /// Whether silence probably means shedding: a flooded node sends hints for only a part of it.
+    pub is_congested: bool,
+    /// Whether three operators, and so an honest one, shed datagrams.
+    pub has_three_hints: bool,
+    /// Random, and equal for all operators so that their retries coincide.
+    pub jitter: u8,
+    /// The operation's.
+    pub timeout: Duration,
+    /// Whether an HTTP request to the relay is leaving anyway.
+    pub has_relay_request: bool,
+}
+
+/// How a request relates to the others to its operator.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RequestKind {
+    /// Ends the retransmission of earlier requests, whose replies still count.
+    Awaited,
+    /// Is retransmitted until the next [`Self::Awaited`] request, which it must not overtake.
+    Notification,
+    /// Asks for `cluster.json` beside the other requests.
+    Document,
+}
+
+/// What the caller knows about its latest request to one operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reachability {
+    /// The request has its reply.
+    #[default]
+    Idle,
+    /// The request may be replaced from `due_time` on.
+    Pending { due_time: Duration },
+    /// Every carrier was tried, the last has failed, and the others had time.
+    Unreachable,
+}
+
+/// What a packet means to the caller.
+pub enum Output<R> {
+    /// The request's identifier, the time since it was submitted, and the opened reply.
+    Reply(RequestId, Duration, R),
+    Hint(NodeId, Hint),
+    /// The answer to an unsealed request, which anyone may have written.
+    Document(RequestId, Vec<u8>),
+}
+
+/// The requests of one phase of an operation to one operator. All times are monotonic.
+pub struct Delivery {
+    pub route: Route,
+    /// The carriers for requests that fit a datagram, and for the others.
+    allowed: [PerCarrier<bool>; 2],
+    /// Requests use the allowed carriers up to the first from this one on.
+    fallback: Carrier,
+    /// When the silence began or `fallback` last changed.
+    pub fallback_time: Duration,
+    requests: Vec<Request>,
+    pub pending: Option<Pending>,
+    /// The carrier of the last reply.
+    pub reply_carrier: Option<Carrier>,
+    avoids_relay: bool,
+    pub silence: Silence,
+}
+
+/// The latest awaited request, until its reply.
+#[derive(Clone, Copy)]
+pub struct Pending {
+    /// `None` if it could not be sealed.
+    pub id: Option<RequestId>,
+    /// `None` once it is obsolete, and so due at once.
+    pub send_time: Option<Duration>,
+    /// How many requests directly before it have timed out.
+    pub timeout_count: u32,
+    /// When the first of the consecutive unanswered requests was submitted.
+    silent_since: Duration,
+}
+
+/// What has happened since the operator's last reply. Anyone on the path can cause all of it.
+#[derive(Default)]
+pub struct Silence {
+    /// The latest error or hint of the last carrier in use.
+    pub error: Option<String>,
+    pub has_connection_failed: bool,
+    pub is_shed: PerCarrier<bool>,
+    /// When an awaited request first used the last allowed carrier, outside congestion.
+    pub last_carrier_time: Option<Duration>,
+    /// The node and the time of the last connection for a request that fits a datagram.
+    connection: Option<(NodeId, Duration)>,
+}
+
+struct Request {
+    kind: RequestKind,
+    packet: RequestPacket,
+    /// Whether the request or its reply does not fit a datagram.
+    is_large: bool,
+    is_superseded: bool,
+    submit_time: Duration,
+    schedules: PerCarrier<Schedule>,
+}
+
+/// The transmissions of one request on one carrier.
+#[derive(Clone, Copy, Default)]
+struct Schedule {
+    state: State,
+    count: u32,
+    /// `None` if the time until the reply is no round trip.
+    first_time: Option<Duration>,
+    last_time: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Due,
+    Sent,
+    /// The relay responded before this reply, and gives it to the next request.
+    Late,
+    Failed,
+    /// A hint says that the same packet would get no reply.
+    Stopped,
+}
+
+impl Delivery {
+    pub fn new(route: Route, allowed: [PerCarrier<bool>; 2], now: Duration) -> Self {
+        Self {
+            fallback: route.get_carrier(now),
+            fallback_time: now,
+            route,
+            allowed,
+            requests: Vec::new(),
+            pending: None,
+            reply_carrier: None,
+            avoids_relay: false,
+            silence: Silence::default(),
+        }
+    }
+
+    /// Takes over a request. Without a `packet`, it only becomes due for a retry.
+    pub fn submit_request(
+        &mut self,
+        now: Duration,
+        kind: RequestKind,
+        packet: Option<RequestPacket>,
+        is_large: bool,
+        conditions: &Conditions,
+    ) {
+        if self.pending.is_none() {
+            self.fallback_time = now;
+        }
+        if kind == RequestKind::Awaited {
+            let timeout_count = (self.pending)
+                .filter(|it| it.send_time.is_some() && self.get_due_time(conditions) <= Some(now))
+                .map_or(0, |it| it.timeout_count + 1);
+            let silent_since = self.pending.map_or(now, |it| it.silent_since);
+            let id = packet.as_ref().map(RequestPacket::get_id);
+            self.pending = Some(Pending { id, send_time: Some(now), timeout_count, silent_since });
+        }
+        for other in &mut self.requests {
+            other.is_superseded |= match other.kind {
+                RequestKind::Document => kind == RequestKind::Document,
+                _ => kind == RequestKind::Awaited,
+            };
+        }
+        self.requests.extend(packet.map(|packet| Request {
+            kind,
+            packet,
+            is_large,
+            is_superseded: false,
+            submit_time: now,
+            schedules: Default::default(),
+        }));
+    }
+
+    /// Handles a packet from any source. `open` authenticates a sealed reply.
+    pub fn handle_packet<R>(
+        &mut self,
+        now: Duration,
+        carrier: Carrier,
+        ReplyPacket { id, body }: ReplyPacket,
+        conditions: &mut Conditions,
+        open: impl FnOnce(&[u8]) -> Option<R>,
+    ) -> Option<Output<R>> {
+        let index = self.find_request(id)?;
+        let is_last_carrier = self.select_carrier(&self.requests[index]) == Some(carrier);
+        let request = &mut self.requests[index];
+        let (node, schedule) = (request.packet.node, &mut request.schedules[carrier as usize]);
+        match body {
+            ReplyBody::Sealed(reply) => {
+                let reply = open(&reply)?;
+                // After a loss the sample is too long, which only delays later retransmissions.
+                if let Some(time) = schedule.first_time.filter(|_| !request.is_large) {
+                    let average = &mut self.route.round_trips[carrier as usize];
+                    *average = Some(add_sample(*average, now - time));
+                    let longest = &mut conditions.round_trips[carrier as usize];
+                    *longest = (*longest).max(Some(add_sample(None, now - time)));
+                    if self.route.get_carrier(now) != carrier {
+                        self.route.carrier = Some((carrier, now));
+                    }
+                }
+                (self.reply_carrier, self.silence) = (Some(carrier), Silence::default());
+                self.pending.take_if(|pending| pending.id == Some(id));
+                Some(Output::Reply(id, now - self.requests.remove(index).submit_time, reply))
+            }
+            _ if request.is_superseded || schedule.count == 0 => None,
+            ReplyBody::Cluster(bytes) if request.kind == RequestKind::Document => {
+                schedule.state = State::Stopped;
+                Some(Output::Document(id, bytes))
+            }
+            ReplyBody::Cluster(_) => None,
+            ReplyBody::Hint(hint @ Hint::Cookie(cookie)) if carrier == Datagram => {
+                self.route.cookies.retain(|it| it.0 != node);
+                self.route.cookies.push((node, cookie));
+                if schedule.count <= MAX_COOKIE_COUNT {
+                    (schedule.state, self.fallback_time) = (State::Due, now);
+                }
+                Some(Output::Hint(node, hint))
+            }
+            ReplyBody::Hint(hint) => {
+                schedule.state = State::Stopped;
+                request.is_large |= (hint, carrier) == (Hint::TooLarge, Datagram);
+                self.silence.is_shed[carrier as usize] |=
+                    matches!(hint, Hint::Overloaded | Hint::RateLimited);
+                if is_last_carrier {
+                    self.silence.error = Some(hint.to_string());
+                    self.silence.has_connection_failed = false;
+                }
+                (is_last_carrier || hint == Hint::UnknownKey).then_some(Output::Hint(node, hint))
+            }
+        }
+    }
+
+    /// Handles the end of an HTTP request that has not answered `id`: an `error`, or a relay's
+    /// response with other replies. Returns the request's age at its first failure on the last carrier.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        carrier: Carrier,
+        id: RequestId,
+        error: Option<&str>,
+    ) -> Option<Duration> {
+        let index = self.find_request(id).filter(|it| !self.requests[*it].is_superseded)?;
+        if error.is_some() && self.select_carrier(&self.requests[index]) == Some(carrier) {
+            self.silence.error = error.map(str::to_owned);
+            self.silence.has_connection_failed = carrier == Https;
+        }
+        let is_last = self.iter_carriers(&self.requests[index]).last() == Some(carrier);
+        let Request { kind, submit_time, schedules, .. } = &mut self.requests[index];
+        let schedule =
+            Some(&mut schedules[carrier as usize]).filter(|it| it.state != State::Stopped)?;
+        schedule.state = if error.is_some() { State::Failed } else { State::Late };
+        schedule.first_time = None;
+        (is_last && schedule.count == 1 && *kind == RequestKind::Awaited)
+            .then(|| now - *submit_time)
+    }
+
+    /// Adds the carriers that are due.
+    pub fn handle_timeout(&mut self, now: Duration, conditions: &Conditions) {
+        while let Some((_, fallback)) = self.get_fallback(conditions).filter(|it| it.0 <= now) {
+            (self.fallback, self.fallback_time) = (fallback, now);
+        }
+        if self.is_congested(conditions) {
+            // Hints may keep requests from the operator, so its silence proves nothing.
+            self.silence.last_carrier_time = None;
+        }
+    }
+
+    /// Returns the next packet that is due, and whether a relay should wait for its reply: it should
+    /// if the packet is new and the operator is not silent.
+    pub fn poll_transmit(
+        &mut self,
+        now: Duration,
+        conditions: &Conditions,
+    ) -> Option<(Carrier, RequestPacket, bool)> {
+        let (_, index, carrier) = self.iter_transmissions(conditions).find(|it| it.0 <= now)?;
+        let is_last = self.iter_carriers(&self.requests[index]).last() == Some(carrier);
+        if is_last
+            && self.requests[index].kind == RequestKind::Awaited
+            && !self.is_congested(conditions)
+        {
+            self.silence.last_carrier_time.get_or_insert(now);
+        }
+        let Request { kind, packet, is_large, submit_time, schedules, .. } =
+            &mut self.requests[index];
+        let (schedule, mut packet) = (&mut schedules[carrier as usize], packet.clone());
+        let is_new = schedule.count == 0;
+        let first_time = if is_new { Some(now) } else { schedule.first_time };
+        *schedule =
+            Schedule { state: State::Sent, count: schedule.count + 1, first_time, last_time: now };
+        match carrier {
+            Datagram => {
+                packet.cookie =
+                    self.route.cookies.iter().find(|it| it.0 == packet.node).map(|it| it.1)
+            }
+            Https if !*is_large => self.silence.connection = Some((packet.node, now)),
+            Relay | Https => {}
+        }
+        let is_silent = self.pending.is_some_and(|it| it.silent_since < *submit_time);
+        let is_awaited = is_new && !is_silent && *kind != RequestKind::Document;
+        Some((carrier, packet, is_awaited))
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_transmit`] next.
+    pub fn poll_timeout(&self, conditions: &Conditions) -> Option<Duration> {
+        let times = self.iter_transmissions(conditions).map(|it| it.0);
+        times.chain(self.get_fallback(conditions).map(|it| it.0)).min()
+    }
+
+    /// Returns when the caller may replace the pending request. A shed request backs off further.
+    pub fn get_due_time(&self, conditions: &Conditions) -> Option<Duration> {
+        let Pending { send_time, timeout_count, .. } = self.pending?;
+        let mut timeout = back_off(REQUEST_TIMEOUT, timeout_count, 4 * REQUEST_TIMEOUT);
+        if self.is_congested(conditions) || self.silence.is_shed.contains(&true) {
+            let factor = 1 + u32::from(conditions.has_three_hints && timeout_count > 0);
+            timeout = add_jitter(timeout * factor, conditions.jitter);
+        }
+        Some(send_time.map_or(Duration::ZERO, |time| time + timeout))
+    }
+
+    pub fn get_reachability(&self, now: Duration, conditions: &Conditions) -> Reachability {
+        let Some((pending, due_time)) = self.pending.zip(self.get_due_time(conditions)) else {
+            return Reachability::Idle;
+        };
+        match self.silence.has_connection_failed && now >= pending.silent_since + UNREACHABLE_DELAY
+        {
+            true => Reachability::Unreachable,
+            false => Reachability::Pending { due_time },
+        }
+    }
+
+    /// Sends later requests directly, if the last reply came through the relay. A relay can provoke
+    /// some sealed refusals, and would win the race against another carrier.
+    pub fn avoid_relay(&mut self) {
+        if self.reply_carrier == Some(Relay) {
+            (self.avoids_relay, self.fallback) = (true, self.fallback.max(Datagram));
+        }
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.requests.retain(|request| request.packet.get_id() != id);
+    }
+
+    /// Returns whether the latest awaited request has its reply.
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_none() && self.reply_carrier.is_some()
+    }
+
+    /// Returns whether a datagram may still get a reply.
+    pub fn awaits_datagram(&self) -> bool {
+        self.requests.iter().any(|it| it.schedules[Datagram as usize].state == State::Sent)
+    }
+
+    /// Returns whether the pending request has gone to the relay alone, and may have reached the node.
+    pub fn awaits_only_relay(&self) -> bool {
+        let index = self.pending.and_then(|pending| self.find_request(pending.id?));
+        index.map(|it| self.requests[it].schedules).is_some_and(|[relay, datagram, https]| {
+            relay.count > 0 && relay.state != State::Stopped && datagram.count + https.count == 0
+        })
+    }
+
+    pub fn find_request(&self, id: RequestId) -> Option<usize> {
+        self.requests.iter().position(|request| request.packet.get_id() == id)
+    }
+
+    fn is_congested(&self, conditions: &Conditions) -> bool {
+        conditions.is_congested && self.reply_carrier.is_none()
+    }
+
+    fn iter_carriers(&self, request: &Request) -> impl Iterator<Item = Carrier> + use<> {
+        let allowed = self.allowed[usize::from(request.is_large)];
+        Carrier::ALL.into_iter().filter(move |carrier| allowed[*carrier as usize])
+    }
+
+    /// Returns the last carrier that `request` uses now.
+    fn select_carrier(&self, request: &Request) -> Option<Carrier> {
+        let carrier = self.iter_carriers(request).find(|carrier| *carrier >= self.fallback);
+        carrier.or_else(|| self.iter_carriers(request).last())
+    }
+
+    /// Returns the operator's own round trip, or a guess from the other operators' replies.
+    fn get_round_trip(&self, carrier: Carrier, conditions: &Conditions) -> Option<Duration> {
+        let guess = || conditions.round_trips[carrier as usize].map(get_probe_timeout);
+        self.route.round_trips[carrier as usize].or_else(guess)
+    }
+
+    fn get_timeout(&self, carrier: Carrier, conditions: &Conditions) -> Duration {
+        BASE_TIMEOUT.max(2 * self.get_round_trip(carrier, conditions).unwrap_or_default())
+    }
+
+    /// Returns when to add a carrier, and the next value of `fallback`.
+    fn get_fallback(&self, conditions: &Conditions) -> Option<(Duration, Carrier)> {
+        let is_shed = conditions.is_congested
+            || self.silence.is_shed.contains(&true) && !conditions.has_three_replies;
+        let requests = self.requests.iter().filter(|it| !it.is_superseded);
+        let fallbacks =
+            requests.filter(|_| conditions.mode == Mode::Blocked).filter_map(|request| {
+                let carrier = self.select_carrier(request)?;
+                let min_delay = match self.iter_carriers(request).find(|next| *next > carrier)? {
+                    Https if is_shed => OVERLOAD_CONNECTION_DELAY,
+                    Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
+                    Https if carrier == Datagram => BLOCKED_UDP_DELAY,
+                    _ => Duration::ZERO,
+                };
+                let delay = match request.schedules[carrier as usize].state {
+                    State::Failed => Duration::ZERO,
+                    _ => min_delay.max(self.get_timeout(carrier, conditions)),
+                };
+                let time = self.fallback_time + delay.min(conditions.timeout / 3);
+                Some((time, Carrier::ALL[carrier as usize + 1]))
+            });
+        fallbacks.min()
+    }
+
+    /// Iterates over the time, the request's index and the carrier of each planned transmission.
+    fn iter_transmissions<'a>(
+        &'a self,
+        conditions: &'a Conditions,
+    ) -> impl Iterator<Item = (Duration, usize, Carrier)> {
+        let requests = self.requests.iter().enumerate().filter(|(_, it)| !it.is_superseded);
+        requests.flat_map(move |(index, request)| {
+            let last = self.select_carrier(request);
+            let is_used = move |it: &Carrier| {
+                Some(*it) == last || Some(*it) < last && !(*it == Relay && self.avoids_relay)
+            };
+            self.iter_carriers(request).filter(is_used).filter_map(move |carrier| {
+                Some((self.get_transmit_time(request, carrier, conditions)?, index, carrier))
+            })
+        })
+    }
+
+    fn get_transmit_time(
+        &self,
+        request: &Request,
+        carrier: Carrier,
+        conditions: &Conditions,
+    ) -> Option<Duration> {
+        let Schedule { state, count, last_time, .. } = request.schedules[carrier as usize];
+        let (is_blocked, is_congested) =
+            (conditions.mode == Mode::Blocked, self.is_congested(conditions));
+        let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
+        let mut timeout = self.get_timeout(carrier, conditions);
+        match (carrier, state) {
+            (_, State::Stopped) | (Https, State::Sent) => return None,
+            (Https, _)
+                if is_congested
+                    && !request.is_large
+                    && let Some((_, time)) =
+                        self.silence.connection.filter(|it| it.0 == request.packet.node) =>
+            {
+                let interval =
+                    OVERLOAD_CONNECTION_DELAY * (2 << u32::from(conditions.has_three_hints));
+                return is_blocked.then_some(time + interval);
+            }
+            (_, State::Due) => return Some(Duration::ZERO),
+            (Relay, State::Late)
+                if is_blocked || conditions.has_relay_request && conditions.mode == Mode::Idle =>
+            {
+                return Some(last_time);
+            }
+            // One URL may lead to many relays.
+            (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {
+                timeout = Duration::ZERO
+            }
+            (Datagram, _) if is_congested => return None,
+            // One early copy, like TCP's tail loss probe, and only if it can shorten the operation.
+            (Datagram, _) if is_blocked && count == 1 && timeout_count == 0 => {
+                timeout =
+                    self.get_round_trip(carrier, conditions).map_or(timeout, get_probe_timeout);
+            }
+            (Relay | Https, _) if !is_blocked => return None,
+            // Operators agree on a write before they reply.
+            (Relay, _) if request.is_large => timeout = timeout.max(CONNECTION_DELAY),
+            _ => {}
+        }
+        Some(last_time + back_off(timeout, count - 1 + 2 * timeout_count, 2 * REQUEST_TIMEOUT))
+    }
+}
+
+impl Reachability {
+    pub fn get_due_time(self) -> Option<Duration> {
+        if let Self::Pending { due_time } = self { Some(due_time) } else { None }
+    }
+}
+
+impl Route {
+    /// Returns the last carrier that a request uses from the start. The earlier ones are used too,
+    /// so one that works again replaces it by being faster.
+    fn get_carrier(&self, now: Duration) -> Carrier {
+        match self.carrier {
+            Some((Datagram, since)) if now >= since + RELAY_BYPASS_DURATION => Relay,
+            entry => entry.map_or(Relay, |(carrier, _)| carrier),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Delivery of sealed requests. `docs/internals/transport.md` has the rules.
+//!
+//! A [`Scheduler`] decides what to send when, with one [`Delivery`] per operator. They have no keys,
+//! sockets or clock: the caller supplies packets and the time, and sends what they return.
+
+mod machine;
+pub(crate) mod timers;
+
+use std::time::Duration;
+
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::transport::{MAX_RELAY_PACKET_COUNT, RelayRequest, RequestPacket};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+pub use self::machine::{
+    Conditions, Delivery, Mode, Output, PerCarrier, Reachability, RequestKind, Route,
+};
+use self::timers::{MIN_BACKOFFS, REQUEST_TIMEOUT, STRAGGLER_DELAY, add_jitter, back_off};
+use crate::Carrier;
+
+/// The requests of one phase of an operation, and what the operators' deliveries have in common.
+pub struct Scheduler {
+    /// In the order of the operators. Call [`Self::update_conditions`] after a change.
+    pub deliveries: [Delivery; OPERATOR_COUNT],
+    /// The argument of the deliveries' methods.
+    pub conditions: Conditions,
+    /// Since when three operators have replied to their latest requests.
+    settled_since: Option<Duration>,
+    retry_time: Option<Duration>,
+    /// How often each of [`MIN_BACKOFFS`] was used.
+    backoff_counts: [u32; 2],
+}
+
+/// What to send now.
+pub enum Transmit {
+    /// A packet for its node, by datagram or by HTTPS.
+    Direct(Carrier, RequestPacket),
+    /// An HTTP request to the relay.
+    Relay(RelayRequest),
+}
+
+impl Scheduler {
+    /// `allowed` has the carriers for requests that fit a datagram, and those for the others.
+    pub fn new(
+        now: Duration,
+        routes: [Route; OPERATOR_COUNT],
+        allowed: [PerCarrier<bool>; 2],
+        conditions: Conditions,
+    ) -> Self {
+        let deliveries = routes.map(|route| Delivery::new(route, allowed, now));
+        Self {
+            deliveries,
+            conditions,
+            settled_since: None,
+            retry_time: None,
+            backoff_counts: [0; 2],
+        }
+    }
+
+    /// Returns the operators whose deliveries `predicate` accepts.
+    pub fn list_operators(&self, predicate: impl Fn(&Delivery) -> bool) -> OperatorSet {
+        OperatorSet::from_fn(|operator| predicate(&self.deliveries[operator.to_offset()]))
+    }
+
+    /// Draws the conclusions from the packets and requests that the deliveries were given.
+    pub fn update_conditions(&mut self, now: Duration) {
+        let count = |predicate: fn(&Delivery) -> bool| self.list_operators(predicate).count();
+        let shed_count = count(|it| it.silence.is_shed[Carrier::Datagram as usize]);
+        // A relay's hints alone must not slow the direct routes.
+        let refusing_count = count(|it| {
+            it.silence.is_shed[Carrier::Relay as usize] && it.silence.has_connection_failed
+        });
+        let has_three_replies = count(|it| it.reply_carrier.is_some()) >= THRESHOLD;
+        let is_settled = count(Delivery::is_settled) >= THRESHOLD;
+        self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
+        self.conditions.has_three_replies = has_three_replies;
+        self.conditions.is_congested =
+            !has_three_replies && (shed_count > 0 || refusing_count >= THRESHOLD);
+        self.conditions.has_three_hints = shed_count >= THRESHOLD;
+    }
+
+    /// Advances the deliveries to `now`, and returns what is due.
+    pub fn poll_transmits(&mut self, now: Duration) -> Vec<Transmit> {
+        let (mut transmits, mut packets, mut awaited_count) = (Vec::new(), Vec::new(), 0);
+        self.deliveries.iter_mut().for_each(|it| it.handle_timeout(now, &self.conditions));
+        let mut conditions = self.conditions;
+        while let Some(transmit) =
+            self.deliveries.iter_mut().find_map(|it| it.poll_transmit(now, &conditions))
+        {
+            match transmit {
+                (Carrier::Relay, packet, is_awaited) => {
+                    packets.insert(if is_awaited { awaited_count } else { packets.len() }, packet);
+                    awaited_count += usize::from(is_awaited);
+                    conditions.has_relay_request = packets.len() < MAX_RELAY_PACKET_COUNT;
+                }
+                (carrier, packet, _) => transmits.push(Transmit::Direct(carrier, packet)),
+            }
+        }
+        for packets in packets.chunks(MAX_RELAY_PACKET_COUNT) {
+            let (reply_count, count) = match std::mem::take(&mut awaited_count).min(packets.len()) {
+                _ if conditions.mode == Mode::Lingering => (0, 0),
+                0 => (1, packets.len()),
+                count => (count.min(THRESHOLD), count),
+            };
+            let (reply_count, awaited_count) = (reply_count as u8, count as u8);
+            transmits.push(Transmit::Relay(RelayRequest {
+                reply_count,
+                awaited_count,
+                packets: packets.to_vec(),
+            }));
+        }
+        transmits
+    }
+
+    /// Returns when to call [`Self::poll_transmits`] next.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.deliveries.iter().filter_map(|it| it.poll_timeout(&self.conditions)).min()
+    }
+
+    /// Returns when the unanswered request to `operator` may be replaced, if there is one.
+    pub fn get_due_time(&self, operator: OperatorIndex) -> Option<Duration> {
+        self.deliveries[operator.to_offset()].get_due_time(&self.conditions)
+    }
+
+    /// Returns when to call [`Self::handle_retry_timeout`], unless the replies suffice by then.
+    pub fn poll_retry_timeout(&self) -> Duration {
+        let due_time = OperatorIndex::ALL.into_iter().filter_map(|it| self.get_due_time(it)).min();
+        let straggler_time = self.settled_since.map_or(Duration::MAX, |it| it + STRAGGLER_DELAY);
+        self.retry_time.unwrap_or(due_time.unwrap_or_default().min(straggler_time))
+    }
+
+    /// Begins a backoff and returns `false`, or ends one and returns `true`: the caller then retries.
+    /// `is_overloaded` says that sealed refusals leave no three operators with capacity.
+    pub fn handle_retry_timeout(&mut self, now: Duration, is_overloaded: bool, random: u8) -> bool {
+        if self.retry_time.take().is_some() {
+            self.settled_since = self.settled_since.map(|_| now);
+            return true;
+        }
+        let count = &mut self.backoff_counts[usize::from(is_overloaded)];
+        let limit = REQUEST_TIMEOUT * (1 + u32::from(is_overloaded));
+        let backoff = back_off(MIN_BACKOFFS[usize::from(is_overloaded)], *count, limit);
+        self.retry_time = Some(now + add_jitter(backoff, random));
+        *count += 1;
+        false
+    }
+}

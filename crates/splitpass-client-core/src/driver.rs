@@ -1,0 +1,406 @@
+//! Connects a [`Scheduler`] to an operation's keys and to the platform's carriers and clock.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use splitpass_crypto::Zeroizing;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Request;
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::transport::{
+    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH, RelayResponse,
+    ReplyPacket, RequestBody, RequestId, RequestPacket,
+};
+use splitpass_protocol::{NodeId, OperatorIndex};
+
+use crate::delivery::{
+    Conditions, Delivery, Mode, Output, PerCarrier, RequestKind, Scheduler, Transmit,
+};
+use crate::error::sanitize_text;
+use crate::operation::Operation;
+use crate::{Carrier, CarrierError, Carriers, PlatformFuture};
+
+/// The longest encoded request that fits a datagram with its header, cookie, priority proof and tag.
+const MAX_DATAGRAM_REQUEST_BYTES: usize = MAX_DATAGRAM_BYTES - 176;
+/// The most datagrams that one poll reads, so that a flood cannot starve the timers.
+const MAX_DATAGRAM_BATCH_SIZE: usize = 64;
+
+/// The outstanding requests of one phase of an operation.
+pub(crate) struct Driver {
+    /// The operators that get a channel in the operation's key exchange.
+    operators: OperatorSet,
+    pub scheduler: Scheduler,
+    events: VecDeque<DriverEvent>,
+    /// An earlier phase may still receive on the operation's `connections`.
+    socket: Arc<dyn Carriers>,
+    connections: Arc<dyn Carriers>,
+    next_datagram: Option<PlatformFuture<Vec<u8>>>,
+    posts: Vec<Post>,
+    timer: Option<(Duration, PlatformFuture<()>)>,
+    /// How often nodes other than the account's owners were asked for `cluster.json`.
+    discovery_count: usize,
+}
+
+pub(crate) enum DriverEvent {
+    /// The operator's encoded reply to the request with this identifier.
+    Reply(OperatorIndex, RequestId, Zeroizing<Vec<u8>>),
+    /// Anyone may have claimed that the operator sheds the request.
+    Shed(OperatorIndex, Hint),
+    /// The client has newer keys or addresses than the operation. All pending requests are due.
+    NewRoute,
+}
+
+/// An HTTP request in flight, and the packets in it.
+struct Post {
+    carrier: Carrier,
+    requests: Vec<(OperatorIndex, RequestId)>,
+    response: PlatformFuture<Result<Vec<u8>, CarrierError>>,
+}
+
+impl Driver {
+    pub fn new(operation: &Operation, operators: OperatorSet) -> Self {
+        let socket: Arc<dyn Carriers> = operation.get_platform().open_carriers().into();
+        let mut channels = operation.channels.lock();
+        let allowed = [socket.has_datagrams(), false].map(|it| list_carriers(operation, it));
+        let (routes, now) =
+            (operation.client.routes.lock().clone(), operation.get_monotonic_time());
+        let [jitter] = operation.client.shared.platform.generate_bytes();
+        let (round_trips, timeout) = (channels.round_trips, operation.client.config.timeout);
+        let conditions = Conditions { round_trips, jitter, timeout, ..Default::default() };
+        Self {
+            operators,
+            scheduler: Scheduler::new(now, routes, allowed, conditions),
+            events: VecDeque::new(),
+            connections: Arc::clone(channels.carriers.get_or_insert_with(|| Arc::clone(&socket))),
+            socket,
+            next_datagram: None,
+            posts: Vec::new(),
+            timer: None,
+            discovery_count: 0,
+        }
+    }
+
+    /// Begins to open the connections that a large request will use, unless it goes to a relay.
+    pub fn preconnect(operation: &Operation) {
+        if let [false, _, true] = list_carriers(operation, false) {
+            let open = || operation.get_platform().open_carriers().into();
+            let carriers = Arc::clone(operation.channels.lock().carriers.get_or_insert_with(open));
+            for operator in operation.get_operators().iter() {
+                carriers.preconnect(&build_url(&operation.get_owner(operator).client_address));
+            }
+        }
+    }
+
+    /// Seals the encoded `request` for `node`, or else for the account's owner, and returns its
+    /// identifier. [`Self::poll_event`] sends it.
+    pub fn send(
+        &mut self,
+        operation: &Operation,
+        (operator, node): (OperatorIndex, Option<NodeId>),
+        request: &[u8],
+        kind: RequestKind,
+    ) -> Option<RequestId> {
+        let target @ (_, node) =
+            (operator, node.unwrap_or_else(|| operation.get_owner(operator).id));
+        let sealed =
+            operation.channels.lock().seal_request(operation, self.operators, target, request);
+        let packet = sealed.map(|sealed| {
+            let mut packet = build_packet(target, RequestBody::Sealed(sealed));
+            let token = operation.priority_token.as_ref();
+            packet.priority = token.and_then(|it| it.prove(&packet, operation.estimate_time()));
+            packet
+        });
+        let id = packet.as_ref().map(RequestPacket::get_id);
+        let is_large = request.len() > MAX_DATAGRAM_REQUEST_BYTES
+            || request.len() == 2 && request == encode(&Request::GetCluster);
+        let (now, Scheduler { deliveries, conditions, .. }) =
+            (operation.get_monotonic_time(), &mut self.scheduler);
+        let delivery = &mut deliveries[operator.to_offset()];
+        delivery.submit_request(now, kind, packet, is_large, conditions);
+        if id.is_none() {
+            delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
+            self.fetch_document(operation, (operator, node));
+        }
+        self.scheduler.update_conditions(now);
+        id
+    }
+
+    /// Transmits what is due and returns the next event, or `None` from `wake_time` on.
+    ///
+    /// Nothing is transmitted while an event is ready, so that one relay request carries a round.
+    /// `wake_time` is computed anew after each packet, because a hint can move a due time.
+    pub fn poll_event(
+        &mut self,
+        operation: &Operation,
+        context: &mut Context<'_>,
+        mode: Mode,
+        get_wake_time: impl Fn(&Self) -> Duration,
+    ) -> Poll<Option<DriverEvent>> {
+        loop {
+            if self.events.is_empty() {
+                self.receive(operation, context);
+            }
+            if let Some(event) = self.events.pop_front() {
+                return Poll::Ready(Some(event));
+            }
+            self.scheduler.conditions.mode = mode;
+            let (now, wake_time) = (operation.get_monotonic_time(), get_wake_time(self));
+            // The caller may act on its timer, and then needs no retransmission.
+            if wake_time <= now && mode == Mode::Blocked {
+                self.scheduler.conditions.mode = Mode::Idle;
+            }
+            if self.transmit(operation, now) {
+                continue;
+            } else if wake_time <= now {
+                return Poll::Ready(None);
+            }
+            let time = wake_time.min(self.scheduler.poll_timeout().unwrap_or(Duration::MAX));
+            if time == Duration::MAX {
+                return Poll::Pending;
+            }
+            // An earlier timer is kept, because waking up once is cheaper than replacing it often.
+            let (_, sleep) = match &mut self.timer {
+                Some(timer) if timer.0 <= time => timer,
+                timer => {
+                    timer.insert((time, operation.get_platform().sleep(time.saturating_sub(now))))
+                }
+            };
+            ready!(sleep.poll_unpin(context));
+            self.timer = None;
+        }
+    }
+
+    /// Prepares the caller's retry: a new rank at nodes that shed, and the search for moved nodes.
+    ///
+    /// An old `cluster.json` may name only removed nodes as the account's owners. So while fewer than
+    /// three operators have replied, those that refuse connections or time out twice are asked elsewhere.
+    pub fn prepare_retry(&mut self, operation: &Operation) {
+        if self.scheduler.deliveries.iter().any(|it| it.silence.is_shed.contains(&true)) {
+            operation.channels.lock().shedding_tag = None;
+        }
+        let (silent, now) = (operation.list_silent_operators(), operation.get_monotonic_time());
+        let mut has_sent = false;
+        for operator in silent.iter().filter(|_| !operation.has_quorum_without(silent)) {
+            let Delivery { silence, pending, .. } =
+                &self.scheduler.deliveries[operator.to_offset()];
+            let has_timed_out = pending.is_some_and(|it| it.timeout_count > 0)
+                && self.scheduler.get_due_time(operator) <= Some(now);
+            if (silence.has_connection_failed || has_timed_out)
+                && !silence.is_shed[Carrier::Datagram as usize]
+                && let Some(node) = operation.select_other_node(operator, self.discovery_count)
+            {
+                has_sent |= self.fetch_document(operation, (operator, node.id));
+            }
+        }
+        self.discovery_count += usize::from(has_sent);
+    }
+
+    /// Returns whether no reply can arrive any more.
+    pub fn is_idle(&self) -> bool {
+        self.events.is_empty()
+            && self.posts.is_empty()
+            && self.scheduler.poll_timeout().is_none()
+            && self.scheduler.list_operators(Delivery::awaits_datagram).is_empty()
+    }
+
+    /// Returns the status of an operator that has not replied.
+    pub fn describe_silence(&self, operator: OperatorIndex) -> String {
+        let error = self.scheduler.deliveries[operator.to_offset()].silence.error.as_ref();
+        error.map_or("no reply".to_owned(), |error| format!("no reply: {error}"))
+    }
+
+    /// Asks `node` for `cluster.json` without a seal, unless the client has just asked its operator.
+    /// Returns whether it did.
+    fn fetch_document(&mut self, operation: &Operation, target: (OperatorIndex, NodeId)) -> bool {
+        let (shared, now) = (&operation.client.shared, operation.get_monotonic_time());
+        let is_due = shared.begin_unsealed_fetch(target.0);
+        if is_due {
+            let id = RequestId { channel: shared.platform.generate_bytes(), counter: 0 };
+            let packet = Some(build_packet(target, RequestBody::GetCluster(id)));
+            let delivery = &mut self.scheduler.deliveries[target.0.to_offset()];
+            delivery.submit_request(
+                now,
+                RequestKind::Document,
+                packet,
+                true,
+                &self.scheduler.conditions,
+            );
+        }
+        is_due
+    }
+
+    /// Sends the packets that are due. Returns whether there is a new future to poll.
+    fn transmit(&mut self, operation: &Operation, now: Duration) -> bool {
+        let counts = (self.posts.len(), self.next_datagram.is_some());
+        for transmit in self.scheduler.poll_transmits(now) {
+            let (carrier, url, body, packets) = match transmit {
+                Transmit::Relay(request) => {
+                    let relay = operation.client.config.relay.as_deref().unwrap_or_default();
+                    let url = [relay.trim_end_matches('/'), RELAY_PATH].concat();
+                    (Carrier::Relay, url, request.encode(), request.packets)
+                }
+                Transmit::Direct(carrier, packet) => {
+                    let entry = operation.get_route(packet.operator).get_operator(packet.operator);
+                    let Some(node) = entry.get_node(packet.node) else { continue };
+                    if carrier == Carrier::Datagram {
+                        let datagram = packet.encode(PADDED_DATAGRAM_BYTES);
+                        self.socket.send_datagram(&node.client_address, &datagram);
+                        self.next_datagram.get_or_insert_with(|| self.socket.receive_datagram());
+                        continue;
+                    }
+                    (carrier, build_url(&node.client_address), packet.encode(0), vec![packet])
+                }
+            };
+            let requests = packets.iter().map(|it| (it.operator, it.get_id())).collect();
+            self.posts.push(Post {
+                carrier,
+                requests,
+                response: self.connections.post(&url, body),
+            });
+        }
+        counts != (self.posts.len(), self.next_datagram.is_some())
+    }
+
+    /// Passes everything that has arrived to the deliveries.
+    fn receive(&mut self, operation: &Operation, context: &mut Context<'_>) {
+        for count in 1..=MAX_DATAGRAM_BATCH_SIZE {
+            let Some(future) = &mut self.next_datagram else { break };
+            let Poll::Ready(datagram) = future.poll_unpin(context) else { break };
+            *future = self.socket.receive_datagram();
+            if let Ok(packet) = ReplyPacket::decode(&datagram) {
+                self.handle_packet(operation, Carrier::Datagram, packet);
+            }
+            if count == MAX_DATAGRAM_BATCH_SIZE {
+                context.waker().wake_by_ref();
+            }
+        }
+        for mut post in std::mem::take(&mut self.posts) {
+            match post.response.poll_unpin(context) {
+                Poll::Ready(response) => self.handle_response(operation, &post, response),
+                Poll::Pending => self.posts.push(post),
+            }
+        }
+        self.scheduler.update_conditions(operation.get_monotonic_time());
+    }
+
+    fn handle_response(
+        &mut self,
+        operation: &Operation,
+        post: &Post,
+        response: Result<Vec<u8>, CarrierError>,
+    ) {
+        let packets = response.and_then(|bytes| decode_response(post.carrier, &bytes));
+        let error = packets.as_ref().err().map(|error| match post.carrier {
+            Carrier::Relay => format!("the relay failed: {error}"),
+            _ => error.to_string(),
+        });
+        let (mut has_reply, now) = (false, operation.get_monotonic_time());
+        // A relay could otherwise have the client verify any number of documents.
+        for packet in packets.unwrap_or_default().into_iter().take(post.requests.len()) {
+            has_reply |= self.handle_packet(operation, post.carrier, packet);
+        }
+        for &(operator, id) in post.requests.iter().filter(|_| has_reply || error.is_some()) {
+            let delivery = &mut self.scheduler.deliveries[operator.to_offset()];
+            let age = delivery.handle_response(now, post.carrier, id, error.as_deref());
+            if let Some(age) = age.filter(|_| error.is_some()) {
+                operation.get_platform().report_reply(operator, age, error.as_deref());
+            }
+        }
+    }
+
+    /// Returns whether `packet` is an operator's reply to an outstanding request.
+    fn handle_packet(
+        &mut self,
+        operation: &Operation,
+        carrier: Carrier,
+        packet: ReplyPacket,
+    ) -> bool {
+        let (id, now) = (packet.id, operation.get_monotonic_time());
+        let owners = self.scheduler.list_operators(|it| it.find_request(id).is_some());
+        let Some(operator) = owners.iter().next() else { return false };
+        let Scheduler { deliveries, conditions, .. } = &mut self.scheduler;
+        let delivery = &mut deliveries[operator.to_offset()];
+        let open = |reply: &_| operation.channels.lock().open_reply(id, reply);
+        let output = delivery.handle_packet(now, carrier, packet, conditions, open);
+        operation.channels.lock().round_trips = conditions.round_trips;
+        if operation.client.config.transport.is_none() || carrier == Carrier::Datagram {
+            operation.client.routes.lock()[operator.to_offset()].clone_from(&delivery.route);
+        }
+        match output {
+            Some(Output::Reply(id, duration, reply)) => {
+                operation.get_platform().report_reply(operator, duration, None);
+                self.events.push_back(DriverEvent::Reply(operator, id, reply));
+                return true;
+            }
+            Some(Output::Hint(_, hint @ (Hint::Overloaded | Hint::RateLimited))) => {
+                self.events.push_back(DriverEvent::Shed(operator, hint));
+            }
+            Some(Output::Hint(node, Hint::UnknownKey)) if !self.detect_new_route(operation) => {
+                self.fetch_document(operation, (operator, node));
+            }
+            Some(Output::Document(id, bytes)) => {
+                if let Ok(document) = decode(&bytes) {
+                    operation.client.shared.record_unsealed_document(operator, &document);
+                }
+                // A relay may serve an old document.
+                if self.detect_new_route(operation) || carrier != Carrier::Relay {
+                    self.scheduler.deliveries[operator.to_offset()].cancel_request(id);
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether the client has a newer route, and then makes the pending requests due.
+    fn detect_new_route(&mut self, operation: &Operation) -> bool {
+        let is_new = operation.has_newer_cluster();
+        if is_new {
+            self.scheduler
+                .deliveries
+                .iter_mut()
+                .flat_map(|it| &mut it.pending)
+                .for_each(|it| it.send_time = None);
+            self.events.push_back(DriverEvent::NewRoute);
+        }
+        is_new
+    }
+}
+
+/// Returns the carriers that the configuration allows for a request.
+fn list_carriers(operation: &Operation, fits_datagram: bool) -> PerCarrier<bool> {
+    let has_relay = operation.client.config.relay.is_some();
+    match operation.client.config.transport {
+        None => [has_relay, fits_datagram, true],
+        Some(Carrier::Relay) => [has_relay, false, false],
+        Some(Carrier::Datagram) => [false, fits_datagram, !fits_datagram],
+        Some(Carrier::Https) => [false, false, true],
+    }
+}
+
+fn build_packet((operator, node): (OperatorIndex, NodeId), body: RequestBody) -> RequestPacket {
+    RequestPacket { operator, node, cookie: None, priority: None, body }
+}
+
+fn build_url(address: &str) -> String {
+    ["https://", address, PACKET_PATH].concat()
+}
+
+/// The error quotes the start of a body that is not a packet, such as a proxy's error page.
+fn decode_response(carrier: Carrier, body: &[u8]) -> Result<Vec<ReplyPacket>, CarrierError> {
+    let packets = match carrier {
+        Carrier::Relay => RelayResponse::decode(body).map(|response| response.0),
+        _ => ReplyPacket::decode(body).map(|packet| vec![packet]),
+    };
+    packets.map_err(|_| {
+        let text = String::from_utf8_lossy(&body[..body.len().min(120)]);
+        CarrierError(match body.first() {
+            Some(1) => "the node runs release 0.1.0, which needs an upgrade".to_owned(),
+            _ => ["the response is not a packet of version 2: ", &sanitize_text(text.trim())]
+                .concat(),
+        })
+    })
+}
