@@ -1,6 +1,7 @@
 // The client in Node.js, against five node processes.
 
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { readdirSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, mock, test } from "node:test";
@@ -307,4 +308,22 @@ test("two stopped operators do not stop a login, and three give `unavailable`", 
   await cluster.stopOperators(5);
   const login = (await createClient({ timeoutMs: 2000 })).login("grace", PASSWORD);
   await expectCode("unavailable", login, /operator 1: .*ECONNREFUSED/);
+});
+
+test("concurrent logins share at most 16 UDP sockets", async () => {
+  const device = await createClient({ transport: "datagram" });
+  const usernames = Array.from({ length: 60 }, (_, index) => `socket-user-${index}`);
+  for (const username of usernames) await device.register(username, PASSWORD);
+  let [openCount, maxOpenCount] = [0, 0];
+  const countSocket = ({ socket }) => {
+    maxOpenCount = Math.max(maxOpenCount, ++openCount);
+    socket.on("close", () => openCount--);
+  };
+  subscribe("udp.socket", countSocket);
+  // The second logins carry priority tokens, which move the fields that identify a request.
+  for (let round = 0; round < 2; round++) {
+    await Promise.all(usernames.map((username) => device.login(username, PASSWORD)));
+  }
+  unsubscribe("udp.socket", countSocket);
+  assert.ok(maxOpenCount > 0 && maxOpenCount <= 16, `${maxOpenCount} sockets`);
 });

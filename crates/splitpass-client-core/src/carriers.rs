@@ -23,7 +23,8 @@ pub trait Carriers: ThreadSafe + 'static {
     /// Returns whether the platform can send UDP at all. A browser cannot.
     fn has_datagrams(&self) -> bool;
 
-    /// Sends `datagram` to `address`, which is `HOST:PORT`, without waiting. An error is a loss.
+    /// Sends `datagram`, a request packet, to `address`, which is `HOST:PORT`, without waiting. An
+    /// error is a loss.
     fn send_datagram(&self, address: &str, datagram: &[u8]);
 
     /// Returns the next datagram that has arrived for this operation, from any source.

@@ -1,21 +1,20 @@
-//! One operation's UDP sockets, and the resolution of the names that it sends to.
+//! One operation's datagrams, and the resolution of the names that it sends to.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use socket2::{Domain, SockRef, Socket, Type};
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
-use tokio::io::ReadBuf;
-use tokio::net::UdpSocket;
+use splitpass_protocol::transport::{RequestId, RequestPacket};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use crate::sockets::{Receiver, SharedSocket, SocketPool};
+
+/// The most received datagrams that wait for one operation.
+const MAX_QUEUE_LENGTH: usize = 64;
 /// How long a resolved name is used.
 const NAME_LIFETIME: Duration = Duration::from_secs(60);
 /// The most addresses of one name that get a datagram.
@@ -29,27 +28,24 @@ pub(crate) struct NameCache(Mutex<HashMap<String, Resolution>>);
 
 type Resolution = (Instant, Arc<[SocketAddr]>);
 
-/// An operation has its own source port, so nobody can link two operations by it.
 pub(crate) struct Datagrams {
     names: Arc<NameCache>,
-    source_address: Option<SocketAddr>,
-    /// For IPv4 and IPv6, each created at its first use.
-    sockets: [OnceLock<Option<UdpSocket>>; 2],
-    /// Wakes the receiver when a socket is created.
-    receiver: AtomicWaker,
+    pool: Arc<SocketPool>,
+    /// For IPv4 and IPv6, each selected at its first use.
+    sockets: [OnceLock<Option<Arc<SharedSocket>>>; 2],
+    /// The requests whose replies those sockets pass to `sender`.
+    ids: Mutex<Vec<RequestId>>,
+    sender: Receiver,
+    queue: Mutex<mpsc::Receiver<(SocketAddr, Vec<u8>)>>,
     /// The addresses behind host names that have been sent to, and whether each has replied.
     named_addresses: Mutex<Vec<(SocketAddr, bool)>>,
 }
 
 impl Datagrams {
-    pub fn new(names: Arc<NameCache>, source_address: Option<SocketAddr>) -> Self {
-        Self {
-            names,
-            source_address,
-            sockets: Default::default(),
-            receiver: AtomicWaker::new(),
-            named_addresses: Mutex::default(),
-        }
+    pub fn new(names: Arc<NameCache>, pool: Arc<SocketPool>) -> Self {
+        let (sender, queue) = mpsc::channel(MAX_QUEUE_LENGTH);
+        let (sockets, ids, named_addresses) = Default::default();
+        Self { names, pool, sockets, ids, sender, queue: Mutex::new(queue), named_addresses }
     }
 
     pub fn send(self: &Arc<Self>, address: &str, datagram: &[u8]) {
@@ -69,7 +65,11 @@ impl Datagrams {
     }
 
     pub async fn receive(self: Arc<Self>) -> Vec<u8> {
-        poll_fn(|context| self.poll_receive(context)).await
+        let received = poll_fn(|context| self.queue.lock().poll_recv(context)).await;
+        let (source, datagram) = received.expect("self.sender keeps the queue open");
+        let mut used = self.named_addresses.lock();
+        used.iter_mut().for_each(|(address, has_replied)| *has_replied |= *address == source);
+        datagram
     }
 
     /// Sends to an address that has replied. Before any has, the first datagram goes to the first
@@ -95,41 +95,23 @@ impl Datagrams {
     /// Returns whether the operating system took the datagram.
     fn send_to(&self, address: SocketAddr, datagram: &[u8]) -> bool {
         let socket = self.sockets[usize::from(address.is_ipv6())]
-            .get_or_init(|| self.create_socket(Domain::for_address(address)).ok());
-        self.receiver.wake();
-        // Tokio's own call would fail until its reactor has reported a new socket as writable.
-        socket
-            .as_ref()
-            .is_some_and(|it| SockRef::from(it).send_to(datagram, &address.into()).is_ok())
-    }
-
-    fn create_socket(&self, domain: Domain) -> std::io::Result<UdpSocket> {
-        let socket = Socket::new(domain, Type::DGRAM, None)?;
-        socket.set_nonblocking(true)?;
-        if let Some(address) = self.source_address {
-            socket.bind(&address.into())?;
+            .get_or_init(|| self.pool.select_socket(address).ok());
+        let (Some(socket), Ok(packet)) = (socket, RequestPacket::decode(datagram)) else {
+            return false;
+        };
+        if socket.receivers.lock().insert(packet.get_id(), self.sender.clone()).is_none() {
+            self.ids.lock().push(packet.get_id());
         }
-        UdpSocket::from_std(socket.into())
+        socket.send_to(address, datagram)
     }
+}
 
-    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Vec<u8>> {
-        self.receiver.register(context.waker());
-        let mut bytes = [MaybeUninit::uninit(); MAX_DATAGRAM_BYTES];
+impl Drop for Datagrams {
+    fn drop(&mut self) {
         for socket in self.sockets.iter().filter_map(|socket| socket.get()?.as_ref()) {
-            let mut buffer = ReadBuf::uninit(&mut bytes);
-            match socket.poll_recv_from(context, &mut buffer) {
-                Poll::Ready(Ok(source)) => {
-                    let mut used = self.named_addresses.lock();
-                    used.iter_mut()
-                        .for_each(|(address, has_replied)| *has_replied |= *address == source);
-                    return Poll::Ready(buffer.filled().to_vec());
-                }
-                // Windows reports ICMP messages as errors. They say nothing about an operator.
-                Poll::Ready(Err(_)) => context.waker().wake_by_ref(),
-                Poll::Pending => {}
-            }
+            let mut receivers = socket.receivers.lock();
+            self.ids.get_mut().iter().for_each(|id| drop(receivers.remove(id)));
         }
-        Poll::Pending
     }
 }
 
@@ -152,51 +134,91 @@ impl NameCache {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::collections::HashSet;
 
-    async fn bind_server(address: &str) -> (UdpSocket, SocketAddr) {
-        let socket = UdpSocket::bind(address).await.unwrap();
+    use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody};
+    use splitpass_protocol::{NodeId, OperatorIndex};
+    use tokio::net::UdpSocket;
+
+    use super::*;
+    use crate::sockets::MAX_SOCKET_COUNT;
+
+    async fn bind_server() -> (UdpSocket, SocketAddr) {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let address = socket.local_addr().unwrap();
         (socket, address)
     }
 
-    /// Returns the datagram that it has echoed.
-    async fn echo_datagram(server: &UdpSocket) -> Vec<u8> {
-        let mut bytes = [0; 16];
+    fn build_request(counter: u32) -> Vec<u8> {
+        let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter });
+        let (operator, node) = (OperatorIndex::ALL[0], NodeId(1));
+        RequestPacket { operator, node, cookie: None, priority: None, body }.encode(0)
+    }
+
+    /// Returns the counter and the source of the request that it has answered.
+    async fn answer_request(server: &UdpSocket) -> (u32, SocketAddr) {
+        let mut bytes = [0; 64];
         let (length, source) = server.recv_from(&mut bytes).await.unwrap();
-        server.send_to(&bytes[..length], source).await.unwrap();
-        bytes[..length].to_vec()
+        let id = RequestPacket::decode(&bytes[..length]).unwrap().get_id();
+        let reply = ReplyPacket { id, body: ReplyBody::Hint(Hint::TooLarge) };
+        server.send_to(&reply.encode(), source).await.unwrap();
+        (id.counter, source)
+    }
+
+    async fn receive_counter(datagrams: Arc<Datagrams>) -> u32 {
+        ReplyPacket::decode(&datagrams.receive().await).unwrap().id.counter
+    }
+
+    #[tokio::test]
+    async fn concurrent_operations_share_a_bounded_number_of_sockets_and_get_their_own_replies() {
+        let ((server, address), pool) = (bind_server().await, Arc::new(SocketPool::new(None)));
+        let (mut operations, mut sources) = (Vec::new(), HashSet::new());
+        for counter in 0..2000 {
+            let datagrams = Arc::new(Datagrams::new(Arc::default(), Arc::clone(&pool)));
+            datagrams.send(&address.to_string(), &build_request(counter));
+            sources.insert(answer_request(&server).await.1);
+            operations.push(datagrams);
+        }
+        assert_eq!(sources.len(), MAX_SOCKET_COUNT);
+        let socket = Arc::downgrade(operations[0].sockets[0].get().unwrap().as_ref().unwrap());
+        for (counter, datagrams) in (0..).zip(operations) {
+            assert_eq!(receive_counter(datagrams).await, counter);
+        }
+        assert!(socket.upgrade().unwrap().receivers.lock().is_empty());
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(socket.strong_count(), 0, "an unused socket closes");
     }
 
     #[tokio::test]
     async fn receiver_that_waits_before_the_first_send_gets_the_reply() {
-        let (server, address) = bind_server("127.0.0.1:0").await;
-        let datagrams = Arc::new(Datagrams::new(Arc::default(), None));
-        let reply = tokio::spawn(Arc::clone(&datagrams).receive());
+        let (server, address) = bind_server().await;
+        let datagrams = Arc::new(Datagrams::new(Arc::default(), Arc::new(SocketPool::new(None))));
+        let counter = tokio::spawn(receive_counter(Arc::clone(&datagrams)));
         tokio::task::yield_now().await;
-        datagrams.send(&address.to_string(), b"one");
-        echo_datagram(&server).await;
-        assert_eq!(reply.await.unwrap(), b"one");
+        datagrams.send(&address.to_string(), &build_request(7));
+        answer_request(&server).await;
+        assert_eq!(counter.await.unwrap(), 7);
     }
 
     #[tokio::test]
     async fn name_whose_first_address_drops_packets_is_reached_by_its_second() {
-        let (silent, silent_address) = bind_server("127.0.0.1:0").await;
-        let (server, address) = bind_server("127.0.0.1:0").await;
+        let ((silent, silent_address), (server, address)) =
+            (bind_server().await, bind_server().await);
         let names = Arc::new(NameCache::default());
         let entry = (Instant::now(), [silent_address, address].into());
         names.0.lock().insert("node.test:1".to_owned(), entry);
-        let datagrams = Arc::new(Datagrams::new(names, None));
+        let datagrams = Arc::new(Datagrams::new(names, Arc::new(SocketPool::new(None))));
 
-        datagrams.send("node.test:1", b"first");
-        datagrams.send("node.test:1", b"again");
-        assert_eq!(echo_datagram(&server).await, b"again");
-        assert_eq!(Arc::clone(&datagrams).receive().await, b"again");
-        datagrams.send("node.test:1", b"next");
-        assert_eq!(echo_datagram(&server).await, b"next");
+        datagrams.send("node.test:1", &build_request(0));
+        datagrams.send("node.test:1", &build_request(1));
+        assert_eq!(answer_request(&server).await.0, 1);
+        assert_eq!(receive_counter(Arc::clone(&datagrams)).await, 1);
+        datagrams.send("node.test:1", &build_request(2));
+        assert_eq!(answer_request(&server).await.0, 2);
 
-        for expected in [b"first", b"again"] {
-            assert_eq!(echo_datagram(&silent).await, expected);
+        for expected in [0, 1] {
+            assert_eq!(answer_request(&silent).await.0, expected);
         }
         assert!(silent.try_recv(&mut [0; 16]).is_err());
     }

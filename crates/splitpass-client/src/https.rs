@@ -1,19 +1,29 @@
-//! HTTP requests to relays and nodes, through the proxy that the environment names.
+//! HTTP requests to relays and nodes.
 
 use std::collections::HashMap;
 use std::error::Error;
 use std::net::IpAddr;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hyper_util::client::proxy::matcher::Matcher;
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, PROXY_AUTHORIZATION};
+use http::{Method, Request, Uri};
+use http_body_util::{BodyExt as _, Full, LengthLimitError, Limited};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{DigitallySignedStruct, SignatureScheme};
+use percent_encoding::percent_decode_str;
 use splitpass_client_core::CarrierError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, service_fn};
+use url::{Position, Url};
+
+use crate::connector::{PROXIES, Stream, connect};
 
 /// The time after which a silent HTTP/2 connection is probed, and then the time until it is closed.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,7 +35,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
     /// Created at the first request, which most logins never make.
-    client: OnceLock<Result<reqwest::Client, CarrierError>>,
+    client: OnceLock<HttpClient>,
 }
 
 /// Bounds the requests in progress to each URL.
@@ -34,10 +44,7 @@ pub(crate) struct RequestLimits {
     semaphores: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
-/// Accepts every server. Requests and replies are sealed to the operator's key, so TLS only carries
-/// them through networks that allow nothing else, and a client needs no certificate authority.
-#[derive(Debug)]
-struct UnauthenticatedServer;
+type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
 
 impl Pool {
     pub fn new(source_address: Option<IpAddr>) -> Self {
@@ -50,42 +57,37 @@ impl Pool {
         body: Vec<u8>,
         max_bytes: usize,
     ) -> Result<Vec<u8>, CarrierError> {
-        let request = self.get_client(url)?.post(url).body(body);
-        let mut response = request.send().await.map_err(describe_error)?;
-        let mut bytes = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
-            if bytes.len() + chunk.len() > max_bytes {
-                return Err(CarrierError(format!("the response exceeds {max_bytes} bytes")));
-            }
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok(bytes)
+        let read_response = async {
+            let request = build_request(Method::POST, url, body)?;
+            let body = self.get_client().request(request).await?.into_body();
+            Ok(Limited::new(body, max_bytes).collect().await?.to_bytes().into())
+        };
+        read_response.await.map_err(|error: BoxError| match error.is::<LengthLimitError>() {
+            true => CarrierError(format!("the response exceeds {max_bytes} bytes")),
+            false => describe_error(&*error),
+        })
     }
 
     /// Leaves a connection to the server of `url` in the pool, if one can be made.
     pub async fn connect(&self, url: &str) {
-        if let Ok(client) = self.get_client(url) {
-            let request = client.request(reqwest::Method::OPTIONS, url).timeout(KEEP_ALIVE_TIMEOUT);
-            request.send().await.ok();
+        if let Ok(request) = build_request(Method::OPTIONS, url, Vec::new()) {
+            timeout(KEEP_ALIVE_TIMEOUT, self.get_client().request(request)).await.ok();
         }
     }
 
-    fn get_client(&self, url: &str) -> Result<&reqwest::Client, CarrierError> {
-        static TLS_CONFIG: LazyLock<rustls::ClientConfig> = LazyLock::new(build_tls_config);
-        static PROXIES: LazyLock<Matcher> = LazyLock::new(Matcher::from_env);
-        check_proxy(&PROXIES, url)?;
-        let build_client = || {
-            reqwest::Client::builder()
-                .tls_backend_preconfigured(TLS_CONFIG.clone())
-                .local_address(self.source_address)
-                .redirect(reqwest::redirect::Policy::none())
-                .connect_timeout(CONNECT_TIMEOUT)
+    fn get_client(&self) -> &HttpClient {
+        self.client.get_or_init(|| {
+            let source = self.source_address;
+            let connector = service_fn(move |uri| async move {
+                timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?
+            });
+            Client::builder(TokioExecutor::new())
+                .timer(TokioTimer::new())
+                .pool_timer(TokioTimer::new())
                 .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
                 .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-                .build()
-                .map_err(describe_error)
-        };
-        self.client.get_or_init(build_client).as_ref().map_err(Clone::clone)
+                .build(BoxCloneSyncService::new(connector))
+        })
     }
 }
 
@@ -107,71 +109,37 @@ impl RequestLimits {
     }
 }
 
-/// Refuses a proxy that is reached over TLS, whose credentials would go to an unverified server.
-fn check_proxy(proxies: &Matcher, url: &str) -> Result<(), CarrierError> {
-    let proxy = url.parse().ok().and_then(|uri| proxies.intercept(&uri));
-    if proxy.is_some_and(|proxy| proxy.uri().scheme_str() == Some("https")) {
-        let reason = "the proxy's URL begins with https://; only http:// proxies are supported";
-        return Err(CarrierError(reason.to_owned()));
+/// Moves the credentials in `url` to a header.
+fn build_request(
+    method: Method,
+    url: &str,
+    body: Vec<u8>,
+) -> Result<Request<Full<Bytes>>, BoxError> {
+    let url = Url::parse(url)?;
+    if !matches!(url.scheme(), "http" | "https") {
+        return Err("the URL must begin with https:// or http://".into());
     }
-    Ok(())
-}
-
-fn build_tls_config() -> rustls::ClientConfig {
-    // The seal is not post-quantum, so a hybrid key exchange would only cost CPU.
-    let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
-    let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
-    let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_safe_default_protocol_versions()
-        .expect("the provider has cipher suites for the default versions")
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(UnauthenticatedServer))
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    // A ticket would link the operations of one process.
-    config.resumption = rustls::client::Resumption::disabled();
-    config
+    let uri: Uri =
+        [url.scheme(), "://", &url[Position::BeforeHost..Position::AfterQuery]].concat().parse()?;
+    let mut request = Request::builder().method(method).uri(&uri);
+    if !url.username().is_empty() || url.password().is_some() {
+        let credentials = [url.username(), url.password().unwrap_or_default()].join(":");
+        let credentials: Vec<u8> = percent_decode_str(&credentials).collect();
+        request = request.header(AUTHORIZATION, format!("Basic {}", STANDARD.encode(credentials)));
+    }
+    // A tunnel has sent the proxy's credentials already, and the server must not see them.
+    if let Some(proxy) = PROXIES.intercept(&uri).filter(|_| url.scheme() == "http")
+        && let Some(credentials) = proxy.basic_auth()
+    {
+        request = request.header(PROXY_AUTHORIZATION, credentials);
+    }
+    Ok(request.body(body.into())?)
 }
 
 /// Returns the innermost cause, because the outer errors name only the step that failed.
-fn describe_error(error: reqwest::Error) -> CarrierError {
-    let causes = std::iter::successors(Some(&error as &dyn Error), |error| (*error).source());
+fn describe_error(error: &(dyn Error + 'static)) -> CarrierError {
+    let causes = std::iter::successors(Some(error), |error| (*error).source());
     CarrierError(causes.last().map(ToString::to_string).unwrap_or_default())
-}
-
-impl ServerCertVerifier for UnauthenticatedServer {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        aws_lc_rs::default_provider().signature_verification_algorithms.supported_schemes()
-    }
 }
 
 #[cfg(test)]
@@ -188,15 +156,10 @@ mod tests {
     }
 
     #[test]
-    fn only_a_proxy_that_needs_tls_is_refused() {
-        let check = |proxy: &str, url| {
-            check_proxy(&Matcher::builder().https(proxy).no("direct.test").build_lossy(), url)
-        };
-        assert!(check("https://user:secret@proxy.test", "https://node.test/v2/packet").is_err());
-        assert_eq!(
-            check("https://user:secret@proxy.test", "https://direct.test/v2/packet"),
-            Ok(())
-        );
-        assert_eq!(check("http://proxy.test", "https://node.test/v2/packet"), Ok(()));
+    fn credentials_in_the_url_become_a_header() {
+        let request =
+            build_request(Method::POST, "https://a:b%40c@relay.test/x", Vec::new()).unwrap();
+        assert_eq!(request.uri(), "https://relay.test/x");
+        assert_eq!(request.headers()[AUTHORIZATION], "Basic YTpiQGM=");
     }
 }

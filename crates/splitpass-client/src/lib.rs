@@ -17,10 +17,12 @@
 //! [`NativePlatform`].
 
 mod carriers;
+mod connector;
 mod datagrams;
 mod file_storage;
 mod https;
 mod platform;
+mod sockets;
 mod state_directory;
 
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use crate::FileStorage;
 use crate::carriers::NativeCarriers;
 use crate::datagrams::{Datagrams, NameCache};
 use crate::https::{Pool, RequestLimits};
+use crate::sockets::SocketPool;
 
 /// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
 const MAX_INLINE_STRETCH_COST: u64 = 64;
@@ -26,6 +27,7 @@ pub struct NativePlatform {
     source_address: Option<IpAddr>,
     max_response_bytes: usize,
     names: Arc<NameCache>,
+    sockets: Arc<SocketPool>,
     pool: Arc<Pool>,
     limits: Arc<RequestLimits>,
 }
@@ -40,7 +42,8 @@ pub struct NativeOptions {
     pub max_connections_per_operator: usize,
 }
 
-/// Whether connections outlive an operation.
+/// Whether TCP connections outlive an operation. All operations share at most 16 UDP sockets per
+/// address family and runtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionMode {
     /// Each operation opens the connections that it needs, with a full TLS handshake.
@@ -63,6 +66,7 @@ impl NativePlatform {
             start_time: Instant::now(),
             max_response_bytes: MAX_REPLY_BYTES,
             names: Arc::default(),
+            sockets: Arc::new(SocketPool::new(None)),
             pool: Arc::new(Pool::new(None)),
             source_address: None,
             limits: Arc::new(RequestLimits::new(options.max_connections_per_operator)),
@@ -72,7 +76,10 @@ impl NativePlatform {
     /// Makes the platform send from the local `address`, instead of the operating system's choice.
     #[must_use]
     pub fn with_source_address(self, address: IpAddr) -> Self {
-        Self { source_address: Some(address), pool: Arc::new(Pool::new(Some(address))), ..self }
+        let source_address = Some(address);
+        let (pool, sockets) =
+            (Arc::new(Pool::new(source_address)), Arc::new(SocketPool::new(source_address)));
+        Self { source_address, pool, sockets, ..self }
     }
 
     /// Fails HTTP requests whose responses are longer. A client needs the default, 7 MiB.
@@ -124,8 +131,7 @@ impl Platform for NativePlatform {
 
     fn open_carriers(&self) -> Box<dyn Carriers> {
         let source_address = self.source_address;
-        let datagrams =
-            Datagrams::new(Arc::clone(&self.names), source_address.map(|ip| (ip, 0).into()));
+        let datagrams = Datagrams::new(Arc::clone(&self.names), Arc::clone(&self.sockets));
         let pool = match self.options.connections {
             ConnectionMode::Fresh => Arc::new(Pool::new(source_address)),
             ConnectionMode::Reused => Arc::clone(&self.pool),

@@ -4,6 +4,8 @@ import { lookup } from "node:dns/promises";
 
 import type { DatagramSocket } from "../host.js";
 
+/** For each address family. */
+const MAX_SOCKET_COUNT = 16;
 const MAX_QUEUE_LENGTH = 64;
 const MAX_DATAGRAM_BYTES = 1200;
 const LOOKUP_LIFETIME_MS = 30_000;
@@ -11,9 +13,23 @@ const LOOKUP_LIFETIME_MS = 30_000;
 /** One entry per host name in `cluster.json`. */
 const lookups = new Map<string, Promise<LookupAddress[]>>();
 
-/** One operation's UDP sockets. They open on first use, and do not keep the process alive. */
+/** By address family and index. */
+const sockets = new Map<string, SharedSocket>();
+
+interface SharedSocket {
+  key: string;
+  socket: Socket;
+  /** By the identifier of each request that was sent. */
+  operations: Map<string, UdpSocket>;
+}
+
+/**
+ * One operation's share of the process's UDP sockets. A socket opens on first use, closes with its
+ * last operation, and does not keep the process alive.
+ */
 export class UdpSocket implements DatagramSocket {
-  readonly #socketsByFamily = new Map<number, Socket>();
+  readonly #index = Math.floor(Math.random() * MAX_SOCKET_COUNT);
+  readonly #requests: [SharedSocket, string][] = [];
   readonly #sendCounts = new Map<string, number>();
   /** Sources of received datagrams, as `ADDRESS PORT`. */
   readonly #sources = new Set<string>();
@@ -38,7 +54,14 @@ export class UdpSocket implements DatagramSocket {
     this.#isClosed = true;
     this.#wake?.();
     // A datagram sent just before, such as the abandonment of a login, has not left yet.
-    setImmediate(() => this.#socketsByFamily.forEach((socket) => socket.close()));
+    setImmediate(() => {
+      for (const [{ key, socket, operations }, id] of this.#requests) {
+        if (operations.delete(id) && operations.size === 0) {
+          sockets.delete(key);
+          socket.close();
+        }
+      }
+    });
   }
 
   /** Until one of the host's addresses has replied, each datagram goes to the next. */
@@ -50,23 +73,44 @@ export class UdpSocket implements DatagramSocket {
     const target =
       candidates.find((candidate) => this.#sources.has(`${candidate.address} ${port}`)) ??
       candidates[sendCount % candidates.length];
-    if (target) this.#getSocket(target.family)?.send(datagram, Number(port), target.address);
+    const key = `${target?.family} ${this.#index}`;
+    if (!target || (this.#isClosed && !sockets.has(key))) return;
+    const shared = sockets.get(key) ?? UdpSocket.#openSocket(key, target.family);
+    if (!this.#isClosed) {
+      const id = readRequestId(datagram);
+      shared.operations.set(id, this);
+      this.#requests.push([shared, id]);
+    }
+    shared.socket.send(datagram, Number(port), target.address);
   }
 
-  #getSocket(family: number): Socket | undefined {
-    if (!this.#socketsByFamily.has(family) && !this.#isClosed) {
-      const socket = createSocket(family === 6 ? "udp6" : "udp4").on("error", ignoreError);
-      socket.unref().on("message", (datagram, { address, port }) => {
-        if (this.#queue.length >= MAX_QUEUE_LENGTH || datagram.length > MAX_DATAGRAM_BYTES) return;
-        if (this.#sources.size < MAX_QUEUE_LENGTH) this.#sources.add(`${address} ${port}`);
-        this.#queue.push(datagram);
-        this.#arrival = undefined;
-        this.#wake?.();
-      });
-      this.#socketsByFamily.set(family, socket);
-    }
-    return this.#socketsByFamily.get(family);
+  static #openSocket(key: string, family: number): SharedSocket {
+    const type = family === 6 ? "udp6" : "udp4";
+    const socket = createSocket(type).on("error", ignoreError).unref();
+    const shared: SharedSocket = { key, socket, operations: new Map() };
+    socket.on("message", (datagram, { address, port }) => {
+      const operation = shared.operations.get(datagram.subarray(1, 13).join());
+      if (operation) operation.#receive(datagram, `${address} ${port}`);
+    });
+    sockets.set(key, shared);
+    return shared;
   }
+
+  #receive(datagram: Uint8Array, source: string): void {
+    if (this.#queue.length >= MAX_QUEUE_LENGTH || datagram.length > MAX_DATAGRAM_BYTES) return;
+    if (this.#sources.size < MAX_QUEUE_LENGTH) this.#sources.add(source);
+    this.#queue.push(datagram);
+    this.#arrival = undefined;
+    this.#wake?.();
+  }
+}
+
+/** Returns the channel and the counter of a sealed `RequestPacket`, with which its reply begins. */
+function readRequestId(packet: Uint8Array): string {
+  const priorityOffset = packet[4] ? 21 : 5;
+  const keyOffset = priorityOffset + (packet[priorityOffset] ? 81 : 1) + 9;
+  const counter = packet.subarray(keyOffset + 32, keyOffset + 36);
+  return `${packet.subarray(keyOffset, keyOffset + 8).join()},${counter.join()}`;
 }
 
 function resolveHost(host: string): Promise<LookupAddress[]> {

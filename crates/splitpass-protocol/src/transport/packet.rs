@@ -164,6 +164,11 @@ impl SealedRequest {
 }
 
 impl ReplyPacket {
+    /// Returns the `id` of an encoded packet, without reading its body.
+    pub fn decode_id(bytes: &[u8]) -> Result<RequestId, DecodeError> {
+        decode_packet(bytes)
+    }
+
     /// Encodes the packet.
     pub fn encode(&self) -> Vec<u8> {
         encode_packet(self)

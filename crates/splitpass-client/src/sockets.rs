@@ -1,0 +1,99 @@
+//! The UDP sockets that a platform's operations share. Each reply finds its operation by its identifier.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::{Domain, SockRef, Socket, Type};
+use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestId};
+use tokio::net::UdpSocket;
+use tokio::runtime::{self, Handle};
+use tokio::sync::mpsc;
+
+/// The most sockets per address family and Tokio runtime. A node's kernel spreads them over its
+/// workers, and together they buffer some thousands of replies.
+pub(crate) const MAX_SOCKET_COUNT: usize = 16;
+/// The operating system may grant less.
+const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// A socket that no operation uses closes within this time, so its port links no later operation.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Takes one operation's datagrams and their sources.
+pub(crate) type Receiver = mpsc::Sender<(SocketAddr, Vec<u8>)>;
+
+/// A socket belongs to the runtime that polls it. The other fields are `is_ipv6` and an index.
+type SocketKey = (runtime::Id, bool, usize);
+
+pub(crate) struct SocketPool {
+    source_address: Option<IpAddr>,
+    sockets: Mutex<HashMap<SocketKey, Weak<SharedSocket>>>,
+}
+
+pub(crate) struct SharedSocket {
+    socket: UdpSocket,
+    pub receivers: Mutex<HashMap<RequestId, Receiver>>,
+}
+
+impl SocketPool {
+    pub fn new(source_address: Option<IpAddr>) -> Self {
+        Self { source_address, sockets: Mutex::default() }
+    }
+
+    /// Returns a random one of the sockets that can send to `address`, and opens it if necessary.
+    pub fn select_socket(&self, address: SocketAddr) -> io::Result<Arc<SharedSocket>> {
+        let key =
+            (Handle::current().id(), address.is_ipv6(), rand::random_range(0..MAX_SOCKET_COUNT));
+        let mut sockets = self.sockets.lock();
+        if let Some(socket) = sockets.get(&key).and_then(Weak::upgrade) {
+            return Ok(socket);
+        }
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).ok();
+        if let Some(address) = self.source_address {
+            socket.bind(&SocketAddr::from((address, 0)).into())?;
+        }
+        let socket = UdpSocket::from_std(socket.into())?;
+        let socket = Arc::new(SharedSocket { socket, receivers: Mutex::default() });
+        sockets.retain(|_, socket| socket.strong_count() > 0);
+        sockets.insert(key, Arc::downgrade(&socket));
+        tokio::spawn(run_socket(Arc::clone(&socket)));
+        Ok(socket)
+    }
+}
+
+impl SharedSocket {
+    /// Returns whether the operating system took the datagram.
+    pub fn send_to(&self, address: SocketAddr, datagram: &[u8]) -> bool {
+        // Tokio's own call would fail until its reactor has reported a new socket as writable.
+        SockRef::from(&self.socket).send_to(datagram, &address.into()).is_ok()
+    }
+
+    async fn dispatch_datagrams(&self) {
+        let mut bytes = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            // Windows reports ICMP messages as errors. They say nothing about an operator.
+            if let Ok((length, source)) = self.socket.recv_from(&mut bytes).await
+                && let Ok(id) = ReplyPacket::decode_id(&bytes[..length])
+                && let Some(receiver) = self.receivers.lock().get(&id)
+            {
+                // A full queue is a loss.
+                receiver.try_send((source, bytes[..length].to_vec())).ok();
+            }
+        }
+    }
+}
+
+/// Receives until no operation holds `socket`.
+async fn run_socket(mut socket: Arc<SharedSocket>) {
+    loop {
+        tokio::time::timeout(IDLE_TIMEOUT, socket.dispatch_datagrams()).await.ok();
+        match Arc::try_unwrap(socket) {
+            Ok(_) => return,
+            Err(shared) => socket = shared,
+        }
+    }
+}
