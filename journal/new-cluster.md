@@ -4,7 +4,7 @@
 
 `node init` marked an empty store as complete on the administrator's word. Only a signed log position could contradict it, and only if a
 peer that held one was reachable. With a change at operators 1 to 3, `node init` at 1, and 2 and 3 down, operators 1, 4 and 5 accepted the
-old password. This was found by reading; `initialized_directory_is_rebuilt_if_peers_hold_data` has the sequence.
+old password. Release 0.2.0 does so with real processes, in the sequence of `initialized_directory_is_rebuilt_if_peers_hold_data`.
 
 ## Options
 
