@@ -147,7 +147,7 @@ fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
                 .with_context(|| destination.display().to_string())?
                 .iter()
                 .all(|name| name == STAGING_DIRECTORY),
-        "{} is not empty; stop the node and move its contents away first",
+        "{} is not empty; stop the node, and move it away or empty it",
         destination.display()
     );
     let staging_path = destination.join(STAGING_DIRECTORY);
