@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::account::Account;
+use crate::guesses::Attacker;
 use crate::outages::Outages;
-use crate::writes::{Writes, has_competitor};
-use crate::{
-    History, Operation, OperatorSet, Outcome, availability, guesses, linearizability, tickets,
-    verifications,
-};
+use crate::{Excuse, History, Operation, Outcome};
 
 /// The most violations that a [`Report`] describes.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -29,7 +27,7 @@ pub enum Promise {
     /// Every session that a client accepts is one that an application accepts, unless a later write
     /// may have replaced its password.
     Validity,
-    /// No window holds more wrong guesses than the bound.
+    /// No window holds more wrong guesses than the bound for the means that they used.
     GuessLimit,
     /// A ticket permits only its own action on its own account, once, and only if it was issued
     /// after the account's last write.
@@ -64,91 +62,62 @@ pub struct Report {
     pub examples: Vec<Violation>,
 }
 
-/// Checks `history` against every [`Promise`]. It sorts the operations, and may move their starts.
+/// Checks `history` against every [`Promise`]. It sorts the records.
 pub fn check(history: &mut History) -> Report {
-    history.operations.sort_unstable_by_key(|operation| {
-        (operation.account, operation.action.is_verification(), operation.start_us)
-    });
-    let outages = Outages::new(&history.outages);
-    let parameters = &history.parameters;
-    let mut report =
-        Report { operation_count: history.operations.len() as u64, ..Report::default() };
-    for operations in history.operations.chunk_by_mut(|left, right| left.account == right.account) {
-        let account = operations[0].account;
+    check_without(history, None)
+}
+
+/// As [`check`], without `removed_excuse`. The difference shows which results need that excuse.
+pub fn check_without(history: &mut History, removed_excuse: Option<Excuse>) -> Report {
+    let History { parameters, operations, outages, partitions } = history;
+    operations.sort_unstable_by_key(|it| (it.account, it.action.is_verification(), it.start_us));
+    outages.sort_by_key(|outage| outage.end_us);
+    let mut report = Report { operation_count: operations.len() as u64, ..Report::default() };
+    for operations in operations.chunk_by(|left, right| left.account == right.account) {
+        let id = operations[0].account;
+        let outages = Outages::new(outages, partitions.get(&id).copied());
         let index = operations.partition_point(|operation| !operation.action.is_verification());
-        let (operations, verifications) = operations.split_at_mut(index);
+        let (mut operations, verifications) = operations.split_at(index);
+        let moved_operations;
         if parameters.malicious_count > 0 {
-            move_held_logins(&outages, operations);
+            moved_operations =
+                move_held_logins(&Account::new(parameters, outages, operations, removed_excuse));
+            operations = &moved_operations;
         }
-        let operations = &*operations;
-        let guess_count = guesses::count_busiest_window(parameters, operations);
-        report.account_count += 1;
-        report.max_window_guess_count = report.max_window_guess_count.max(guess_count);
-        let mut add_violation = |promise, detail| {
-            report.add_violation(Violation { promise, account, detail });
-        };
-        let guess_bound = guesses::compute_bound(parameters);
-        if guess_count > guess_bound {
-            add_violation(
-                Promise::GuessLimit,
-                format!("{guess_count} guesses in one window; the bound is {guess_bound}"),
-            );
-        }
-        for operation in operations.iter().filter(|operation| operation.outcome == Outcome::Invalid)
-        {
-            add_violation(Promise::Validity, format!("{operation:?}"));
-        }
-        let obligations = availability::Obligations::new(parameters, &outages, operations);
-        let mut obligation_count = 0;
-        for operation in operations.iter() {
-            let is_refused = matches!(
-                operation.outcome,
-                Outcome::Throttled | Outcome::Unavailable | Outcome::Unknown
-            ) && !obligations.is_unproven_rejection(operation);
-            let must_serve = obligations.must_serve(operation);
-            let is_false_conflict = || {
-                operation.outcome == Outcome::Conflict
-                    && !has_competitor(&outages, operations, operation)
-            };
-            obligation_count += u64::from(must_serve);
-            if must_serve && (is_refused || is_false_conflict()) {
-                add_violation(Promise::Availability, format!("{operation:?}"));
-            }
-            if let Some((promise, detail)) =
-                tickets::find_violation(operations, operation, must_serve)
-            {
-                add_violation(promise, detail);
-            }
-        }
-        for (write, operation) in list_revoked_successes(operations) {
-            add_violation(Promise::Revocation, format!("{operation:?} after {write:?}"));
-        }
-        for (promise, detail) in
-            verifications::list_violations(parameters, &outages, operations, verifications)
-        {
-            add_violation(promise, detail);
-        }
-        // `obligations` identifies an operation by its address, so it must not be given a copy.
-        let judged = operations.iter().filter(|it| !obligations.may_be_false_rejection(it));
-        let with_rejections: Vec<_> = (judged.clone())
-            .map(|operation| match obligations.is_unproven_rejection(operation) {
-                true => Operation { outcome: Outcome::Rejected, ..*operation },
-                false => *operation,
-            })
-            .collect();
-        if let Err(detail) = linearizability::check_account(parameters, &with_rejections) {
-            // If the clients' own results have an order, a correct password was refused, not rejected.
-            match linearizability::check_account(parameters, &judged.copied().collect::<Vec<_>>()) {
-                Ok(()) => add_violation(Promise::Availability, detail),
-                Err(detail) => add_violation(Promise::Linearizability, detail),
-            }
-        }
-        report.obligation_count += obligation_count;
+        let account = Account::new(parameters, outages, operations, removed_excuse);
+        report.add_account(id, &account, verifications);
     }
     report
 }
 
 impl Report {
+    fn add_account(&mut self, id: u64, account: &Account<'_>, verifications: &[Operation]) {
+        let guess_count = account.count_busiest_window(Attacker::KeyHolder) as u64;
+        self.account_count += 1;
+        self.max_window_guess_count = self.max_window_guess_count.max(guess_count);
+        let guess_violations = account.list_guess_violations().into_iter();
+        let mut violations: Vec<_> = guess_violations.map(|it| (Promise::GuessLimit, it)).collect();
+        for operation in account.operations {
+            let must_serve = account.must_serve(operation);
+            self.obligation_count += u64::from(must_serve);
+            if operation.outcome == Outcome::Invalid {
+                violations.push((Promise::Validity, format!("{operation:?}")));
+            }
+            if account.is_wrongly_refused(operation, must_serve) {
+                violations.push((Promise::Availability, format!("{operation:?}")));
+            }
+            violations.extend(account.find_ticket_violation(operation));
+        }
+        for (write, operation) in list_revoked_successes(account.operations) {
+            violations.push((Promise::Revocation, format!("{operation:?} after {write:?}")));
+        }
+        violations.extend(verifications.iter().filter_map(|it| account.find_verdict_violation(it)));
+        violations.extend(account.find_order_violation());
+        for (promise, detail) in violations {
+            self.add_violation(Violation { promise, account: id, detail });
+        }
+    }
+
     /// Returns the number of violations of all promises.
     pub fn count_violations(&self) -> u64 {
         self.violation_counts.values().sum()
@@ -176,15 +145,15 @@ impl Report {
     }
 }
 
-/// Orders a held login from before a write, if malicious and stale operators could sign it together.
-fn move_held_logins(outages: &Outages, operations: &mut [Operation]) {
-    let (writes, malicious) = (Writes::new(outages, operations), outages.list_permanent());
-    for login in operations.iter_mut().filter(|it| it.operators & malicious != OperatorSet::EMPTY) {
-        let start_us = writes.compute_earliest_start(login);
-        login.held_us -= login.start_us - start_us;
-        login.start_us = start_us;
-    }
+/// Returns the account's operations, with each held login at its earliest permitted start.
+fn move_held_logins(account: &Account<'_>) -> Vec<Operation> {
+    let move_start = |operation: &Operation| {
+        let start_us = account.compute_earliest_start(operation);
+        Operation { start_us, held_us: start_us - operation.get_call_time(), ..*operation }
+    };
+    let mut operations: Vec<_> = account.operations.iter().map(move_start).collect();
     operations.sort_by_key(|operation| operation.start_us);
+    operations
 }
 
 /// Returns each success with a password generation older than a write acknowledged before it began.

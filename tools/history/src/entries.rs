@@ -1,11 +1,11 @@
-//! An upper bound on the entries that an attempt leaves in each operator's attempt log.
+//! An upper bound on each operator's attempt log: where and until when an attempt may have an entry.
 
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use crate::outages::Outages;
-use crate::writes::{SYNC_DELAY_US, Writes};
-use crate::{Action, Operation, OperatorSet, Outage, OutageKind, Outcome, Parameters, PasswordId};
+use crate::account::Account;
+use crate::writes::SYNC_DELAY_US;
+use crate::{Action, Excuse, Operation, OperatorSet, Outage, OutageKind, Outcome};
 
 /// How long after a client's result a working operator may still answer one of its starts.
 const ANSWER_DELAY_US: u64 = 1_000_000;
@@ -22,125 +22,107 @@ type EndTimes = [Option<u64>; OPERATOR_COUNT];
 /// What limits the number of entries of one kind at an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EntryKind {
-    /// An attacker's guess, which does not fit in the owner's part of the limit.
-    Guess,
-    /// An attempt that may carry an owner proof.
+    /// An attempt without an owner's key, which does not fit in the owner's part of the limit.
+    Shared,
+    /// An attempt that may have had an owner's key.
     Owner,
     /// An evaluation that combined with no two others, so its client claimed no reservation for it.
     Unreserved,
 }
 
-/// Equal entries that one attempt may have left.
-pub(crate) struct Entries<'a> {
+/// The one entry that an attempt may have left at each operator.
+pub(crate) struct Entry<'a> {
     pub(crate) attempt: &'a Operation,
-    pub(crate) kind: EntryKind,
-    count: usize,
-    /// How many of them can refuse the attempt itself: those at versions that a write replaced.
-    own_count: usize,
+    /// For an evaluation that the client may have claimed.
     end_times: EndTimes,
+    /// For [`EntryKind::Unreserved`].
+    unreserved_end_times: EndTimes,
 }
 
-/// Derives [`Entries`] from the results of attempts.
-pub(crate) struct EntryModel<'a> {
-    outages: &'a Outages,
-    writes: &'a Writes,
-    initial_password: Option<PasswordId>,
-    replay_route: Option<(OperatorIndex, OperatorIndex)>,
-    context_lifetime_us: u64,
-    /// W + 3C. It does not come from `Settings::get_attempt_lifetime`, which it checks.
-    attempt_lifetime_us: u64,
-}
-
-impl Entries<'_> {
-    /// Returns how many of the entries `operator` may count against `operation`.
-    pub(crate) fn count_against(&self, operator: OperatorIndex, operation: &Operation) -> usize {
-        let is_live = self.attempt.get_call_time() <= operation.end_us
-            && self.end_times[operator.to_offset()] >= Some(operation.get_call_time());
-        match is_live {
-            false => 0,
-            true if std::ptr::eq(self.attempt, operation) => self.own_count,
-            true => self.count,
-        }
-    }
-}
-
-impl<'a> EntryModel<'a> {
-    pub(crate) fn new(parameters: &Parameters, outages: &'a Outages, writes: &'a Writes) -> Self {
-        let settings =
-            Settings { guess_window_s: parameters.guess_window_s, ..Settings::default() };
-        let context_lifetime_us = settings.get_context_lifetime().as_micros() as u64;
-        let window_us = settings.get_guess_window().as_micros() as u64;
-        let attempt_lifetime_us = window_us + 3 * context_lifetime_us;
-        let Parameters { initial_password, replay_route, .. } = *parameters;
-        Self {
-            outages,
-            writes,
-            initial_password,
-            replay_route,
-            context_lifetime_us,
-            attempt_lifetime_us,
-        }
-    }
-
-    /// Returns the entries that `attempt` may have left.
-    pub(crate) fn list_entries<'b>(&self, attempt: &'b Operation) -> Vec<Entries<'b>> {
-        let kind =
-            if attempt.action == Action::Guess { EntryKind::Guess } else { EntryKind::Owner };
-        // An attempt leaves one entry for each version at which it is evaluated.
-        let write_count = self.writes.count_overlapping(attempt);
-        let build_entries = |kind, count, own_count, end_times| Entries {
-            attempt,
-            kind,
-            count,
-            own_count,
-            end_times,
+impl Entry<'_> {
+    /// Returns the kind of the entry, if `operator` may count it against `operation`.
+    pub(crate) fn get_kind(
+        &self,
+        operator: OperatorIndex,
+        operation: &Operation,
+    ) -> Option<EntryKind> {
+        let is_live = |end_times: &EndTimes| {
+            end_times[operator.to_offset()] >= Some(operation.get_call_time())
         };
-        let compute_expiries = |holders| self.compute_expiries(attempt, holders);
-        let (entries, unreserved_holders) = if self.outages.list_responsive(attempt).count()
-            < THRESHOLD
-            && attempt.action != Action::Guess
+        if self.attempt.get_call_time() > operation.end_us || std::ptr::eq(self.attempt, operation)
+        {
+            None
+        } else if !is_live(&self.end_times) {
+            is_live(&self.unreserved_end_times).then_some(EntryKind::Unreserved)
+        } else if self.attempt.may_have_owner_key() {
+            Some(EntryKind::Owner)
+        } else {
+            Some(EntryKind::Shared)
+        }
+    }
+}
+
+impl<'a> Account<'a> {
+    /// Computes [`Self::entries`].
+    pub(crate) fn list_entries(&self) -> Vec<Entry<'a>> {
+        let attempts = self.operations.iter().filter(|operation| operation.action.is_attempt());
+        let may_exist = |entry: &Entry<'_>| {
+            entry.end_times.iter().chain(&entry.unreserved_end_times).any(Option::is_some)
+        };
+        attempts.map(|attempt| self.build_entry(attempt)).filter(may_exist).collect()
+    }
+
+    fn build_entry(&self, attempt: &'a Operation) -> Entry<'a> {
+        let expire_at = |excuse, holders| match self.permits(excuse) {
+            true => self.compute_expiries(attempt, holders),
+            false => EndTimes::default(),
+        };
+        let is_refused = matches!(attempt.outcome, Outcome::Throttled | Outcome::Unavailable);
+        let (end_times, unreserved_end_times) = if attempt.action != Action::Guess
+            && self.outages.list_responsive(attempt).count() < THRESHOLD
         {
             // A client claims no reservation without three answers, whatever its password.
-            (build_entries(kind, 0, 0, EndTimes::default()), attempt.operators)
-        } else if self.may_have_failed(attempt) {
-            let replay = self.replay_route.filter(|it| attempt.operators.contains(it.0));
-            let holders = attempt.operators.iter().chain(replay.map(|it| it.1)).collect();
-            let expiries = compute_expiries(holders);
-            let entries = build_entries(kind, 1 + write_count, write_count, expiries);
-            (entries, self.writes.list_divergent(attempt))
-        } else if matches!(attempt.outcome, Outcome::Throttled | Outcome::Unavailable) {
-            // Its password may have been wrong for the version before a write.
-            let expiries = compute_expiries(attempt.operators);
-            (build_entries(kind, write_count, write_count, expiries), attempt.operators)
+            (EndTimes::default(), expire_at(Excuse::UnreservedEvaluation, attempt.operators))
+        } else if let Some(excuse) = self.find_failure(attempt) {
+            let replay_route = (self.parameters.replay_route).filter(|it| {
+                attempt.operators.contains(it.0) && self.permits(Excuse::ReplayedStart)
+            });
+            let holders = attempt.operators.iter().chain(replay_route.map(|it| it.1)).collect();
+            (expire_at(excuse, holders), EndTimes::default())
+        } else if is_refused {
+            (EndTimes::default(), expire_at(Excuse::UnreservedEvaluation, attempt.operators))
         } else {
-            let entries = build_entries(kind, 1, 0, self.compute_removal_times(attempt));
-            (entries, self.writes.list_divergent(attempt))
+            let divergent = self.list_divergent(attempt);
+            (self.compute_removal_times(attempt), expire_at(Excuse::LoginDuringWrite, divergent))
         };
-        let unreserved =
-            build_entries(EntryKind::Unreserved, 1, 0, compute_expiries(unreserved_holders));
-        let may_exist = |it: &Entries<'_>| it.count > 0 && it.end_times.iter().any(Option::is_some);
-        [entries, unreserved].into_iter().filter(may_exist).collect()
+        Entry { attempt, end_times, unreserved_end_times }
     }
 
-    /// Returns whether `attempt` may have claimed its reservations and then proved no password.
-    fn may_have_failed(&self, attempt: &Operation) -> bool {
+    /// Returns why `attempt` may have claimed its reservations and then proved no password.
+    fn find_failure(&self, attempt: &Operation) -> Option<Excuse> {
         // Three operators may have evaluated a wrong password, or one of them lied.
         let may_be_rejected = || {
             attempt.operators.count() > THRESHOLD
-                && (attempt.operators & self.outages.list_permanent() != OperatorSet::EMPTY
-                    || self.writes.find_password(attempt, self.initial_password)
-                        != attempt.action.get_password())
+                && (self.has_malicious_operator(attempt) || !self.is_password_correct(attempt))
         };
+        let may_withhold =
+            || self.outages.may_withhold_evaluation(attempt, attempt.get_call_time());
         match attempt.outcome {
-            _ if attempt.action == Action::Guess => true,
-            Outcome::Rejected | Outcome::Abandoned => true,
-            Outcome::Unavailable => {
-                self.outages.list_participants(attempt).count() < THRESHOLD
-                    || self.outages.may_withhold_evaluation(attempt, attempt.get_call_time())
-                        && may_be_rejected()
+            _ if attempt.action == Action::Guess => Some(Excuse::WrongPassword),
+            Outcome::Rejected => Some(Excuse::WrongPassword),
+            Outcome::Abandoned => Some(Excuse::UnfinishedLogin),
+            Outcome::Unavailable if self.outages.list_participants(attempt).count() < THRESHOLD => {
+                Some(Excuse::UnfinishedLogin)
             }
-            Outcome::Throttled => may_be_rejected(),
-            _ => false,
+            // Its password may have been wrong for one of the versions.
+            Outcome::Throttled | Outcome::Unavailable if self.overlaps_write(attempt) => {
+                Some(Excuse::LoginDuringWrite)
+            }
+            Outcome::Unavailable if may_withhold() && may_be_rejected() => {
+                Some(Excuse::WrongPassword)
+            }
+            Outcome::Throttled if may_be_rejected() => Some(Excuse::WrongPassword),
+            _ => None,
         }
     }
 
@@ -149,18 +131,23 @@ impl<'a> EntryModel<'a> {
         if holders == OperatorSet::EMPTY {
             return EndTimes::default();
         }
+        let guess_window_s = self.parameters.guess_window_s;
+        let settings = Settings { guess_window_s, ..Settings::default() };
+        let context_lifetime_us = settings.get_context_lifetime().as_micros() as u64;
+        // W + 3C. It does not come from `Settings::get_attempt_lifetime`, which it checks.
+        let attempt_lifetime_us = u64::from(guess_window_s) * 1_000_000 + 3 * context_lifetime_us;
         let answer_us = attempt.end_us.saturating_add(ANSWER_DELAY_US);
         // A fault can delay a start for as long as its timestamp, up to C ahead, is fresh.
-        let delayed_answer_us = attempt.end_us.saturating_add(2 * self.context_lifetime_us);
+        let delayed_answer_us = attempt.end_us.saturating_add(2 * context_lifetime_us);
         let working = self.outages.list_working(attempt.get_call_time(), answer_us);
         let mut expiries = OperatorIndex::ALL.map(|operator| {
             let answer_us = if working.contains(operator) { answer_us } else { delayed_answer_us };
-            holders.contains(operator).then(|| answer_us.saturating_add(self.attempt_lifetime_us))
+            holders.contains(operator).then(|| answer_us.saturating_add(attempt_lifetime_us))
         });
         for outage in self.outages.iter_overlapping(attempt.get_call_time(), u64::MAX) {
             let offset = outage.operator.to_offset();
             let is_live = |expiry_us: &u64| outage.start_us <= *expiry_us;
-            if outage.kind == OutageKind::Takeover {
+            if outage.kind == OutageKind::Takeover && self.permits(Excuse::ImportedEntries) {
                 let imported_us = expiries.into_iter().flatten().filter(is_live).max();
                 expiries[offset] = expiries[offset].max(imported_us);
             }
@@ -176,6 +163,7 @@ impl<'a> EntryModel<'a> {
         let delayed_us = expiry_us.saturating_add(outage.end_us.saturating_sub(outage.start_us));
         let maximum_us = delayed_us.saturating_add(CLOCK_STORE_INTERVAL_US);
         match outage.kind {
+            _ if !self.permits(Excuse::DelayedExpiry) => expiry_us,
             OutageKind::Unreachable | OutageKind::Stopped => expiry_us,
             OutageKind::Suspension => delayed_us,
             OutageKind::RestartWithWrongClock => maximum_us,
@@ -204,7 +192,8 @@ impl<'a> EntryModel<'a> {
             }
         }
         let is_holder = |operator: &OperatorIndex| recovery_times[operator.to_offset()].is_some();
-        let holders = OperatorSet::ALL.iter().filter(is_holder).collect();
+        let operators = OperatorSet::ALL.iter().filter(|_| self.permits(Excuse::LostProof));
+        let holders = operators.filter(is_holder).collect();
         let expiries = self.compute_expiries(attempt, holders);
         OperatorIndex::ALL.map(|operator| {
             let expiry_us = expiries[operator.to_offset()]?;

@@ -1,8 +1,10 @@
 //! Histories as JSON lines, so that the files of several machines can be concatenated.
 
+use std::collections::BTreeMap;
 use std::io::{BufReader, BufWriter, Read, Write};
 
 use serde::{Deserialize, Serialize};
+use splitpass_protocol::Partition;
 
 use crate::{History, Operation, Outage, Parameters};
 
@@ -26,6 +28,7 @@ enum Line {
     Parameters(Parameters),
     Operation(Operation),
     Outage(Outage),
+    Account { id: u64, partition: Partition },
 }
 
 impl History {
@@ -34,6 +37,7 @@ impl History {
         let mut output = BufWriter::new(output);
         let lines = std::iter::once(Line::Parameters(self.parameters))
             .chain(self.outages.iter().copied().map(Line::Outage))
+            .chain(self.partitions.iter().map(|(&id, &partition)| Line::Account { id, partition }))
             .chain(self.operations.iter().copied().map(Line::Operation));
         for line in lines {
             serde_json::to_writer(&mut output, &line)?;
@@ -45,10 +49,12 @@ impl History {
     /// Reads the concatenation of one or more outputs of [`Self::write_to`].
     pub fn read_from(input: impl Read) -> Result<Self, FileError> {
         let (mut first_parameters, mut operations, mut outages) = (None, Vec::new(), Vec::new());
+        let mut partitions = BTreeMap::new();
         for line in serde_json::Deserializer::from_reader(BufReader::new(input)).into_iter() {
             match line? {
                 Line::Operation(operation) => operations.push(operation),
                 Line::Outage(outage) => outages.push(outage),
+                Line::Account { id, partition } => drop(partitions.insert(id, partition)),
                 Line::Parameters(parameters) => {
                     let first = *first_parameters.get_or_insert(parameters);
                     if first != parameters {
@@ -61,6 +67,7 @@ impl History {
             parameters: first_parameters.ok_or(FileError::MissingParameters)?,
             operations,
             outages,
+            partitions,
         })
     }
 }

@@ -1,38 +1,87 @@
-//! The guess bound in every sliding window.
+//! The guess bound of each kind of attacker, in every sliding window.
 
 use std::collections::BinaryHeap;
 
 use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
 
-use crate::{Operation, Outcome, Parameters};
+use crate::account::Account;
+use crate::{Excuse, Operation, Outcome};
 
-/// Returns floor((5 - c)L / (3 - c)) for c malicious operators.
-pub(crate) fn compute_bound(parameters: &Parameters) -> u64 {
-    let malicious_count = u64::from(parameters.malicious_count);
-    let budget =
-        (OPERATOR_COUNT as u64).saturating_sub(malicious_count) * u64::from(parameters.guess_limit);
-    budget.checked_div((THRESHOLD as u64).saturating_sub(malicious_count)).unwrap_or(u64::MAX)
+/// What an attacker holds. Each kind has the means of the previous ones too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Attacker {
+    Outsider,
+    TicketHolder,
+    /// It has a device key or the recovery code.
+    KeyHolder,
 }
 
-/// Returns the most rejected attempts that begin and end within one window. `operations` are sorted
-/// by their start.
-pub(crate) fn count_busiest_window(parameters: &Parameters, operations: &[Operation]) -> u64 {
-    let window_us = u64::from(parameters.guess_window_s) * 1_000_000;
-    let is_guess = |operation: &&Operation| {
-        operation.action.is_attempt() && operation.outcome == Outcome::Rejected
-    };
-    // The window moves backward, so a guess that ends after it never returns to it.
-    let mut end_times = BinaryHeap::new();
-    let mut maximum = 0;
-    for guess in operations.iter().rev().filter(is_guess) {
-        end_times.push(guess.end_us);
-        while end_times
-            .peek()
-            .is_some_and(|end_us| end_us.saturating_sub(guess.start_us) > window_us)
-        {
-            end_times.pop();
+impl Attacker {
+    /// Returns the strongest kind that may have made `attempt`.
+    pub(crate) fn classify(attempt: &Operation) -> Self {
+        match (attempt.may_have_owner_key(), attempt.has_admit_ticket()) {
+            (true, _) => Self::KeyHolder,
+            (false, true) => Self::TicketHolder,
+            (false, false) => Self::Outsider,
         }
-        maximum = maximum.max(end_times.len());
     }
-    maximum as u64
+}
+
+impl Account<'_> {
+    /// Describes each kind of attacker that exceeded its bound.
+    pub(crate) fn list_guess_violations(&self) -> Vec<String> {
+        let describe_excess = |attacker| {
+            let (count, bound) =
+                (self.count_busiest_window(attacker), self.compute_bound(attacker));
+            (count > bound).then(|| {
+                format!("{count} guesses in one window; the bound for {attacker:?} is {bound}")
+            })
+        };
+        [Attacker::Outsider, Attacker::TicketHolder, Attacker::KeyHolder]
+            .into_iter()
+            .filter_map(describe_excess)
+            .collect()
+    }
+
+    /// Returns floor((5 - c)n / (3 - c)), for c malicious operators and the n entries per operator
+    /// that `attacker` can use.
+    fn compute_bound(&self, attacker: Attacker) -> usize {
+        let (open_limit, ticket_limit) = self.parameters.compute_parts();
+        let entry_count = match attacker {
+            Attacker::Outsider => open_limit,
+            Attacker::TicketHolder => open_limit + ticket_limit,
+            Attacker::KeyHolder => self.parameters.guess_limit as usize,
+        };
+        let malicious_count = match self.permits(Excuse::UncountedAnswers) {
+            true => usize::from(self.parameters.malicious_count),
+            false => 0,
+        };
+        let answer_count = OPERATOR_COUNT.saturating_sub(malicious_count) * entry_count;
+        answer_count.checked_div(THRESHOLD.saturating_sub(malicious_count)).unwrap_or(usize::MAX)
+    }
+
+    /// Returns the most rejected attempts with the means of `attacker` that begin and end within
+    /// one window.
+    pub(crate) fn count_busiest_window(&self, attacker: Attacker) -> usize {
+        let window_us = u64::from(self.parameters.guess_window_s) * 1_000_000;
+        let is_guess = |operation: &&Operation| {
+            operation.outcome == Outcome::Rejected
+                && operation.action.is_attempt()
+                && Attacker::classify(operation) <= attacker
+        };
+        // The window moves backward, so a guess that ends after it never returns to it.
+        let mut end_times = BinaryHeap::new();
+        let mut maximum = 0;
+        for guess in self.operations.iter().rev().filter(is_guess) {
+            end_times.push(guess.end_us);
+            while end_times
+                .peek()
+                .is_some_and(|end_us| end_us.saturating_sub(guess.start_us) > window_us)
+            {
+                end_times.pop();
+            }
+            maximum = maximum.max(end_times.len());
+        }
+        maximum
+    }
 }

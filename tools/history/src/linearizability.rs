@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, check_operations_timeout};
 
-use crate::{Action, Operation, Outcome, Parameters, PasswordId};
+use crate::account::Account;
+use crate::{Action, Operation, Outcome, PasswordId, Promise};
 
 /// A search that takes longer counts as a violation.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,6 +31,8 @@ struct SearchState {
     account: State,
     /// The reads in progress whose outcome no state since their start explains.
     unexplained_reads: Vec<Read>,
+    /// The time of the latest [`Step::Settle`].
+    settled_us: Option<u64>,
 }
 
 /// A read is two instantaneous steps, so that the search does not try each subset of the reads that
@@ -37,7 +40,10 @@ struct SearchState {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Begin(Option<PasswordId>),
-    Write(Action, Outcome),
+    /// A write, and the time by which it is settled.
+    Write(Action, Outcome, u64),
+    /// The writes that are settled by this time can no longer take effect.
+    Settle(u64),
     StartRead(Read),
     EndRead(Read),
     /// Writes with no result that are ordered after this step never took effect. Without it the
@@ -45,12 +51,39 @@ enum Step {
     End,
 }
 
-/// Checks the operations of one account.
-pub(crate) fn check_account(
-    parameters: &Parameters,
+impl Account<'_> {
+    /// Returns the promise that is broken if no order of the operations explains their results.
+    pub(crate) fn find_order_violation(&self) -> Option<(Promise, String)> {
+        let list_operations = |with_unproven_rejections: bool| {
+            let convert = |operation: &Operation| {
+                if operation.is_pending() {
+                    // One that could not have committed constrains nothing.
+                    let write =
+                        self.writes.iter().find(|it| std::ptr::eq(it.operation, operation))?;
+                    Some(Operation { end_us: write.settlement_us, ..*operation })
+                } else if with_unproven_rejections && self.is_unproven_rejection(operation) {
+                    Some(Operation { outcome: Outcome::Rejected, ..*operation })
+                } else {
+                    (!self.may_be_false_rejection(operation)).then_some(*operation)
+                }
+            };
+            self.operations.iter().filter_map(convert).collect::<Vec<_>>()
+        };
+        let initial_password = self.parameters.initial_password;
+        let detail = check_order(initial_password, &list_operations(true)).err()?;
+        // If the clients' own results have an order, a correct password was refused, not rejected.
+        Some(match check_order(initial_password, &list_operations(false)) {
+            Ok(()) => (Promise::Availability, detail),
+            Err(detail) => (Promise::Linearizability, detail),
+        })
+    }
+}
+
+/// Searches for an order. A write without a result takes effect by its `end_us`, or never.
+fn check_order(
+    initial_password: Option<PasswordId>,
     operations: &[Operation],
 ) -> Result<(), String> {
-    let initial_password = parameters.initial_password;
     if !operations.iter().any(|operation| operation.action.is_write()) {
         let state = State::new(initial_password);
         let is_illegal =
@@ -105,13 +138,15 @@ fn search_order(initial_password: Option<PasswordId>, operations: &[&Operation])
         times[index][usize::from(is_end)] = time;
     }
     for (index, (operation, [start, end])) in operations.iter().zip(times).enumerate() {
-        let Operation { action, outcome, .. } = **operation;
+        let Operation { action, outcome, end_us, .. } = **operation;
         if is_read(operation) {
             entries.push(build_entry(Step::StartRead((index, action, outcome)), start, start + 1));
             entries.push(build_entry(Step::EndRead((index, action, outcome)), end, end + 1));
+        } else if operation.is_pending() {
+            entries.push(build_entry(Step::Write(action, outcome, end_us), start, i64::MAX));
+            entries.push(build_entry(Step::Settle(end_us), end, end + 1));
         } else {
-            let end = if is_pending(operation) { i64::MAX } else { end };
-            entries.push(build_entry(Step::Write(action, outcome), start, end));
+            entries.push(build_entry(Step::Write(action, outcome, u64::MAX), start, end));
         }
     }
     check_operations_timeout(&entries, SEARCH_TIMEOUT)
@@ -121,22 +156,13 @@ fn is_read(operation: &Operation) -> bool {
     !operation.action.is_write() || matches!(operation.outcome, Outcome::Rejected | Outcome::Taken)
 }
 
-fn is_pending(operation: &Operation) -> bool {
-    operation.action.is_write()
-        && matches!(operation.outcome, Outcome::Unknown | Outcome::Abandoned)
-}
-
 /// Checks that no version has two acknowledged writes or two passwords.
 fn check_versions(operations: &[Operation]) -> Result<(), String> {
-    let get_resulting_password = |action: Action| match action {
-        Action::Login { password } => Some(password),
-        _ => action.get_new_password(),
-    };
     let mut witnesses = BTreeMap::<u64, &Operation>::new();
     for operation in operations {
         let Outcome::Ok { version } = operation.outcome else { continue };
         let Some(witness) = witnesses.insert(version, operation) else { continue };
-        if get_resulting_password(witness.action) != get_resulting_password(operation.action)
+        if witness.get_shown_password() != operation.get_shown_password()
             || witness.action.is_write() && operation.action.is_write()
         {
             return Err(format!("version {version} is both {witness:?} and {operation:?}"));
@@ -180,7 +206,7 @@ fn select_constraining_operations(
             (_, Outcome::Ok { .. } | Outcome::Rejected | Outcome::Taken) => {
                 selected.push(operation)
             }
-            _ if is_pending(operation) => selected.push(operation),
+            _ if operation.is_pending() => selected.push(operation),
             _ => {}
         }
     }
@@ -244,9 +270,17 @@ impl Model for AccountModel {
 
     fn step(state: &SearchState, step: &Step) -> (bool, SearchState) {
         let mut reads = state.unexplained_reads.clone();
+        let mut settled_us = state.settled_us;
         let next_account = match *step {
             Step::Begin(password) => Some(State::new(password)),
-            Step::Write(action, outcome) => state.account.apply(action, outcome),
+            Step::Write(.., end_us) if Some(end_us) <= settled_us && !state.account.has_ended => {
+                None
+            }
+            Step::Write(action, outcome, _) => state.account.apply(action, outcome),
+            Step::Settle(time_us) => {
+                settled_us = Some(time_us);
+                Some(state.account)
+            }
             Step::StartRead(read) => {
                 reads.push(read);
                 Some(state.account)
@@ -256,6 +290,6 @@ impl Model for AccountModel {
         };
         let account = next_account.unwrap_or(state.account);
         reads.retain(|&(_, action, outcome)| account.apply(action, outcome).is_none());
-        (next_account.is_some(), SearchState { account, unexplained_reads: reads })
+        (next_account.is_some(), SearchState { account, unexplained_reads: reads, settled_us })
     }
 }

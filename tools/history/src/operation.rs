@@ -5,9 +5,8 @@ use std::ops::{BitAnd, BitOr, Not};
 
 use serde::{Deserialize, Serialize};
 use splitpass_client_core::ClientError;
-use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::cluster::Settings;
-use splitpass_protocol::ticket;
+use splitpass_protocol::cluster::{Settings, ShardMap};
+use splitpass_protocol::{NodeId, OperatorIndex, Partition, ticket};
 
 /// Names a password within one account. A registration or reset also gives this number to the
 /// recovery code that it creates.
@@ -22,6 +21,8 @@ pub struct History {
     pub operations: Vec<Operation>,
     /// The injected faults. A refusal that they do not explain is a violation.
     pub outages: Vec<Outage>,
+    /// The partition of each account. Every outage affects an account that is not listed.
+    pub partitions: BTreeMap<u64, Partition>,
 }
 
 /// The constants of a history.
@@ -66,6 +67,10 @@ pub struct Operation {
     pub operators: OperatorSet,
     /// Whether the client held the account's current device key.
     pub has_device_key: bool,
+    /// Whether it certainly had no device key and no recovery code. A guess without
+    /// `has_device_key` has neither.
+    #[serde(default)]
+    pub lacks_owner_key: bool,
     /// The ticket of a write, or the `admit` ticket of a login or a guess.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ticket: Option<TicketUse>,
@@ -166,6 +171,9 @@ pub struct Outage {
     pub end_us: u64,
     /// What the fault does to the operator's state.
     pub kind: OutageKind,
+    /// The first and the last partition that the fault affects, or `None` for all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<(Partition, Partition)>,
 }
 
 /// The effect of an [`Outage`] on an operator's attempt log.
@@ -197,12 +205,61 @@ impl Operation {
     pub fn get_call_time(&self) -> u64 {
         self.start_us.saturating_sub(self.held_us)
     }
+
+    /// Returns whether this is a write without a result.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.action.is_write() && matches!(self.outcome, Outcome::Unknown | Outcome::Abandoned)
+    }
+
+    /// Returns the password whose generation is the version in [`Outcome::Ok`].
+    pub(crate) fn get_shown_password(&self) -> Option<PasswordId> {
+        self.outcome.get_version()?;
+        match self.action {
+            Action::Login { password } => Some(password),
+            action => action.get_new_password(),
+        }
+    }
+
+    pub(crate) fn may_have_owner_key(&self) -> bool {
+        self.has_device_key || !self.lacks_owner_key && self.action != Action::Guess
+    }
+
+    pub(crate) fn has_admit_ticket(&self) -> bool {
+        !self.action.is_write() && self.ticket.is_some_and(|ticket| ticket.is_authentic)
+    }
 }
 
 impl Outage {
+    /// Returns an outage of all the operator's partitions.
+    pub fn new(operator: OperatorIndex, start_us: u64, end_us: u64, kind: OutageKind) -> Self {
+        Self { operator, start_us, end_us, kind, partitions: None }
+    }
+
     /// Returns an outage that lasts for the whole history.
     pub fn build_permanent(operator: OperatorIndex) -> Self {
-        Self { operator, start_us: 0, end_us: u64::MAX, kind: OutageKind::Unreachable }
+        Self::new(operator, 0, u64::MAX, OutageKind::Unreachable)
+    }
+
+    /// Limits a takeover to the partitions that `lost_node` had under `old_map`, and those that have
+    /// another owner under `new_map`. For the other partitions it becomes a restart.
+    pub fn split_takeover(
+        self,
+        old_map: &ShardMap,
+        new_map: &ShardMap,
+        lost_node: Option<NodeId>,
+    ) -> Vec<Self> {
+        if self.kind != OutageKind::Takeover {
+            return vec![self];
+        }
+        let owners = old_map.iter_owners().zip(new_map.iter_owners());
+        let moves = owners.map(|(old, new)| old != new || Some(old) == lost_node);
+        let moves: Vec<_> = (0..=u16::MAX).map(Partition).zip(moves).collect();
+        let build_outage = |run: &[(Partition, bool)]| Self {
+            kind: if run[0].1 { OutageKind::Takeover } else { OutageKind::Restart },
+            partitions: Some((run[0].0, run[run.len() - 1].0)),
+            ..self
+        };
+        moves.chunk_by(|left, right| left.1 == right.1).map(build_outage).collect()
     }
 }
 
@@ -217,7 +274,12 @@ impl History {
             has_ticket_part: settings.has_action(ticket::Action::Admit),
             replay_route: None,
         };
-        Self { parameters, operations: Vec::new(), outages: Vec::new() }
+        Self {
+            parameters,
+            operations: Vec::new(),
+            outages: Vec::new(),
+            partitions: BTreeMap::new(),
+        }
     }
 
     /// Records every operator as faulty at all times, for a history whose outages are unknown.

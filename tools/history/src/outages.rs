@@ -1,18 +1,23 @@
 //! Queries on the injected faults.
 
-use splitpass_protocol::{OperatorIndex, THRESHOLD};
+use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
 
 use crate::availability::RETRY_DELAY_US;
 use crate::{Operation, OperatorSet, Outage, OutageKind};
 
-/// The outages of all operators, in ascending order of their end.
-pub(crate) struct Outages(Vec<Outage>);
+/// The outages that affect one account.
+#[derive(Clone, Copy)]
+pub(crate) struct Outages<'a> {
+    /// Those of all accounts, in ascending order of their end.
+    all: &'a [Outage],
+    /// Without it, every outage affects the account.
+    partition: Option<Partition>,
+}
 
-impl Outages {
-    pub(crate) fn new(outages: &[Outage]) -> Self {
-        let mut outages = outages.to_vec();
-        outages.sort_by_key(|outage| outage.end_us);
-        Self(outages)
+impl<'a> Outages<'a> {
+    /// `all` must be in ascending order of `end_us`.
+    pub(crate) fn new(all: &'a [Outage], partition: Option<Partition>) -> Self {
+        Self { all, partition }
     }
 
     /// Iterates over the outages that overlap the interval, in ascending order of their end.
@@ -21,8 +26,12 @@ impl Outages {
         start_us: u64,
         end_us: u64,
     ) -> impl Iterator<Item = &Outage> {
-        let first_index = self.0.partition_point(|outage| outage.end_us < start_us);
-        self.0[first_index..].iter().filter(move |outage| outage.start_us <= end_us)
+        let is_affected = |outage: &&Outage| {
+            let scope = outage.partitions.zip(self.partition);
+            scope.is_none_or(|((first, last), partition)| (first..=last).contains(&partition))
+        };
+        let first_index = self.all.partition_point(|outage| outage.end_us < start_us);
+        self.all[first_index..].iter().filter(move |it| it.start_us <= end_us).filter(is_affected)
     }
 
     /// Returns the operators that have no outage in the interval.

@@ -3,56 +3,66 @@
 use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::session::LEASE_DURATION;
 
-use crate::availability::RETRY_DELAY_US;
-use crate::outages::Outages;
-use crate::writes::Writes;
-use crate::{Action, Operation, Outcome, Parameters, Promise};
+use crate::account::Account;
+use crate::availability::compute_retry_time;
+use crate::writes::Write;
+use crate::{Action, Excuse, Operation, Outcome, Promise};
 
-/// Returns the promise that each wrong verdict breaks. `operations` are the account's others.
-pub(crate) fn list_violations(
-    parameters: &Parameters,
-    outages: &Outages,
-    operations: &[Operation],
-    verifications: &[Operation],
-) -> Vec<(Promise, String)> {
-    if verifications.is_empty() {
-        return Vec::new();
-    }
-    let writes = Writes::new(outages, operations);
-    let judge = |verification: &Operation| {
-        let Operation { action: Action::Verify { generation }, start_us, end_us, .. } =
-            *verification
-        else {
-            return None;
-        };
-        let mut successors = writes.iter_successors(generation, end_us);
+impl Account<'_> {
+    /// Returns the promise that the verdict of `verification` breaks, if any.
+    pub(crate) fn find_verdict_violation(
+        &self,
+        verification: &Operation,
+    ) -> Option<(Promise, String)> {
+        let Action::Verify { generation } = verification.action else { return None };
+        let mut successors = self
+            .iter_started_writes(verification)
+            .filter(|it| self.may_end_generation(it, generation));
         let promise = match verification.outcome {
             Outcome::Ok { .. } => {
-                // A malicious operator can acknowledge at once, and deny a write to a verifier.
-                let is_permitted = |write: &Operation, stale_count| {
-                    let lease_expiry_us = write.end_us + LEASE_DURATION.as_micros() as u64;
-                    parameters.malicious_count > 0
-                        && (start_us < lease_expiry_us || stale_count >= THRESHOLD)
-                };
-                let write = successors.find(|write| {
-                    matches!(write.operation.outcome, Outcome::Ok { .. })
-                        && write.operation.end_us < start_us
-                        && !is_permitted(&write.operation, write.list_stale(start_us).count())
-                })?;
+                let write = successors.find(|write| self.has_revoked(write, verification))?;
                 let detail = format!("{verification:?} after {:?}", write.operation);
                 return Some((Promise::Revocation, detail));
             }
             Outcome::Abandoned => return None,
-            // Operators that disagree about a write may give no answer.
-            Outcome::Rejected | Outcome::Unavailable if successors.next().is_some() => return None,
+            Outcome::Rejected if successors.next().is_some() => return None,
             Outcome::Unavailable => {
-                let start_us = start_us.max(end_us.saturating_sub(RETRY_DELAY_US));
-                let working = verification.operators & outages.list_working(start_us, end_us);
-                (working.count() >= THRESHOLD).then_some(Promise::Availability)?
+                // A verdict needs three operators that agree.
+                let mut agreeing = self.list_working(verification);
+                for write in successors.filter(|_| self.permits(Excuse::VerificationDuringWrite)) {
+                    agreeing = agreeing & !write.list_stale(compute_retry_time(verification));
+                }
+                (agreeing.count() >= THRESHOLD).then_some(Promise::Availability)?
             }
             _ => Promise::Validity,
         };
         Some((promise, format!("{verification:?}")))
-    };
-    verifications.iter().filter_map(judge).collect()
+    }
+
+    /// Returns whether `write` may have replaced the password that the version `generation` set.
+    fn may_end_generation(&self, write: &Write<'_>, generation: u64) -> bool {
+        let is_later_success = |it: &Operation| {
+            it.get_shown_password().is_some()
+                && it.outcome == Outcome::Ok { version: generation }
+                && write.precedes(it)
+        };
+        write.operation.action.ends_generation()
+            && match write.operation.outcome {
+                Outcome::Ok { version } => generation < version,
+                _ => !self.operations.iter().any(is_later_success),
+            }
+    }
+
+    /// Returns whether `verification` had to refuse a session whose password `write` replaced.
+    fn has_revoked(&self, write: &Write<'_>, verification: &Operation) -> bool {
+        let lease_expiry_us =
+            write.operation.end_us.saturating_add(LEASE_DURATION.as_micros() as u64);
+        let may_ignore_lease = self.permits(Excuse::IgnoredLease)
+            && self.parameters.malicious_count > 0
+            && verification.start_us < lease_expiry_us;
+        write.is_acknowledged()
+            && write.operation.end_us < verification.start_us
+            && !may_ignore_lease
+            && !self.has_stale_quorum(write, verification)
+    }
 }

@@ -239,7 +239,8 @@ impl Attacker {
 
     fn record_outages(&self, operators: &[OperatorIndex], start_us: u64, kind: OutageKind) {
         let end_us = self.workload.get_time_us();
-        let outages = operators.iter().map(|&operator| Outage { operator, start_us, end_us, kind });
+        let outages =
+            operators.iter().map(|&operator| Outage::new(operator, start_us, end_us, kind));
         self.outages.borrow_mut().extend(outages);
     }
 

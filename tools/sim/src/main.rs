@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use itertools::Itertools as _;
 use rayon::prelude::*;
+use splitpass_history::{Excuse, check_without};
 use splitpass_sim::attack::run_attack;
-use splitpass_sim::scenario::{ScenarioResult, run_scenario};
+use splitpass_sim::scenario::run_scenario;
 
 /// Runs random fault scenarios and checks each history against the promises.
 #[derive(Parser)]
@@ -24,16 +25,18 @@ struct Arguments {
     /// Prints each scenario's faults and operations.
     #[arg(long)]
     verbose: bool,
+    /// Also counts the seeds that would fail without each of the checker's excuses.
+    #[arg(long)]
+    count_excuses: bool,
 }
 
 type Counts = BTreeMap<String, u64>;
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, attacks, verbose } = Arguments::parse();
-    let run = if attacks { run_attack } else { run_scenario };
+    let arguments @ Arguments { seed, count, .. } = Arguments::parse();
     let seeds = (seed..seed.saturating_add(count)).into_par_iter();
     let counts =
-        seeds.map(|seed| run_seed(run, seed, verbose)).reduce(Counts::new, |mut total, counts| {
+        seeds.map(|seed| run_seed(&arguments, seed)).reduce(Counts::new, |mut total, counts| {
             counts.into_iter().for_each(|(name, count)| *total.entry(name).or_default() += count);
             total
         });
@@ -42,14 +45,20 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(failure_count > 0))
 }
 
-fn run_seed(run: fn(u64) -> ScenarioResult, seed: u64, verbose: bool) -> Counts {
+fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
+    let run = if arguments.attacks { run_attack } else { run_scenario };
     // The panic's message and the seed are already on standard error.
     let Ok(result) = std::panic::catch_unwind(|| run(seed)) else {
         return Counts::from([("failed seeds".to_owned(), 1)]);
     };
     let mut counts = result.history.count_outcomes();
     counts.insert("obligations".to_owned(), result.report.obligation_count);
-    if verbose {
+    for excuse in Excuse::ALL.iter().filter(|_| arguments.count_excuses) {
+        let report = check_without(&mut result.history.clone(), Some(*excuse));
+        let is_needed = report.count_violations() > result.report.count_violations();
+        counts.insert(format!("seeds that need {excuse:?}"), is_needed.into());
+    }
+    if arguments.verbose {
         println!("{}", result.events.join("\n"));
         result.history.operations.iter().for_each(|operation| println!("{operation:?}"));
     }

@@ -165,9 +165,12 @@ impl Clients {
     pub(super) fn take_history(&self) -> History {
         let mut history = History::new(self.updater.get_cluster().get_settings(), None);
         history.operations = self.workload.take_operations();
+        let offset = u64::from(self.shard.index) << 32;
         for operation in &mut history.operations {
-            operation.account += u64::from(self.shard.index) << 32;
+            operation.account += offset;
         }
+        let partitions = self.workload.list_partitions(&self.updater.get_cluster()).into_iter();
+        history.partitions = partitions.map(|(account, it)| (account + offset, it)).collect();
         history
     }
 

@@ -14,7 +14,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use splitpass_history::{Outage, OutageKind};
-use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_sim::workload::sample_duration;
 use splitpass_testkit::{ClusterOptions, TestCluster, run_command, wait_until};
 use tokio::runtime::Handle;
@@ -153,12 +153,15 @@ impl FaultInjector {
         let Some((fault, operators)) = self.state.lock().begin_fault(rng) else { return Ok(()) };
         let start_us = get_time().as_micros() as u64;
         eprintln!("{start_us} us: {fault:?} begins at {operators:?}");
-        self.inject_fault(fault, operators[0], rng)?;
+        let nodes = self.cluster.list_nodes(operators[0]);
+        let node = nodes[rng.random_range(0..nodes.len())];
+        let old_cluster = self.cluster.open_operator(operators[0]).get_cluster().clone();
+        self.inject_fault(fault, operators[0], node, rng)?;
         operators.iter().for_each(|&operator| self.spawn_stopped_nodes(operator));
         self.cluster.start_operators(&operators);
         // Before the outage ends, so that no client is then given a version that has become useless.
         let cluster = self.cluster.open_operator(operators[0]).get_cluster().clone();
-        cluster_versions.lock().insert(Arc::new(cluster));
+        cluster_versions.lock().insert(Arc::new(cluster.clone()));
         let end_us = get_time().as_micros() as u64;
         eprintln!("{end_us} us: {fault:?} ends at {operators:?}");
         let mut state = self.state.lock();
@@ -171,17 +174,26 @@ impl FaultInjector {
                     Fault::Kill | Fault::KillAll | Fault::TornLogTail => OutageKind::Restart,
                     _ => OutageKind::Unreachable,
                 };
-                state.outages.push(Outage { operator, start_us, end_us, kind });
+                let [old_map, new_map] =
+                    [&old_cluster, &cluster].map(|it| it.get_operator(operator).get_shard_map());
+                let lost_node = (fault != Fault::Resharding).then_some(NodeId(node));
+                let outage = Outage::new(operator, start_us, end_us, kind);
+                state.outages.extend(outage.split_takeover(old_map, new_map, lost_node));
             }
         }
         Ok(())
     }
 
     /// Applies `fault` and undoes it after a random time, except that it restarts no node.
-    fn inject_fault(&self, fault: Fault, operator: u8, rng: &mut ChaCha8Rng) -> Result<()> {
+    fn inject_fault(
+        &self,
+        fault: Fault,
+        operator: u8,
+        node: u16,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<()> {
         let cluster = &self.cluster;
         let nodes = cluster.list_nodes(operator);
-        let node = nodes[rng.random_range(0..nodes.len())];
         let data_directory = cluster.read_config(operator, node).files.data_directory;
         let duration = sample_duration(rng, 0.05, 12.0);
         match fault {

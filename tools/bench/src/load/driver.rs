@@ -348,6 +348,7 @@ impl User {
             operators: OperatorSet::ALL,
             held_us: 0,
             has_device_key: self.device.is_some(),
+            lacks_owner_key: false,
             ticket: None,
         }
     }

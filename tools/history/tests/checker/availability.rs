@@ -194,11 +194,11 @@ fn throttled_attempts_fill_the_owners_part_only_if_they_overlap_a_write() {
 }
 
 #[test]
-fn login_fills_the_limit_against_itself_only_across_writes() {
-    for (change_count, expected) in [(2, vec![]), (1, vec![Availability])] {
-        let mut rows = vec![(Guess, Rejected, 1, 2); 6];
+fn login_does_not_count_against_itself_across_writes() {
+    for (guess_count, expected) in [(8, vec![]), (7, vec![Availability])] {
+        let mut rows = vec![(Guess, Rejected, 1, 2); guess_count];
         rows.push((Login { password: 9 }, Throttled, 10, 15));
-        rows.extend((0..change_count).map(|id| {
+        rows.extend((0..2).map(|id| {
             (Reset { recovery_code: id, new_password: id + 1 }, succeed(id + 2), 11 + id, 11 + id)
         }));
         assert_broken(&rows, &expected);

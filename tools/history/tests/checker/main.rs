@@ -1,6 +1,7 @@
 //! Each check accepts a correct history and rejects the nearest wrong one.
 
 mod availability;
+mod excuses;
 mod malicious;
 mod tickets;
 mod verifications;
@@ -9,10 +10,10 @@ use splitpass_history::Action::{Change, Delete, Guess, Login, Register, Reset};
 use splitpass_history::Outcome::{Abandoned, Conflict, Invalid, Rejected, Taken};
 use splitpass_history::Promise::{Availability, GuessLimit, Linearizability, Revocation, Validity};
 use splitpass_history::{
-    Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Promise, check,
+    Action, History, Operation, OperatorSet, Outage, OutageKind, Outcome, Promise, TicketUse, check,
 };
-use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::cluster::Settings;
+use splitpass_protocol::cluster::{Settings, ShardMap};
+use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 /// An action, its outcome, and its start and end in seconds.
 type Row = (Action, Outcome, u64, u64);
@@ -36,6 +37,7 @@ fn build_history(rows: &[Row]) -> History {
         end_us: end_s * 1_000_000,
         operators: OperatorSet::ALL,
         has_device_key: false,
+        lacks_owner_key: false,
         ticket: None,
     }));
     history
@@ -51,8 +53,7 @@ fn get_operator(number: u8) -> OperatorIndex {
 
 fn add_outages(history: &mut History, numbers: &[u8], kind: OutageKind, start_s: u64, end_s: u64) {
     let (start_us, end_us) = (start_s * 1_000_000, end_s * 1_000_000);
-    let build_outage =
-        |number: &u8| Outage { operator: get_operator(*number), start_us, end_us, kind };
+    let build_outage = |number: &u8| Outage::new(get_operator(*number), start_us, end_us, kind);
     history.outages.extend(numbers.iter().map(build_outage));
 }
 
@@ -149,7 +150,7 @@ fn overlapping_refusals_do_not_multiply_the_search() {
 
 #[test]
 fn guess_bound_holds_in_sliding_windows() {
-    let mut rows = vec![(Guess, Rejected, 3000, 3000); 20];
+    let mut rows = vec![(NEW_LOGIN, Rejected, 3000, 3000); 20];
     rows.push((NEW_LOGIN, Rejected, 6601, 6601));
     assert_broken(&rows, &[]);
     rows.push((NEW_LOGIN, Rejected, 6599, 6599));
@@ -160,13 +161,53 @@ fn guess_bound_holds_in_sliding_windows() {
 }
 
 #[test]
+fn each_kind_of_attacker_has_its_own_bound() {
+    for (has_ticket_part, has_ticket, has_device_key, bound) in [
+        (true, false, false, 10),
+        (true, true, false, 13),
+        (false, false, false, 13),
+        (true, true, true, 20),
+    ] {
+        for action in [Guess, NEW_LOGIN] {
+            for (count, expected) in [(bound, vec![]), (bound + 1, vec![GuessLimit])] {
+                let mut history = build_history(&vec![(action, Rejected, 10, 11); count]);
+                history.parameters.has_ticket_part = has_ticket_part;
+                for guess in &mut history.operations {
+                    guess.ticket =
+                        has_ticket.then_some(TicketUse { issued_us: 0, is_authentic: true });
+                    (guess.has_device_key, guess.lacks_owner_key) =
+                        (has_device_key, !has_device_key);
+                }
+                assert_eq!(list_broken_promises(history), expected, "{count} of {action:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn takeover_is_limited_to_moved_and_lost_partitions() {
+    let build_map = |owners: [u16; 4]| ShardMap::from_owners(owners.map(NodeId));
+    let (old_map, new_map) = (build_map([1, 1, 2, 2]), build_map([1, 3, 2, 2]));
+    let list_takeovers = |new_map, lost_node| {
+        let takeover = Outage::new(get_operator(1), 1, 2, OutageKind::Takeover);
+        let outages = takeover.split_takeover(&old_map, new_map, lost_node).into_iter();
+        let ranges = outages.filter(|it| it.kind == takeover.kind).filter_map(|it| it.partitions);
+        ranges.map(|(first, last)| (first.0, last.0)).collect::<Vec<_>>()
+    };
+    assert_eq!(list_takeovers(&new_map, None), [(1, 1)]);
+    assert_eq!(list_takeovers(&old_map, Some(NodeId(2))), [(2, 3)]);
+}
+
+#[test]
 fn files_of_several_machines_concatenate() {
-    let history = build_history(&[(CHANGE, succeed(2), 1, 3), (Guess, Rejected, 2, 5)]);
+    let mut history = build_history(&[(CHANGE, succeed(2), 1, 3), (Guess, Rejected, 2, 5)]);
+    history.partitions.insert(7, Partition(3));
     let mut bytes = Vec::new();
     for _ in 0..2 {
         history.write_to(&mut bytes).expect("a Vec accepts writes");
     }
     let joined = History::read_from(bytes.as_slice()).expect("the lines are valid");
     assert_eq!(joined.operations, history.operations.repeat(2));
+    assert_eq!(joined.partitions, history.partitions);
     assert!(History::read_from(&b""[..]).is_err());
 }

@@ -3,7 +3,6 @@
 use splitpass_history::Action::{Erase, ProviderReset, ReplaceCode};
 use splitpass_history::Outcome::{Throttled, TicketRefused};
 use splitpass_history::Promise::Authority;
-use splitpass_history::TicketUse;
 
 use super::*;
 

@@ -6,7 +6,8 @@ use splitpass_history::Promise::{Availability, Revocation, Validity};
 use splitpass_history::{Action, Outage};
 
 use crate::{
-    CHANGE, add_outages, assert_broken, build_history, get_operator, list_broken_promises, succeed,
+    CHANGE, OLD_LOGIN, add_outages, assert_broken, build_history, get_operator,
+    list_broken_promises, succeed,
 };
 
 const VERIFY: Action = Action::Verify { generation: 1 };
@@ -26,6 +27,18 @@ fn only_a_later_write_explains_a_rejection() {
     assert_broken(&[(CHANGE, succeed(2), 1, 3), (VERIFY, Invalid, 4, 5)], &[Validity]);
     let verify_new = Action::Verify { generation: 2 };
     assert_broken(&[(CHANGE, succeed(2), 1, 3), (verify_new, Rejected, 4, 5)], &[Validity]);
+}
+
+#[test]
+fn abandoned_write_explains_no_rejection_of_a_password_that_outlasted_it() {
+    let abandoned = (CHANGE, Abandoned, 1, 3);
+    assert_broken(
+        &[abandoned, (VERIFY, Rejected, 4, 5), (OLD_LOGIN, succeed(1), 30, 31)],
+        &[Validity],
+    );
+    let (change, verify) =
+        (Action::Change { password: 0, new_password: 2 }, Action::Verify { generation: 2 });
+    assert_broken(&[abandoned, (change, succeed(2), 4, 5), (verify, Rejected, 6, 7)], &[Validity]);
 }
 
 #[test]

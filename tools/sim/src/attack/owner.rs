@@ -54,6 +54,7 @@ impl Attacker {
             end_us: self.workload.get_time_us(),
             operators: ALL.into(),
             has_device_key: false,
+            lacks_owner_key: false,
             ticket: None,
         });
         simulation.sleep(PAUSE).await;

@@ -117,15 +117,24 @@ impl Scenario {
             set_active(true);
             self.log_event(format!("{fault:?} begins at {operators:?}"));
             let start_us = self.workload.get_time_us();
-            let has_restarted = self.inject_fault(fault, operators[0]).await;
+            let names = self.list_operator_nodes(operators[0]);
+            let name = names[self.sample_range(0..names.len())];
+            let get_shard_map = || {
+                self.simulation.get_cluster().get_operator(name.operator).get_shard_map().clone()
+            };
+            let old_map = get_shard_map();
+            let has_restarted = self.inject_fault(fault, name).await;
             for operator in operators.iter().filter(|_| is_exclusive) {
                 self.wait_until_recovered(*operator).await;
             }
             let end_us = self.workload.get_time_us();
             self.log_event(format!("{fault:?} ends at {operators:?}"));
             if let Some(kind) = fault.get_outage_kind(has_restarted) {
-                let outages =
-                    operators.iter().map(|&operator| Outage { operator, start_us, end_us, kind });
+                let lost_node = (fault != Fault::Resharding).then_some(name.id);
+                let outages = operators.iter().flat_map(|&operator| {
+                    let outage = Outage::new(operator, start_us, end_us, kind);
+                    outage.split_takeover(&old_map, &get_shard_map(), lost_node)
+                });
                 self.outages.borrow_mut().extend(outages);
             }
             set_active(false);
@@ -169,10 +178,8 @@ impl Scenario {
     }
 
     /// Applies `fault` and undoes it after a random time. Returns whether a node restarted with a wrong clock.
-    async fn inject_fault(&self, fault: Fault, operator: OperatorIndex) -> bool {
-        let simulation = &self.simulation;
-        let names = self.list_operator_nodes(operator);
-        let name = names[self.sample_range(0..names.len())];
+    async fn inject_fault(&self, fault: Fault, name: NodeName) -> bool {
+        let (simulation, operator) = (&self.simulation, name.operator);
         let duration = self.sample_duration(0.01, 15.0);
         match fault {
             Fault::PowerLoss => self.cut_power(name, duration).await,
@@ -262,7 +269,7 @@ impl Scenario {
         downtime.await;
         if self.list_operator_nodes(operator).len() == 1 {
             let (end_us, kind) = (self.workload.get_time_us(), OutageKind::Stopped);
-            self.outages.borrow_mut().push(Outage { operator, start_us, end_us, kind });
+            self.outages.borrow_mut().push(Outage::new(operator, start_us, end_us, kind));
         }
     }
 

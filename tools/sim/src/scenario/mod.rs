@@ -90,6 +90,7 @@ pub fn run_scenario(seed: u64) -> ScenarioResult {
         history.parameters.replay_route = scenario.replay_route;
         history.operations = scenario.workload.take_operations();
         history.outages = scenario.outages.take();
+        history.partitions = scenario.workload.list_partitions(&scenario.simulation.get_cluster());
         let mut report = check(&mut history);
         scenario.workload.explain_violations(&mut report);
         ScenarioResult { report, history, events: scenario.events.take() }

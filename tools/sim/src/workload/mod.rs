@@ -7,6 +7,7 @@ mod application;
 mod held_login;
 mod stretch_delay;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Operation, Outcome, PasswordId, Report, TicketUse};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::message::OwnerProof;
-use splitpass_protocol::{OperatorIndex, THRESHOLD, Timestamp};
+use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD, Timestamp};
 use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
 
 use self::account::Account;
@@ -157,6 +158,17 @@ impl Workload {
         (self.get_time)().as_micros() as u64
     }
 
+    /// Returns the partition of each account.
+    pub fn list_partitions(&self, cluster: &Cluster) -> BTreeMap<u64, Partition> {
+        let find_partition = |account| {
+            cluster
+                .get_partition(&AccountId::derive(cluster.get_id(), &self.format_username(account)))
+        };
+        (0..self.count_accounts())
+            .map(|account| (account as u64, find_partition(account)))
+            .collect()
+    }
+
     /// Removes and returns the recorded operations.
     pub fn take_operations(&self) -> Vec<Operation> {
         std::mem::take(&mut self.operations.lock())
@@ -229,6 +241,7 @@ impl Workload {
         if !caller.has_device_state {
             device = DeviceState::default();
         }
+        recording.operation.lacks_owner_key = !caller.has_device_state && !action.is_write();
         let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
         let had_device_key = device.device_key.is_some() && has_current_key();
         let call_time = platform.get_monotonic_time();
@@ -420,6 +433,7 @@ impl Workload {
             end_us: start_us,
             operators: operators.into(),
             has_device_key: false,
+            lacks_owner_key: false,
             ticket: None,
         };
         Recording { workload: self, operation }

@@ -1,0 +1,425 @@
+//! Each excuse has a limit in the threat model, a history that needs it, and corrupted histories
+//! beyond its time and scope. L is 12, of which 8 are open, and W + 3C is 3690 s.
+
+use splitpass_history::Action::{Erase, ProviderReset, ReplaceCode, Verify};
+use splitpass_history::OutageKind::{Restart, Stopped, Suspension, Takeover, Unreachable};
+use splitpass_history::Outcome::{Throttled, TicketRefused, Unavailable};
+use splitpass_history::{Excuse, check_without};
+
+use super::*;
+
+const ALL: &[u8] = &[1, 2, 3, 4, 5];
+const WRONG_LOGIN: Action = Login { password: 9 };
+const PROVIDER_RESET: Action = ProviderReset { new_password: 2 };
+const VERIFY: Action = Verify { generation: 1 };
+/// A time after the expiry of every entry in these histories.
+const AFTER_EXPIRY_S: u64 = 3900;
+
+/// Describes a change to a history, and makes it.
+type Corruption = (&'static str, fn(&mut History));
+
+#[test]
+fn threat_model_states_the_limit_of_each_excuse() {
+    let threat_model = include_str!("../../../../docs/threat-model.md");
+    for excuse in Excuse::ALL {
+        let heading = format!("**{}.**", excuse.get_limit_name());
+        assert_eq!(threat_model.matches(&heading).count(), 1, "{excuse:?} names {heading}");
+    }
+}
+
+#[test]
+fn each_excuse_permits_its_example_and_no_corruption_of_it() {
+    for &excuse in Excuse::ALL {
+        let (history, corruptions) = build_example(excuse);
+        assert_eq!(check(&mut history.clone()).examples, [], "{excuse:?}");
+        let report = check_without(&mut history.clone(), Some(excuse));
+        assert_ne!(report.count_violations(), 0, "the example does not need {excuse:?}");
+        for (description, corrupt) in corruptions {
+            let mut history = history.clone();
+            corrupt(&mut history);
+            assert_ne!(list_broken_promises(history), [], "{excuse:?} permits: {description}");
+        }
+    }
+}
+
+/// Returns a history whose last operation needs `excuse`.
+fn build_example(excuse: Excuse) -> (History, Vec<Corruption>) {
+    let mut history = build_history(&[]);
+    let build = match excuse {
+        Excuse::NoQuorum => build_no_quorum,
+        Excuse::WrongPassword => build_wrong_password,
+        Excuse::UnfinishedLogin => build_unfinished_login,
+        Excuse::UnreservedEvaluation => build_unreserved_evaluation,
+        Excuse::LoginDuringWrite => build_login_during_write,
+        Excuse::LostProof => build_lost_proof,
+        Excuse::ImportedEntries => build_imported_entries,
+        Excuse::DelayedExpiry => build_delayed_expiry,
+        Excuse::ReplayedStart => build_replayed_start,
+        Excuse::SimultaneousLogins => build_simultaneous_logins,
+        Excuse::UnprovenRejection => build_unproven_rejection,
+        Excuse::FalseRejection => build_false_rejection,
+        Excuse::PendingReset => build_pending_reset,
+        Excuse::VoidedTicket => build_voided_ticket,
+        Excuse::CompetingWrite => build_competing_write,
+        Excuse::UnsettledWrite => build_unsettled_write,
+        Excuse::StaleQuorum => build_stale_quorum,
+        Excuse::IgnoredLease => build_ignored_lease,
+        Excuse::VerificationDuringWrite => build_verification_during_write,
+        Excuse::TicketTime => build_ticket_time,
+        Excuse::UncountedAnswers => build_uncounted_answers,
+    };
+    let corruptions = build(&mut history);
+    (history, corruptions)
+}
+
+const ONE_ATTEMPT_FEWER: Corruption = ("one attempt fewer", |it| _ = it.operations.remove(0));
+const EXPIRED: Corruption = ("the entries have expired", |it| move_last(it, AFTER_EXPIRY_S));
+const OTHER_OPERATORS: Corruption =
+    ("the client avoids operator 1", |it| get_last(it).operators = build_set(&[2, 4, 5]));
+const OTHER_PARTITION: Corruption = ("the outages are in another partition", |it| {
+    it.partitions.insert(7, Partition(3));
+    it.outages.iter_mut().for_each(|it| it.partitions = Some((Partition(4), Partition(9))));
+});
+const HONEST_OPERATORS: Corruption =
+    ("operator 1 is only down", |it| it.parameters.malicious_count = 0);
+
+fn build_no_quorum(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (OLD_LOGIN, Unavailable, 10, 20), ALL);
+    add_outages(history, &[1, 2, 3], Unreachable, 0, 14);
+    vec![
+        ("a quorum worked for the last 6 s", |it| it.outages[0].end_us -= 1),
+        ("only two operators are down", |it| _ = it.outages.pop()),
+        ("an empty guess limit throttles", |it| get_last(it).outcome = Throttled),
+        ("the password is rejected", |it| get_last(it).outcome = Rejected),
+        ("a write conflicts with none", |it| add_rows(it, 1, (CHANGE, Conflict, 10, 20), ALL)),
+        OTHER_PARTITION,
+    ]
+}
+
+fn build_wrong_password(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (WRONG_LOGIN, Rejected, 10, 10), ALL);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 3701, 3701), ALL);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        ("the entries expired a second ago", |it| move_last(it, 3702)),
+        ("the attempts come later", |it| move_last(it, 9)),
+        ("the device has the key", |it| get_last(it).has_device_key = true),
+        ("attempts without a key fill the owner's part", |it| {
+            add_rows(it, 5, (WRONG_LOGIN, Rejected, 10, 10), ALL);
+            it.operations.iter_mut().for_each(|it| it.lacks_owner_key = it.outcome == Rejected);
+            it.operations[8].has_device_key = true;
+        }),
+        ("an attempt counts again for a write that it overlaps", |it| {
+            it.operations.remove(0);
+            add_rows(it, 1, (Reset { recovery_code: 0, new_password: 0 }, succeed(2), 9, 11), ALL);
+        }),
+    ]
+}
+
+fn build_unfinished_login(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (OLD_LOGIN, Abandoned, 10, 11), ALL);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), ALL);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        EXPIRED,
+        ("no quorum could have reserved", |it| add_outages(it, &[3, 4, 5], Stopped, 0, 20)),
+    ]
+}
+
+fn build_unreserved_evaluation(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 5, (Guess, Rejected, 40, 40), ALL);
+    add_rows(history, 50, (OLD_LOGIN, Unavailable, 10, 20), ALL);
+    add_outages(history, &[3, 4, 5], Stopped, 5, 30);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), ALL);
+    vec![ONE_ATTEMPT_FEWER, EXPIRED]
+}
+
+fn build_login_during_write(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 5, (Guess, Rejected, 45, 45), ALL);
+    add_rows(history, 1, (Reset { recovery_code: 0, new_password: 1 }, succeed(2), 21, 22), ALL);
+    add_outages(history, &[1], Unreachable, 20, 40);
+    add_rows(history, 8, (NEW_LOGIN, succeed(2), 30, 31), ALL);
+    add_rows(history, 1, (NEW_LOGIN, Throttled, 50, 50), &[1, 2, 3]);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        EXPIRED,
+        OTHER_OPERATORS,
+        ("operator 1 had time for its repair", |it| it.outages[0].end_us = 25_000_000),
+    ]
+}
+
+fn build_lost_proof(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (OLD_LOGIN, succeed(1), 10, 11), ALL);
+    add_outages(history, &[1], Unreachable, 10, 20);
+    add_outages(history, &[2, 3], Restart, 15, 16);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), &[1, 2, 3]);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        EXPIRED,
+        OTHER_OPERATORS,
+        ("three peers remember the proof", |it| _ = it.outages.pop()),
+        ("operator 1 failed after the logins", |it| it.outages[0].start_us = 12_000_000),
+    ]
+}
+
+/// Eight imported guesses fill the open part of 6 and the ticket holders' part of 2.
+fn build_imported_entries(history: &mut History) -> Vec<Corruption> {
+    history.parameters.has_ticket_part = true;
+    add_rows(history, 4, (Guess, Unavailable, 10, 10), &[2, 3]);
+    add_rows(history, 4, (Guess, Unavailable, 10, 10), &[4, 5]);
+    add_outages(history, &[1], Takeover, 30, 31);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), &[1, 2, 3]);
+    set_last_ticket(history, 50);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        EXPIRED,
+        OTHER_OPERATORS,
+        OTHER_PARTITION,
+        ("operator 1 only restarts", |it| it.outages[0].kind = Restart),
+        ("the guesses follow the takeover", |it| {
+            (it.outages[0].start_us, it.outages[0].end_us) = (1, 2);
+            it.operations[..8].iter_mut().for_each(|it| it.operators = OperatorSet::ALL);
+        }),
+    ]
+}
+
+fn build_delayed_expiry(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (Guess, Rejected, 10, 10), ALL);
+    add_outages(history, &[1], Suspension, 100, 200);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 3801, 3801), &[1, 2, 3]);
+    vec![
+        OTHER_OPERATORS,
+        ("the delay exceeds the suspension", |it| move_last(it, 3802)),
+        ("peers confirm the downtime", |it| it.outages[0].kind = Restart),
+    ]
+}
+
+fn build_replayed_start(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (Guess, Unavailable, 10, 10), &[3]);
+    history.parameters.replay_route = Some((get_operator(3), get_operator(1)));
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), &[1, 2, 4]);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        EXPIRED,
+        OTHER_OPERATORS,
+        ("the replaying operator missed one", |it| it.operations[0].operators = build_set(&[5])),
+    ]
+}
+
+fn build_simultaneous_logins(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 8, (OLD_LOGIN, succeed(1), 10, 11), ALL);
+    add_outages(history, &[1, 2, 3], Unreachable, 12, 30);
+    add_rows(history, 1, (OLD_LOGIN, Throttled, 12, 20), ALL);
+    vec![
+        ONE_ATTEMPT_FEWER,
+        ("the reservations have expired", |it| move_last(it, 15)),
+        ("three operators work", |it| _ = it.outages.pop()),
+    ]
+}
+
+fn build_unproven_rejection(history: &mut History) -> Vec<Corruption> {
+    add_outages(history, &[5], Unreachable, 90, 130);
+    add_rows(history, 1, (WRONG_LOGIN, Unavailable, 100, 110), ALL);
+    vec![
+        ("the password is correct", |it| get_last(it).action = OLD_LOGIN),
+        ("operator 5 worked for the last 6 s", |it| move_last(it, 127)),
+        ("the client avoids operator 5", |it| get_last(it).operators = build_set(&[1, 2, 3, 4])),
+        ("an empty guess limit throttles", |it| get_last(it).outcome = Throttled),
+        ("a login showed that an abandoned change failed", |it| {
+            get_last(it).action = OLD_LOGIN;
+            add_rows(it, 1, (CHANGE, Abandoned, 1, 2), ALL);
+            add_rows(it, 1, (OLD_LOGIN, succeed(1), 50, 51), ALL);
+        }),
+    ]
+}
+
+fn build_false_rejection(history: &mut History) -> Vec<Corruption> {
+    add_malicious_operator(history);
+    add_outages(history, &[4, 5], Unreachable, 5, 20);
+    add_rows(history, 1, (OLD_LOGIN, Rejected, 10, 11), ALL);
+    vec![
+        HONEST_OPERATORS,
+        OTHER_OPERATORS,
+        ("three honest operators work", |it| _ = it.outages.pop()),
+        ("the outages have ended", |it| move_last(it, 21)),
+        ("a correct recovery code is rejected", |it| {
+            get_last(it).action = Reset { recovery_code: 0, new_password: 1 };
+        }),
+    ]
+}
+
+fn build_pending_reset(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (PROVIDER_RESET, Abandoned, 27, 28), ALL);
+    set_last_ticket(history, 27);
+    add_rows(history, 1, (CHANGE, Unavailable, 37, 38), ALL);
+    vec![
+        ("the precedence has ended", |it| move_last(it, 38)),
+        ("the reset comes later", |it| move_last(it, 20)),
+        ("a login is refused", |it| get_last(it).action = OLD_LOGIN),
+        ("a reset's ticket is forged", |it| forge_ticket(&mut it.operations[0])),
+        ("an erasure's ticket is forged", |it| {
+            (it.operations[0].action, it.operations[0].outcome) = (Erase, TicketRefused);
+            forge_ticket(&mut it.operations[0]);
+        }),
+        ("the ticket is postdated", |it| it.operations[0].ticket = Some(issue_ticket(3600))),
+        ("the reset has a wrong recovery code", |it| {
+            it.operations[0].action = Reset { recovery_code: 9, new_password: 2 };
+            move_last(it, 30);
+        }),
+    ]
+}
+
+fn build_voided_ticket(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (CHANGE, succeed(2), 20, 21), ALL);
+    add_rows(history, 1, (PROVIDER_RESET, TicketRefused, 305, 306), ALL);
+    set_last_ticket(history, 10);
+    add_rows(history, 1, (Delete { password: 1 }, Unavailable, 307, 310), ALL);
+    vec![
+        ("the precedence has ended", |it| move_last(it, 316)),
+        ("the ticket is older than 5 minutes", |it| {
+            it.operations[1].ticket = Some(issue_ticket(4))
+        }),
+        ("the ticket is forged", |it| forge_ticket(&mut it.operations[1])),
+        ("the provider's own write voided it", |it| {
+            it.operations[0].action = ProviderReset { new_password: 1 };
+        }),
+    ]
+}
+
+fn build_competing_write(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (Change { password: 0, new_password: 2 }, succeed(2), 1, 3), ALL);
+    add_rows(history, 1, (CHANGE, Conflict, 3, 4), ALL);
+    vec![
+        ("it starts after the acknowledgement", |it| get_last(it).start_us += 1),
+        ("a login conflicts", |it| get_last(it).action = OLD_LOGIN),
+        ("the winner keeps the password", |it| {
+            it.operations[0].action = ReplaceCode { password: 0, new_code: 2 };
+        }),
+        ("the winner has a wrong password", |it| {
+            (it.operations[0].action, it.operations[0].outcome) =
+                (Delete { password: 9 }, Abandoned);
+        }),
+        ("the winner has a forged ticket", |it| {
+            (it.operations[0].action, it.operations[0].outcome) = (Erase, Abandoned);
+            forge_ticket(&mut it.operations[0]);
+        }),
+    ]
+}
+
+fn build_unsettled_write(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (PROVIDER_RESET, Abandoned, 1, 2), ALL);
+    add_rows(history, 1, (Login { password: 2 }, succeed(2), 40, 41), ALL);
+    add_rows(history, 1, (OLD_LOGIN, succeed(1), 11, 11), ALL);
+    vec![
+        ("it takes effect after 10 s", |it| move_last(it, 13)),
+        ("it had failed", |it| it.operations[0].outcome = Conflict),
+        ("its ticket is forged", |it| forge_ticket(&mut it.operations[0])),
+    ]
+}
+
+fn build_stale_quorum(history: &mut History) -> Vec<Corruption> {
+    add_malicious_operator(history);
+    add_outages(history, &[4, 5], Unreachable, 11, 30);
+    add_rows(history, 1, (CHANGE, succeed(2), 11, 13), ALL);
+    add_rows(history, 1, (VERIFY, succeed(1), 20, 21), ALL);
+    add_rows(history, 1, (OLD_LOGIN, succeed(1), 20, 21), ALL);
+    get_last(history).held_us = 10_000_000;
+    vec![
+        HONEST_OPERATORS,
+        OTHER_OPERATORS,
+        ("one operator is stale", |it| _ = it.outages.pop()),
+        ("the login is called after the acknowledgement", |it| get_last(it).held_us = 0),
+        ("the session is verified after the repair", |it| {
+            it.operations.pop();
+            move_last(it, 34);
+        }),
+    ]
+}
+
+fn build_ignored_lease(history: &mut History) -> Vec<Corruption> {
+    add_malicious_operator(history);
+    add_rows(history, 1, (CHANGE, succeed(2), 1, 3), ALL);
+    add_rows(history, 1, (VERIFY, succeed(1), 5, 5), ALL);
+    vec![
+        HONEST_OPERATORS,
+        ("the lease has ended", |it| move_last(it, 6)),
+        ("a new login succeeds", |it| get_last(it).action = OLD_LOGIN),
+    ]
+}
+
+fn build_verification_during_write(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (CHANGE, succeed(2), 11, 13), ALL);
+    add_rows(history, 1, (VERIFY, Unavailable, 12, 14), ALL);
+    vec![
+        ("it starts after the write", |it| move_last(it, 14)),
+        ("it ends before the write", |it| move_last(it, 8)),
+        ("the operators agreed for its last 6 s", |it| get_last(it).end_us = 20_000_000),
+        ("the write keeps the password", |it| {
+            it.operations[0].action = ReplaceCode { password: 0, new_code: 2 };
+        }),
+    ]
+}
+
+fn build_ticket_time(history: &mut History) -> Vec<Corruption> {
+    add_rows(history, 1, (CHANGE, succeed(2), 20, 21), ALL);
+    add_rows(history, 1, (PROVIDER_RESET, TicketRefused, 40, 41), ALL);
+    set_last_ticket(history, 27);
+    vec![
+        ("a ticket from 7 s after the write is refused", |it| set_last_ticket(it, 28)),
+        ("a ticket from 6 s before the write works", |it| {
+            get_last(it).outcome = succeed(3);
+            set_last_ticket(it, 14);
+        }),
+        ("the write could not have committed", |it| {
+            (it.operations[0].action, it.operations[0].outcome) =
+                (Delete { password: 9 }, Abandoned);
+        }),
+    ]
+}
+
+fn build_uncounted_answers(history: &mut History) -> Vec<Corruption> {
+    add_malicious_operator(history);
+    add_rows(history, 16, (Guess, Rejected, 10, 10), ALL);
+    vec![
+        HONEST_OPERATORS,
+        ("one guess more than twice the open part", |it| {
+            add_rows(it, 1, (Guess, Rejected, 9, 9), ALL)
+        }),
+    ]
+}
+
+/// Adds `count` copies of `row`, by clients that contact the operators in `numbers`.
+fn add_rows(history: &mut History, count: usize, row: Row, numbers: &[u8]) {
+    let operation = build_history(&[row]).operations[0];
+    history
+        .operations
+        .extend(vec![Operation { operators: build_set(numbers), ..operation }; count]);
+}
+
+fn add_malicious_operator(history: &mut History) {
+    history.parameters.malicious_count = 1;
+    history.outages.push(Outage::build_permanent(get_operator(1)));
+}
+
+fn get_last(history: &mut History) -> &mut Operation {
+    history.operations.last_mut().expect("the history has an operation")
+}
+
+/// Makes the last operation start at `start_s`, with the same duration.
+fn move_last(history: &mut History, start_s: u64) {
+    let operation = get_last(history);
+    operation.end_us = start_s * 1_000_000 + operation.end_us - operation.start_us;
+    operation.start_us = start_s * 1_000_000;
+}
+
+fn issue_ticket(issued_s: u64) -> TicketUse {
+    TicketUse { issued_us: issued_s * 1_000_000, is_authentic: true }
+}
+
+fn set_last_ticket(history: &mut History, issued_s: u64) {
+    get_last(history).ticket = Some(issue_ticket(issued_s));
+}
+
+fn forge_ticket(operation: &mut Operation) {
+    operation.ticket = Some(TicketUse { issued_us: operation.start_us, is_authentic: false });
+}
