@@ -20,6 +20,7 @@
 //! | 3 | 1 | no | 47,127,293 |
 
 mod properties;
+mod reductions;
 mod state;
 mod transitions;
 
@@ -27,6 +28,7 @@ use stateright::{Model, Property};
 
 pub use self::properties::{AGREEMENT, KNOWN_TO_EVERY_QUORUM, REVOCATION};
 pub use self::state::State;
+use self::state::{NodeSet, count_operators};
 pub use self::transitions::Action;
 
 /// The bounds of a check.
@@ -83,9 +85,9 @@ impl WriteModel {
         self.removed_rule != Some(rule)
     }
 
-    /// Returns the size of the quorum that `rule` requires.
-    fn get_quorum_size(&self, rule: Rule) -> usize {
-        if self.has_rule(rule) { 3 } else { 2 }
+    /// Returns whether `nodes` and `other_count` further operators are the quorum that `rule` requires.
+    fn is_quorum(&self, rule: Rule, nodes: NodeSet, other_count: u8) -> bool {
+        count_operators(nodes) + usize::from(other_count) >= if self.has_rule(rule) { 3 } else { 2 }
     }
 }
 
@@ -104,8 +106,7 @@ impl Model for WriteModel {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next_state = *state;
         self.apply_action(&mut next_state, action);
-        next_state.normalize();
-        (next_state != *state).then_some(next_state)
+        (next_state != *state).then(|| self.reduce_state(next_state))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

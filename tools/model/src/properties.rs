@@ -53,7 +53,7 @@ fn is_acknowledged(model: &WriteModel, state: &State) -> bool {
                 is_permitted(index, recorded, epochs) || !model.has_rule(Rule::ReconcileReplies)
             })
         });
-        count_operators(repliers) >= model.get_quorum_size(Rule::ThreeReplies)
+        model.is_quorum(Rule::ThreeReplies, repliers, 0)
     })
 }
 

@@ -1,4 +1,4 @@
-//! The global state, and the reductions that keep the number of states small.
+//! The global state.
 
 pub(crate) const MAX_BALLOT_COUNT: usize = 3;
 pub(crate) const MAX_REBUILD_COUNT: usize = 2;
@@ -37,6 +37,11 @@ pub(crate) struct Ballot {
     pub epochs: Option<Epochs>,
     pub proposal: Option<Outcome>,
     pub has_certificate: bool,
+    /// The latest accept that its promises have reported.
+    pub latest_accept: Option<BallotIndex>,
+    /// The promises and the votes that the reductions have removed from their nodes.
+    pub promise_count: u8,
+    pub vote_count: u8,
 }
 
 /// A node's durable state, with the replies that it has sent.
@@ -48,8 +53,7 @@ pub(crate) struct Node {
     pub accepted: Option<BallotIndex>,
     /// Whether the node holds the certified record.
     pub has_committed: bool,
-    /// By ballot: the accept that the node's promise reported.
-    pub sent_promises: [Option<Option<BallotIndex>>; MAX_BALLOT_COUNT],
+    pub sent_promises: [bool; MAX_BALLOT_COUNT],
     pub sent_votes: [bool; MAX_BALLOT_COUNT],
     /// The recorded epochs in the node's first reply to the client.
     pub sent_reply: Option<Epochs>,
@@ -75,23 +79,6 @@ impl State {
             ..Node::default()
         });
         Self { nodes, ballots: Default::default(), expiry, rebuild_count }
-    }
-
-    /// Drops replies that can no longer have an effect, and sorts the interchangeable nodes: those
-    /// of the operators that never rebuild.
-    pub(crate) fn normalize(&mut self) {
-        let is_rebuilt: [bool; MAX_REBUILD_COUNT] =
-            std::array::from_fn(|operator| self.nodes[OPERATOR_COUNT + operator].is_serving);
-        for node in &mut self.nodes {
-            for (index, ballot) in self.ballots.iter().enumerate() {
-                node.sent_promises[index].take_if(|_| ballot.proposal.is_some());
-                node.sent_votes[index] &= !ballot.has_certificate;
-            }
-            for (transfer, _) in node.transfers.iter_mut().zip(is_rebuilt).filter(|pair| pair.1) {
-                *transfer = Transfer::NotStarted;
-            }
-        }
-        self.nodes[usize::from(self.rebuild_count)..OPERATOR_COUNT].sort_unstable();
     }
 
     /// Iterates over all assignments of epochs to the operators.

@@ -1,8 +1,8 @@
 //! The steps of acceptors, proposers and rebuilding nodes.
 
 use crate::state::{
-    BallotIndex, Epochs, MAX_NODES, Node, OPERATOR_COUNT, Outcome, State, Transfer,
-    count_operators, get_operator, is_owner, is_permitted,
+    Ballot, BallotIndex, Epochs, MAX_NODES, Node, OPERATOR_COUNT, Outcome, State, Transfer,
+    get_operator, is_owner, is_permitted,
 };
 use crate::{Rule, WriteModel};
 
@@ -39,12 +39,11 @@ impl WriteModel {
     }
 
     fn list_acceptor_actions(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
-        let Node { recorded_epochs, promised, .. } = state.nodes[node];
-        let recorded = if self.has_rule(Rule::FencePreviousEpoch) { recorded_epochs } else { 0 };
+        let promised = state.nodes[node].promised;
         for (ballot, ballot_state) in (0..self.ballot_count).zip(state.ballots) {
             let permitted_epochs = state.iter_epochs().filter(|&epochs| {
                 ballot_state.epochs.is_none_or(|chosen| chosen == epochs)
-                    && is_permitted(node, recorded, epochs)
+                    && self.accepts_epochs(state, node, epochs)
             });
             for epochs in permitted_epochs {
                 // A promise beyond the quorum only disables steps, so it is omitted.
@@ -66,6 +65,12 @@ impl WriteModel {
         }
     }
 
+    /// Returns whether `node` acts in a ballot under `epochs`.
+    pub(crate) fn accepts_epochs(&self, state: &State, node: usize, epochs: Epochs) -> bool {
+        let is_fencing = self.has_rule(Rule::FencePreviousEpoch);
+        is_permitted(node, if is_fencing { state.nodes[node].recorded_epochs } else { 0 }, epochs)
+    }
+
     fn list_rebuild_actions(&self, state: &State, operator: usize, actions: &mut Vec<Action>) {
         let is_source =
             |&source: &usize| get_operator(source) != operator && state.nodes[source].is_serving;
@@ -78,7 +83,7 @@ impl WriteModel {
             node.transfers[operator] == Transfer::Complete
                 && !(is_fenced && self.has_rule(Rule::SkipFencedSources))
         });
-        if count_operators(complete_sources) >= self.get_quorum_size(Rule::ThreeSources) {
+        if self.is_quorum(Rule::ThreeSources, complete_sources, 0) {
             actions.push(Action::CompleteRebuild { operator });
         }
     }
@@ -88,10 +93,16 @@ impl WriteModel {
             Action::Promise { node, ballot, epochs } => {
                 let (node, index) = (&mut state.nodes[node], usize::from(ballot));
                 node.promised = Some(ballot);
-                node.sent_promises[index] = Some(node.accepted);
-                state.ballots[index].epochs = Some(epochs);
-                let promisers = state.select_nodes(|_, node| node.sent_promises[index].is_some());
-                if count_operators(promisers) == self.get_quorum_size(Rule::ThreePromises) {
+                node.sent_promises[index] = true;
+                let Ballot { epochs: chosen_epochs, latest_accept, .. } = &mut state.ballots[index];
+                (*chosen_epochs, *latest_accept) =
+                    (Some(epochs), node.accepted.max(*latest_accept));
+                let promisers = state.select_nodes(|_, node| node.sent_promises[index]);
+                if self.is_quorum(
+                    Rule::ThreePromises,
+                    promisers,
+                    state.ballots[index].promise_count,
+                ) {
                     state.ballots[index].proposal = Some(self.choose_proposal(state, ballot));
                 }
             }
@@ -102,7 +113,7 @@ impl WriteModel {
                 node.sent_votes[index] = true;
                 let voters = state.select_nodes(|_, node| node.sent_votes[index]);
                 state.ballots[index].has_certificate |=
-                    count_operators(voters) >= self.get_quorum_size(Rule::ThreeVotes);
+                    self.is_quorum(Rule::ThreeVotes, voters, state.ballots[index].vote_count);
             }
             Action::Commit { node } => state.nodes[node].has_committed = true,
             Action::LoseState { node } => discard_paxos_state(&mut state.nodes[node]),
@@ -121,15 +132,12 @@ impl WriteModel {
     }
 
     fn choose_proposal(&self, state: &State, ballot: BallotIndex) -> Outcome {
-        let promises =
-            state.nodes.iter().filter_map(|node| node.sent_promises[usize::from(ballot)]);
-        let latest_accept = promises.max().flatten();
         let (own_proposal, rule) = if ballot < state.expiry {
             (Outcome::Write(ballot), Rule::RepeatLatestAccept)
         } else {
             (Outcome::Abort, Rule::AbortOnlyWithoutAccept)
         };
-        latest_accept
+        (state.ballots[usize::from(ballot)].latest_accept)
             .filter(|_| self.has_rule(rule))
             .and_then(|accepted| state.ballots[usize::from(accepted)].proposal)
             .unwrap_or(own_proposal)

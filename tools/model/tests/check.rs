@@ -43,13 +43,11 @@ fn properties_hold_with_two_rebuilds() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn properties_hold_with_two_ballots_commits_and_a_rebuild() {
     assert_properties(build_model(2, 1, true));
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn properties_hold_with_three_ballots_and_a_rebuild() {
     assert_properties(build_model(3, 1, false));
 }
