@@ -4,26 +4,50 @@ use crate::state::{Ballot, BallotIndex, Node, OPERATOR_COUNT, State, Transfer};
 use crate::{Rule, WriteModel};
 
 impl WriteModel {
-    /// Drops what can no longer have an effect, and sorts the interchangeable nodes: those of the
-    /// operators that never rebuild.
+    /// Drops what can no longer have an effect.
     pub(crate) fn reduce_state(&self, mut state: State) -> State {
+        let mut last_open_ballot = None;
         for ballot in 0..self.ballot_count {
-            self.reduce_ballot(&mut state, ballot);
+            if self.reduce_ballot(&mut state, ballot) {
+                last_open_ballot = Some(ballot);
+            }
+        }
+        // An accept is read only in a ballot above the node's promise, which a rebuild copies with it.
+        if self.has_rule(Rule::ImportPromises) {
+            state
+                .nodes
+                .iter_mut()
+                .filter(|it| it.promised >= last_open_ballot)
+                .for_each(|it| it.accepted = None);
+        }
+        // The expiry affects only the ballots that have yet to propose.
+        while state.expiry > 1 && state.ballots[usize::from(state.expiry) - 1].proposal.is_some() {
+            state.expiry -= 1;
+        }
+        self.normalize_state(state)
+    }
+
+    /// Drops the steps of completed quorums, and sorts the interchangeable nodes: those of the
+    /// operators that never rebuild.
+    fn normalize_state(&self, mut state: State) -> State {
+        for (index, ballot) in state.ballots.iter().enumerate() {
+            for node in &mut state.nodes {
+                node.sent_promises[index] &= ballot.proposal.is_none();
+                node.sent_votes[index] &= !ballot.has_certificate;
+            }
         }
         for operator in 0..usize::from(self.rebuild_count) {
             if state.nodes[OPERATOR_COUNT + operator].is_serving {
                 state.nodes.iter_mut().for_each(|it| it.transfers[operator] = Transfer::NotStarted);
             }
         }
-        // The expiry affects only the ballots that have yet to propose.
-        while state.expiry > 1 && state.ballots[usize::from(state.expiry) - 1].proposal.is_some() {
-            state.expiry -= 1;
-        }
-        state.nodes[usize::from(self.rebuild_count)..OPERATOR_COUNT].sort_unstable();
+        state.nodes[usize::from(self.rebuild_count)..OPERATOR_COUNT]
+            .sort_unstable_by_key(Node::pack);
         state
     }
 
-    fn reduce_ballot(&self, state: &mut State, ballot: BallotIndex) {
+    /// Drops the replies in `ballot` that can complete no quorum. Returns whether it can still propose.
+    fn reduce_ballot(&self, state: &mut State, ballot: BallotIndex) -> bool {
         let index = usize::from(ballot);
         // With both rules, a node never returns to a ballot that it has passed.
         let is_monotonic =
@@ -52,7 +76,9 @@ impl WriteModel {
         });
         let voters = state
             .select_nodes(|node_index, node| node.sent_votes[index] || can_vote(node_index, node));
-        if proposal.is_some() || !self.is_quorum(Rule::ThreePromises, promisers, promise_count) {
+        let can_propose =
+            proposal.is_none() && self.is_quorum(Rule::ThreePromises, promisers, promise_count);
+        if !can_propose {
             (state.ballots[index].promise_count, state.ballots[index].latest_accept) = (0, None);
             state.nodes.iter_mut().for_each(|node| node.sent_promises[index] = false);
         }
@@ -60,6 +86,7 @@ impl WriteModel {
             state.ballots[index].vote_count = 0;
             state.nodes.iter_mut().for_each(|node| node.sent_votes[index] = false);
         }
+        can_propose
     }
 }
 
@@ -91,16 +118,14 @@ mod tests {
     #[test]
     fn reductions_lose_no_state_and_add_none() {
         for (ballot_count, rebuild_count, has_commits) in
-            [(2, 0, true), (1, 1, true), (2, 1, false)]
+            [(3, 0, false), (2, 0, true), (1, 1, true), (2, 1, false)]
         {
             let model = WriteModel { ballot_count, rebuild_count, has_commits, removed_rule: None };
-            let sort_nodes = |mut state: State| {
-                state.nodes[usize::from(rebuild_count)..OPERATOR_COUNT].sort_unstable();
-                state
-            };
             let reduce = |state| model.reduce_state(state);
-            let expected: HashSet<_> =
-                list_states(&model, sort_nodes).into_iter().map(reduce).collect();
+            let expected: HashSet<_> = list_states(&model, |state| model.normalize_state(state))
+                .into_iter()
+                .map(reduce)
+                .collect();
             let states = list_states(&model, reduce);
             assert!(
                 states == expected,

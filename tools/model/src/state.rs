@@ -1,5 +1,7 @@
 //! The global state.
 
+use std::hash::{Hash, Hasher};
+
 pub(crate) const MAX_BALLOT_COUNT: usize = 3;
 pub(crate) const MAX_REBUILD_COUNT: usize = 2;
 pub(crate) const OPERATOR_COUNT: usize = 5;
@@ -45,7 +47,7 @@ pub(crate) struct Ballot {
 }
 
 /// A node's durable state, with the replies that it has sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Node {
     pub is_serving: bool,
     pub recorded_epochs: Epochs,
@@ -62,13 +64,49 @@ pub(crate) struct Node {
 }
 
 /// The last completed step of a transfer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Transfer {
     #[default]
     NotStarted,
     Granted,
     FirstTableCopied,
     Complete,
+}
+
+impl Node {
+    /// Returns all fields in one integer, which sorts and hashes several times faster than they do.
+    pub(crate) fn pack(&self) -> u64 {
+        let pack_option = |value: Option<u8>| value.map_or(0, |value| value + 1);
+        let pack_flags =
+            |flags: [bool; 3]| flags.into_iter().fold(0, |bits, flag| bits << 1 | u8::from(flag));
+        let Self {
+            is_serving,
+            recorded_epochs,
+            promised,
+            accepted,
+            has_committed,
+            sent_promises,
+            sent_votes,
+            sent_reply,
+            transfers,
+        } = *self;
+        u64::from_le_bytes([
+            pack_flags([is_serving, has_committed, false]),
+            recorded_epochs,
+            pack_option(promised),
+            pack_option(accepted),
+            pack_flags(sent_promises),
+            pack_flags(sent_votes),
+            pack_option(sent_reply),
+            transfers.into_iter().fold(0, |bits, step| bits << 2 | step as u8),
+        ])
+    }
+}
+
+impl Hash for Node {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.pack());
+    }
 }
 
 impl State {

@@ -10,7 +10,7 @@ fn build_model(ballot_count: u8, rebuild_count: u8, has_commits: bool) -> WriteM
 }
 
 fn assert_properties(model: WriteModel) {
-    let checker = model.checker().threads(THREAD_COUNT).spawn_bfs().join();
+    let checker = model.checker().threads(THREAD_COUNT).spawn_dfs().join();
     checker.assert_properties();
     println!("{model:?}: {} states", checker.unique_state_count());
 }
