@@ -3,6 +3,7 @@
 //! None may violate a promise. `scripts/check-injected-faults` shows that each does once the rule
 //! that stops it is removed.
 
+mod escalation;
 mod owner;
 
 use std::cell::RefCell;
@@ -51,6 +52,8 @@ pub enum Attack {
     TyposBeforeReset,
     /// Submits a registration that was dealt before three operators erased their keys.
     OutdatedRegistration,
+    /// Uses up the default guess limit as an outsider, then with tickets, and then with the device key.
+    EscalatingBursts,
 }
 
 struct Attacker {
@@ -61,11 +64,14 @@ struct Attacker {
     operations: RefCell<Vec<Operation>>,
 }
 
-/// Runs the attack at index `seed % 10` of [`Attack::ALL`]. `seed` also determines all delays.
+/// Runs the attack at index `seed % 11` of [`Attack::ALL`]. `seed` also determines all delays.
 pub fn run_attack(seed: u64) -> ScenarioResult {
     let attack = Attack::ALL[seed as usize % Attack::ALL.len()];
     let mut config = SimulationConfig::default();
     (config.settings.guess_limit, config.settings.guess_window_s) = (GUESS_LIMIT as u32, 60);
+    if attack == Attack::EscalatingBursts {
+        config.settings = escalation::build_settings(config.settings);
+    }
     Backend::get_fastest().run_with(|| {
         let simulation = Simulation::with_config(seed, config);
         let workload = Workload::for_simulation(&simulation, ROUND_COUNT);
@@ -86,7 +92,7 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::GuessesAcrossPowerLoss,
         Self::BurstsAcrossLogins,
         Self::BurstsAcrossDiskLoss,
@@ -97,6 +103,7 @@ impl Attack {
         Self::Lockout,
         Self::TyposBeforeReset,
         Self::OutdatedRegistration,
+        Self::EscalatingBursts,
     ];
 }
 
@@ -132,6 +139,7 @@ impl Attacker {
                 Attack::Lockout => return self.retry_through_lockout().await,
                 Attack::TyposBeforeReset => return self.reset_after_typos().await,
                 Attack::OutdatedRegistration => return self.submit_outdated_registration().await,
+                Attack::EscalatingBursts => return self.send_escalating_bursts().await,
             }
         }
     }

@@ -153,18 +153,20 @@ impl Scenario {
         (ticket, TicketUse { is_authentic: false, ..ticket_use })
     }
 
-    /// Returns a ticket whose issue time is `lead` ahead. It outlasts the scenario.
+    /// Returns a ticket whose issue time is `clock_offset` ahead. It outlasts the scenario.
     fn issue_ticket(
         &self,
         provider: &Provider,
         account: usize,
         action: TicketAction,
-        lead: Duration,
+        clock_offset: Duration,
     ) -> IssuedTicket {
         let username = Username::parse(&self.workload.format_username(account))
             .expect("the username is valid");
-        let (cluster, time) =
-            (self.simulation.get_cluster(), Timestamp(self.workload.get_time_us() / 1000) + lead);
+        let (cluster, time) = (
+            self.simulation.get_cluster(),
+            Timestamp(self.workload.get_time_us() / 1000) + clock_offset,
+        );
         let ticket = self.simulation.scheduler.sample(|rng| {
             Ticket::issue(
                 &cluster,

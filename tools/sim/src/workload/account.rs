@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::IteratorRandom as _;
 use rand::{Rng, RngExt as _};
 use splitpass_client_core::{DeviceState, RecoveryCode};
+use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Outcome, PasswordId};
 
 #[derive(Default)]
@@ -63,6 +64,10 @@ impl Account {
     /// Returns whether `password` may be current, as far as the owner knows.
     pub(super) fn is_candidate(&self, password: PasswordId) -> bool {
         self.newest.1 == Some(password) || self.pending_passwords.contains(&password)
+    }
+
+    pub(super) fn get_device_key(&self) -> Option<SigningKey> {
+        self.device.device_key.clone()
     }
 
     pub(super) fn get_recovery_code(&self, id: PasswordId) -> RecoveryCode {

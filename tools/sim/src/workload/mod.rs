@@ -21,6 +21,7 @@ use splitpass_client_core::{
 use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Operation, Outcome, PasswordId, Report, TicketUse};
 use splitpass_protocol::cluster::{Cluster, Settings};
+use splitpass_protocol::context::build_owner_proof_input;
 use splitpass_protocol::message::OwnerProof;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD, Timestamp};
 use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
@@ -298,6 +299,11 @@ impl Workload {
         self.run_prepared_guess(guess, account, operators, false).await;
     }
 
+    /// Returns the key on the owner's usual device.
+    pub fn get_device_key(&self, account: usize) -> Option<SigningKey> {
+        self.accounts[account].lock().get_device_key()
+    }
+
     /// Blinds a wrong password. Sends nothing.
     pub fn prepare_guess(
         &self,
@@ -325,6 +331,11 @@ impl Workload {
             let issued_us = ticket.claims.issued_at.0 * 1000;
             recording.operation.ticket = Some(TicketUse { issued_us, is_authentic: true });
         }
+        let input = build_owner_proof_input(&guess.get_attempt(), guess.request.timestamp);
+        recording.operation.has_device_key = matches!(
+            (guess.request.owner_proof, self.get_device_key(account)),
+            (Some(OwnerProof::Device(signature)), Some(key)) if signature == key.sign(&input)
+        );
         guess.request_evaluations(operators).await;
         let has_output = |subset| guess.compute_oprf_output(subset).is_some();
         let is_decided =
