@@ -68,7 +68,9 @@ impl WriteModel {
         let Ballot { epochs, proposal, has_certificate, promise_count, vote_count, .. } =
             state.ballots[index];
         let can_vote = |node_index, node: &Node| {
-            !has_passed(node) && epochs.is_none_or(|it| self.accepts_epochs(state, node_index, it))
+            node_index < OPERATOR_COUNT + usize::from(self.rebuild_count)
+                && !has_passed(node)
+                && epochs.is_none_or(|it| self.accepts_epochs(state, node_index, it))
         };
         let promisers = state.select_nodes(|node_index, node| {
             node.sent_promises[index]
