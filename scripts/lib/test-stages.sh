@@ -28,6 +28,7 @@ start_virtual_time_tests() {
     start_job simulator nice "$target_directory/simulation/splitpass-sim" \
         --count $((200 * $(getconf _NPROCESSORS_ONLN)))
     start_job rust-virtual-time run_rust_tests "$virtual_time_filter"
+    start_job rust-skipped report_skipped_tests
     start_job rust-documentation cargo test --workspace --doc
 }
 
@@ -46,5 +47,23 @@ run_real_time_tests() {
 
 # Usage: run_rust_tests FILTERSET
 run_rust_tests() {
-    cargo nextest run --workspace --no-fail-fast --failure-output final --filterset "$1"
+    local state_directory status=0
+    state_directory=$(mktemp -d)
+    XDG_STATE_HOME=$state_directory \
+        cargo nextest run --workspace --no-fail-fast --failure-output final --filterset "$1" || status=$?
+    if ! rmdir "$state_directory"; then
+        echo "ERROR: a test wrote to the user's state directory; see $state_directory"
+        status=1
+    fi
+    return $status
+}
+
+# Names the Rust tests that this machine cannot run. With REQUIRE_ALL_TESTS set, only those of a
+# back end that the processor lacks may be skipped.
+report_skipped_tests() {
+    local names
+    names=$(cargo nextest list --workspace --run-ignored only --message-format oneline)
+    [[ -n $names ]] || return 0
+    echo "SKIPPED: ${names//$'\n'/$'\n'SKIPPED: }"
+    [[ -z ${REQUIRE_ALL_TESTS:-} ]] || ! grep -qvE '^splitpass-crypto +backend::' <<<"$names"
 }

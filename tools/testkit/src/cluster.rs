@@ -326,10 +326,12 @@ impl TestCluster {
 
 /// Commands.
 impl TestCluster {
-    /// Returns a `splitpass` command whose `--cluster` defaults to this cluster.
+    /// Returns a `splitpass` command whose `--cluster` defaults to this cluster, and whose default
+    /// state directory is temporary.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_command(arguments);
         command.env("SPLITPASS_CLUSTER", self.directory.get_cluster_path());
+        command.env("HOME", self.temporary_directory.path()).env_remove("XDG_STATE_HOME");
         command
     }
 

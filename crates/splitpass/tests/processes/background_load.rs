@@ -41,7 +41,8 @@ impl BackgroundLoad {
         let thread = std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let config = ClientConfig { timeout: Duration::from_secs(30), ..Default::default() };
-            let create_stale_client = || create_client(Arc::clone(&genesis), config.clone());
+            let create_stale_client =
+                || create_client(Arc::clone(&genesis), config.clone()).with_storage(None);
             let shared_client = create_stale_client();
             let run_account = async |index: usize| {
                 let get_client = || {

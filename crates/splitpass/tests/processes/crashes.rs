@@ -229,7 +229,7 @@ async fn the_rate_limit_bounds_a_flood_of_the_attempt_log_before_and_after_a_cra
     cluster.start_operators(&[1, 2, 3, 4]);
     cluster.register("alice", PASSWORD).assert_result("ok");
     let config = ClientConfig { timeout: TIMEOUT, ..Default::default() };
-    let client = create_client(cluster.read_cluster(), config);
+    let client = create_client(cluster.read_cluster(), config).with_storage(None);
     for _ in 0..2 {
         let start_time = std::time::Instant::now();
         let mut connection = RawConnection::open(&cluster).unwrap();

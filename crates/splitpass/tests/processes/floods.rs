@@ -20,6 +20,7 @@ const FLOOD_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 fn build_client(cluster: &TestCluster, timeout: Duration) -> Client {
     let platform = Arc::new(NativePlatform::new(Default::default()));
     Client::new(cluster.read_cluster(), platform, ClientConfig { timeout, ..Default::default() })
+        .with_storage(None)
 }
 
 /// Starts or restarts `operators` with `limits`.

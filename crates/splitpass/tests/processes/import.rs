@@ -73,7 +73,7 @@ impl Provider {
 
     fn try_open_accounts(&self) -> Option<LegacyAccounts> {
         let config = ClientConfig { timeout: splitpass_testkit::TIMEOUT, ..Default::default() };
-        let client = create_client(self.cluster.read_cluster(), config);
+        let client = create_client(self.cluster.read_cluster(), config).with_storage(None);
         let key = MigrationKey::parse(&fs::read_to_string(&self.key_path).ok()?).unwrap();
         LegacyAccounts::open(&client, key, self.table_path.as_ref()).ok()
     }
@@ -213,7 +213,7 @@ async fn only_the_providers_client_omits_argon2() {
     provider.import_text(&build_csv(["alice"])).assert_success();
     let [username, password] = provider.derive_account("alice", HASH);
     let config = ClientConfig { timeout: splitpass_testkit::TIMEOUT, ..Default::default() };
-    let (client, request) = (create_client(cluster, config), Default::default());
+    let (client, request) = (create_client(cluster, config).with_storage(None), Default::default());
     let result = client.login(&username, &password, &request, Default::default()).await;
     assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
     let client = client.for_legacy_accounts();

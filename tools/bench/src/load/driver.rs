@@ -106,7 +106,8 @@ impl Driver {
                             Arc::clone(cluster),
                             emulator.wrap_platform(&platform),
                             config.clone(),
-                        ),
+                        )
+                        .with_storage(None),
                         config.clone(),
                         platform,
                     )
@@ -119,7 +120,8 @@ impl Driver {
         let clients: Vec<_> = relays.cartesian_product(&sources).map(create_clients).collect();
         let (_, config, platform) = &clients[0][Stretching::Held as usize];
         Self {
-            setup_client: Client::new(Arc::clone(cluster), Arc::clone(platform), config.clone()),
+            setup_client: Client::new(Arc::clone(cluster), Arc::clone(platform), config.clone())
+                .with_storage(None),
             clients,
             connections: workload.connections,
             cleanups: TaskTracker::new(),
@@ -268,7 +270,8 @@ impl Driver {
                 client.get_cluster(),
                 self.emulator.wrap_platform(platform),
                 config.clone(),
-            ),
+            )
+            .with_storage(None),
         }
     }
 

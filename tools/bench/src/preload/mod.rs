@@ -51,7 +51,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             return bulk::offer_accounts(cluster, directory, accounts, account_count, shard).await;
         }
         let platform = create_platform(Connections::Reused, 2 * CONCURRENCY);
-        let client = Client::new(cluster, platform, ClientConfig::default());
+        let client = Client::new(cluster, platform, ClientConfig::default()).with_storage(None);
         let progress = Progress::new(shard.split_count(account_count));
         let indices = shard.split_range(0..account_count);
         let add_account = |is_new: bool| progress.add_accounts(is_new.into(), (!is_new).into());
