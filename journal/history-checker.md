@@ -159,3 +159,34 @@ outage count as failed attempts.
 
 At `3521c5b`, seed 74225 of 0 to 99,999 failed: a change timed out under two malicious operators. Two reviews of the client's
 fixes then found two regressions that no seed had shown ([findings 23 and 26](security-review.md)). At `f83f20e` all 100,000 pass.
+
+## Excuses with names, bounds and tests
+
+A reading of release 0.2.0 found three rules that excused more than the threat model does. The cause was common to all rules: each was a
+condition somewhere in the checker, tied to no stated limit, and tested only by the case for which it was added.
+
+| Option | Verdict |
+|---|---|
+| Fix the three conditions | It leaves the next ones to the next reading. The list below has nine more. |
+| Count in the report which excuse each refusal used | A full limit is a sum over entries with different causes, so no single one is "used". |
+| **Each rule asks for an `Excuse`, and a check can run without one** | Chosen. A test shows that each example needs its excuse, and the simulator counts the seeds that do. |
+
+| 0.2.0 excused | Now |
+|---|---|
+| Refused writes beside a forged reset or erasure | Only an authentic ticket, a code that may be current, or a voided ticket in its first 5 minutes |
+| A verification's timeout at any time after a write | Only while fewer than three working operators certainly have the write |
+| Every ticket holder's refusal after any takeover | Only the excess of imported entries, at that operator, in its partitions, until they expire |
+| 20 guesses for anyone | 10, 13 or 20, by what the guesses carried |
+| One entry per attempt and overlapped write | One per attempt |
+| A write without a result that takes effect at any later time | Until three operators have worked together for 10 s |
+| Anything after an abandoned write with a wrong password or a forged ticket | Nothing |
+| A rejected session after any abandoned write, however old | Not if a later success shows the same password |
+| Any `conflict` beside an outage, and one long after the winner beside a stale operator | Only with an overlapping winner that the loser does not override |
+| `throttled` whenever three operators had an outage | Only if an operator can have been full |
+| Attempts without a device key that fill the owner's part | They fill only the shared parts |
+| A refused ticket beside an outage, and `TicketRefused` without a ticket | Neither |
+
+Working out the bound of 10 for a rebuilt node found a fault in the node: see [attempts-across-versions.md](attempts-across-versions.md).
+
+One excuse has no bound. `permit_all_refusals` marks all operators as faulty, for a load generator that does not know the faults. Its
+report then has no obligations, which shows it.

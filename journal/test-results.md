@@ -1,4 +1,24 @@
-# Earlier test results
+# Test results
+
+## Release 0.2.0
+
+| Run | Result |
+|---|---|
+| `splitpass-sim` at `24f5269`, with the seeds 0 to 49,999 | All pass. The last run of 100,000 seeds was at `b4205f3`. |
+| `splitpass-bench chaos --operations 100000 --rate 700` with the code of `24f5269` and the seeds 37, 52, 55, 59, 61 and 101 to 105, on 16 cores with the data in memory | A million operations under 1,022 faults, with no wrong result. 757,117 of them had to be served, and two were not: writes through an operator that had missed a rotation. `a79cf93` fixes that, and has no violation with that seed, 105, or with 106. The most wrong guesses on one account in a window were 27, with a bound of 50. |
+| The [independent promise check](promise-check.md), by a language model, at `24f5269` | 23,832 command-line operations under 24 faults and 9 rotations, and two floods. No result was wrong, and every returning device logged in. The same held for 20,275 operations and one flood at `a79cf93`. |
+
+No random scenario forges hints in datagrams, so only scripted tests cover a client that is [congested](../docs/internals/transport.md). `chaos` needs
+spare cores: on a saturated machine its operations time out, which it reports as violations.
+
+These environments need privileges or another toolchain, and were checked once at `e54cbfd`:
+
+| Environment | Result |
+|---|---|
+| User 65532 without `HOME` or an entry in `/etc/passwd`, and root-owned keys of mode 0440 | `dev`, nodes, `register`, `login` and `operator status` work. `verify` asks for `--state-dir`. |
+| A version 1 control group of 256 MiB, and 15,000 TLS connections with incomplete requests | The node holds 1,024 and resets the others. The group's peak is 94 MiB. |
+| A host name whose first address drops packets, and a dual-stack name on an IPv6-only host | Clients, peers and administrators connect. Where the silent and the working address are both IPv4, a client's HTTPS connection takes 5 s, and a login by UDP 0.25 s. |
+| `cargo check --workspace --target aarch64-apple-darwin` on Linux, with Rust 1.96 | It passes. Zig 0.15 compiled the C dependencies, with an empty stand-in for the `sys/syscall.h` that its macOS headers lack. Nothing was linked or run. |
 
 ## Before release 0.2.0
 
@@ -19,8 +39,7 @@ do.
 
 ## Release 0.1.0
 
-The runs in the following sections predate leases, the sealed transport and tickets. [testing.md](../docs/internals/testing.md) has the methods and the
-current results.
+The runs in the following sections predate leases, the sealed transport and tickets. [testing.md](../docs/internals/testing.md) has the methods.
 
 ## Simulator
 

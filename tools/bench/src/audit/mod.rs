@@ -1,4 +1,8 @@
 //! The `audit` command: an offline password search with all the files of some operators.
+//!
+//! For each pair and each three, it searches their files for the passwords and their SHA-2 hashes,
+//! tries every key on all five sealed shares, and tries every scalar as the OPRF key and as a third
+//! share. Tests plant each kind of leak to show that it is found.
 
 mod evidence;
 mod search;

@@ -1,4 +1,8 @@
 //! The `chaos` command: random operations on real processes under random faults.
+//!
+//! It starts seven nodes with L = 30 and a 60 s window, behind proxies that inject partitions. Up to
+//! three faults are active at once. After the last one it cuts all links between operators, and
+//! logs in to every account on all ten subsets.
 
 mod clients;
 mod cluster_versions;
