@@ -78,6 +78,7 @@ print_summary() {
         "  all steps: \(format_latencies)",
         (.without_lagging | "  \(.generator_count) generators with a lag within \(.max_lag_ms) ms: \(format_latencies)"),
         (.operations.typo // empty | "  typos: \(format_latencies)"),
+        (.operations.session_check // empty | "  session checks: \(format_latencies)"),
         (.operations.change // empty | "  changes: \(format_latencies)"),
         (.operations.stuffing // empty | "  stuffing: \((.results.evaluated // 0) / $seconds | round)/s evaluated"),
         (.operations.returning_login // empty | "  returning: \(format_latencies)")'

@@ -5,7 +5,9 @@ use std::time::SystemTime;
 
 use serde_json::Value;
 use splitpass_bench::AccountSet;
-use splitpass_testkit::{ClusterOptions, CommandOutput, TestCluster, run_command};
+use splitpass_testkit::{
+    ClusterOptions, CommandOutput, Signal, TestCluster, run_command, wait_until,
+};
 
 /// Generous, because the tests assert results and never speed.
 const TIMEOUT_OPTION: &str = "--timeout-ms 60000";
@@ -15,6 +17,7 @@ account_count = 400
 seed = 7
 hold_ms = 5
 change_rate = 4
+session_check_rate = 6
 steps = [{ duration_s = 2, login_rate = 20 }, { duration_s = 3, login_rate = 40 }]
 popularity = { zipf_exponent = 0.3, busy_account_count = 2, busy_fraction = 0.1 }
 botnet = { guesses_per_hour = 86_400, account_count = 2, owner_login_rate = 2 }
@@ -92,6 +95,29 @@ fn emulated_network_delays_every_round_and_loses_datagrams() {
 }
 
 #[test]
+fn every_login_survives_a_killed_and_a_paused_relay() {
+    let cluster = TestCluster::start();
+    assert_preload(&cluster, "--accounts 300 --seed 1 --bulk", 300, 0);
+    let mut relays = [(); 3].map(|()| cluster.start_relay(&["--no-rate-limit"]));
+    let urls = relays.each_ref().map(|relay| relay.url.as_str()).join(",");
+    // With the hold time, logins are between their rounds when their relay stops.
+    let arguments = format!(
+        "--accounts 300 --seed 1 --rate 50 --duration 3 --hold-ms 300 --transport relay --relay {urls}"
+    );
+    let summary = std::thread::scope(|scope| {
+        let load = scope.spawn(|| run_load(&cluster, &arguments));
+        for (relay, signal) in std::iter::zip(&mut relays, [Signal::KILL, Signal::STOP]) {
+            wait_until("the relay serves logins", || {
+                relay.process.fetch_page("/metrics").unwrap().contains(r#"result="ok""#)
+            });
+            relay.process.send_signal(signal).unwrap();
+        }
+        load.join().unwrap().assert_success().parse_json()
+    });
+    assert_all_ok(&summary, 150);
+}
+
+#[test]
 fn a_bulk_preload_resumes_and_gives_every_operator_real_accounts() {
     let options = ClusterOptions { node_counts: [1, 2, 3, 1, 2], ..ClusterOptions::default() };
     let cluster = TestCluster::start_with(options);
@@ -159,6 +185,7 @@ fn two_generators_share_a_mixed_workload_while_an_operator_is_paused() {
         ("abandoned_login", 16),
         ("revoked_password_login", 20),
         ("guess", 120),
+        ("session_check", 30),
     ] {
         assert_all_ok(&summary["operations"][kind], count);
     }

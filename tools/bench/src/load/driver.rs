@@ -20,9 +20,12 @@ use splitpass_verifier::OfflineVerifier;
 use tokio_util::task::TaskTracker;
 
 use super::network::NetworkEmulator;
+use super::operations::CHANGING_IDS;
 use super::platform::{
     ABANDONMENT, StretchHooks, Stretching, create_loopback_platform, create_platform,
 };
+use super::relays::RelayBalancer;
+use super::sessions::SessionChecker;
 use super::workload::{Connections, Transport, Workload};
 use crate::AccountSet;
 
@@ -32,11 +35,12 @@ const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The clients of one generator, and the application that accepts their sessions.
 pub(super) struct Driver {
-    /// By relay and source address, then by [`Stretching`].
-    clients: Vec<[ClientParts; 3]>,
+    /// A long-lived client and its platform by source address, then by [`Stretching`].
+    clients: Vec<[(Client, Arc<dyn Platform>); 3]>,
+    factory: ClientFactory,
     /// Prepares the run, without the emulated network.
     setup_client: Client,
-    emulator: Arc<NetworkEmulator>,
+    pub(super) session_checker: Option<SessionChecker>,
     connections: Connections,
     /// The background work of fresh clients.
     cleanups: TaskTracker,
@@ -47,8 +51,13 @@ pub(super) struct Driver {
     application_key: ExchangeKey,
 }
 
-/// A long-lived client, and what it was made from.
-type ClientParts = (Client, ClientConfig, Arc<dyn Platform>);
+/// What all users' clients have in common.
+struct ClientFactory {
+    cluster: Arc<Cluster>,
+    config: ClientConfig,
+    emulator: Arc<NetworkEmulator>,
+    balancer: Option<RelayBalancer>,
+}
 
 /// One account and one device.
 pub(super) struct User {
@@ -87,47 +96,49 @@ impl Driver {
             .map(|index| create_loopback_platform(workload.connections, max_socket_count, index))
             .pad_using(1, |_| Arc::clone(&native))
             .collect();
-        let emulator = NetworkEmulator::new(cluster, workload.network, workload.connections);
-        let hold_time = Duration::from_millis(workload.hold_ms.into());
-        let create_clients = |(relay, source): (Option<&String>, &Arc<dyn Platform>)| {
-            let config = ClientConfig {
-                timeout: Duration::from_millis(workload.timeout_ms.into()),
-                relay: relay.cloned(),
+        let timeout = Duration::from_millis(workload.timeout_ms.into());
+        let factory = ClientFactory {
+            cluster: Arc::clone(cluster),
+            config: ClientConfig {
+                timeout,
+                relay: workload.relays.first().cloned(),
                 transport: workload.transport.map(Transport::into),
                 ..ClientConfig::default()
-            };
+            },
+            emulator: NetworkEmulator::new(cluster, workload.network, workload.connections),
+            balancer: RelayBalancer::new(&workload.relays),
+        };
+        let hold_time = Duration::from_millis(workload.hold_ms.into());
+        let create_clients = |source: &Arc<dyn Platform>| {
             [Stretching::Held, Stretching::DefaultProfile, Stretching::Abandoned].map(
                 |stretching| {
                     let hooks = StretchHooks { stretching, hold_time };
                     let platform: Arc<dyn Platform> =
                         Arc::new(HookedPlatform { inner: Arc::clone(source), hooks });
-                    (
-                        Client::new(
-                            Arc::clone(cluster),
-                            emulator.wrap_platform(&platform),
-                            config.clone(),
-                        )
-                        .with_storage(None),
-                        config.clone(),
-                        platform,
-                    )
+                    (factory.create_client(&platform), platform)
                 },
             )
         };
-        let relays = workload.relays.iter().map(Some).pad_using(1, |_| None);
         let create_guesser =
-            |source| Guesser::new(Arc::clone(cluster), emulator.wrap_platform(source));
-        let clients: Vec<_> = relays.cartesian_product(&sources).map(create_clients).collect();
-        let (_, config, platform) = &clients[0][Stretching::Held as usize];
+            |source| Guesser::new(Arc::clone(cluster), factory.emulator.wrap_platform(source));
+        let session_checker = (workload.session_check_rate > 0.0).then(|| {
+            let platform = factory
+                .emulator
+                .wrap_platform(&create_platform(Connections::Reused, max_socket_count));
+            let config = ClientConfig { timeout, ..ClientConfig::default() };
+            SessionChecker::new(Client::new(Arc::clone(cluster), platform, config))
+        });
+        let setup_client =
+            Client::new(Arc::clone(cluster), Arc::clone(&sources[0]), factory.config.clone());
         Self {
-            setup_client: Client::new(Arc::clone(cluster), Arc::clone(platform), config.clone())
-                .with_storage(None),
-            clients,
+            clients: sources.iter().map(create_clients).collect(),
+            setup_client: setup_client.with_storage(None),
+            session_checker,
             connections: workload.connections,
             cleanups: TaskTracker::new(),
             stuffers: sources.iter().map(create_guesser).collect(),
             guesser: create_guesser(&native),
-            emulator,
+            factory,
             native,
             application_key: ExchangeKey::generate(&mut rand::rng()),
         }
@@ -186,6 +197,11 @@ impl Driver {
                 LoginOptions { device: user.device.as_mut(), ..Default::default() },
             )
             .await;
+        if let (Ok(session), Some(checker)) = (&result, &self.session_checker)
+            && user.id < CHANGING_IDS.start
+        {
+            checker.add_token(session.certified.clone());
+        }
         let result = match result {
             Ok(session) => (self.verify_session(client, &session, &username, &nonce))
                 .map_err(|error| (Outcome::Invalid, error.to_string())),
@@ -244,7 +260,7 @@ impl Driver {
 
     /// Waits for the requests that clients send after they have their result.
     pub(super) async fn wait_until_idle(&self) {
-        for (client, ..) in self.clients.as_flattened() {
+        for (client, _) in self.clients.as_flattened() {
             client.wait_until_idle().await;
         }
         self.cleanups.close();
@@ -263,15 +279,10 @@ impl Driver {
 
     fn select_client(&self, stretching: Stretching) -> Client {
         let clients = self.clients.choose(&mut rand::rng()).expect("clients is not empty");
-        let (client, config, platform) = &clients[stretching as usize];
+        let (client, platform) = &clients[stretching as usize];
         match self.connections {
             Connections::Reused => client.clone(),
-            Connections::Fresh => Client::new(
-                client.get_cluster(),
-                self.emulator.wrap_platform(platform),
-                config.clone(),
-            )
-            .with_storage(None),
+            Connections::Fresh => self.factory.create_client(platform),
         }
     }
 
@@ -305,6 +316,17 @@ impl Driver {
             "the token is for another account"
         );
         Ok(claims.generation)
+    }
+}
+
+impl ClientFactory {
+    /// Returns a client with no saved state, behind the emulated network and the choice of relays.
+    fn create_client(&self, platform: &Arc<dyn Platform>) -> Client {
+        let mut platform = self.emulator.wrap_platform(platform);
+        if let Some(balancer) = &self.balancer {
+            platform = Arc::new(HookedPlatform { inner: platform, hooks: balancer.clone() });
+        }
+        Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
     }
 }
 

@@ -60,7 +60,7 @@ impl Generator {
         let descriptor_count = splitpass_server::reserve_descriptors(MAX_DESCRIPTOR_COUNT)?;
         let max_concurrency =
             descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) as usize / OPERATOR_COUNT;
-        // Each operation has a UDP socket. Linux searches a nearly full range for milliseconds.
+        // An operation may open connections. Linux searches a nearly full range for milliseconds.
         let max_concurrency =
             max_concurrency.min(count_ephemeral_ports().unwrap_or(usize::MAX) / 2);
         ensure!(max_concurrency > 0, "the descriptor limit of {descriptor_count} is too low");
@@ -89,10 +89,13 @@ impl Generator {
 
         let selector = AccountSelector::new(&workload, shard);
         let preloaded_accounts = AccountSet::from_seed(workload.seed);
-        let returning_users = (0..shard.split_count(workload.returning.device_count)).map(|_| {
-            let index = selector.choose_uniform(&mut rand::rng());
-            driver.log_in_first(User::new(index, &preloaded_accounts, index).with_device_key())
-        });
+        // Session checks need the token of one login from the start.
+        let device_count = shard.split_count(workload.returning.device_count);
+        let returning_users = (0..device_count.max((workload.session_check_rate > 0.0).into()))
+            .map(|_| {
+                let index = selector.choose_uniform(&mut rand::rng());
+                driver.log_in_first(User::new(index, &preloaded_accounts, index).with_device_key())
+            });
         let returning_users = stream::iter(returning_users).buffer_unordered(concurrency);
         let returning_users = Mutex::new(runtime.block_on(returning_users.try_collect())?);
 

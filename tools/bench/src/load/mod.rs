@@ -6,8 +6,10 @@ mod generator;
 mod network;
 mod operations;
 mod platform;
+mod relays;
 mod schedule;
 mod selection;
+mod sessions;
 mod workload;
 
 use std::fs::File;
@@ -82,7 +84,7 @@ pub struct WorkloadArguments {
     /// The only carrier for messages that fit it [default: the client's choice]
     #[arg(long, value_name = "CARRIER")]
     transport: Option<Transport>,
-    /// A relay, or comma-separated relays of which each operation tries a random one first.
+    /// A relay, or comma-separated relays over which the operations are balanced.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     relay: Vec<String>,
     /// [default: fresh]
@@ -91,6 +93,9 @@ pub struct WorkloadArguments {
     /// Password changes per second [default: 0]
     #[arg(long, value_name = "PER_S")]
     change_rate: Option<f64>,
+    /// Checks per second of whether an earlier login's session is current [default: 0]
+    #[arg(long, value_name = "PER_S")]
+    session_check_rate: Option<f64>,
     /// Hold each handshake open for this long, as a real Argon2id run does [default: 0]
     #[arg(long, value_name = "MILLISECONDS")]
     hold_ms: Option<u32>,
@@ -162,6 +167,7 @@ impl WorkloadArguments {
             transport: self.transport.or(workload.transport),
             relays: select_values(&self.relay, workload.relays.iter().cloned()),
             change_rate: self.change_rate.unwrap_or(workload.change_rate),
+            session_check_rate: self.session_check_rate.unwrap_or(workload.session_check_rate),
             ..workload
         })
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::RngExt;
+use splitpass_client_core::ClientError;
 use splitpass_history::{Operation, Outcome};
 use splitpass_protocol::message::MAX_AUTHORIZATION_LIFETIME;
 use tokio::sync::Semaphore;
@@ -74,6 +75,7 @@ impl Run {
         let mut user = match kind {
             Kind::Change => return Box::pin(self.run_change(timing)).await,
             Kind::ReturningLogin => return Box::pin(self.run_returning_login(timing)).await,
+            Kind::SessionCheck => return Box::pin(self.run_session_check(timing)).await,
             Kind::Login | Kind::DefaultProfileLogin => {
                 changed_user.unwrap_or_else(|| get_owner(selector.choose_popular(&mut rand::rng())))
             }
@@ -116,6 +118,24 @@ impl Run {
         let completion = driver.log_in(self.clock, &mut user, 0, Stretching::Held).await;
         self.record_completion(Kind::ReturningLogin, timing, &user, completion);
         returning_users.lock().push_back(user);
+    }
+
+    async fn run_session_check(&self, timing: Timing) {
+        let checker = self.operations.driver.session_checker.as_ref();
+        let result = checker.expect("the workload has session checks").check_session().await;
+        let (latency, name) = match result {
+            Ok(true) => (Some(timing.due.elapsed()), "ok"),
+            Ok(false) | Err(ClientError::InvalidCredentials) => {
+                let message = format!("the check of a current session returned {result:?}");
+                self.report.lock().record_wrong_result(message);
+                (None, "invalid_result")
+            }
+            Err(error) => {
+                self.report.lock().record_failure(format!("a session check failed: {error}"));
+                (None, "unavailable")
+            }
+        };
+        self.record_sample(Kind::SessionCheck, timing, latency, name);
     }
 
     async fn run_change(&self, timing: Timing) {

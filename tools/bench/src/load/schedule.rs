@@ -79,7 +79,7 @@ impl Iterator for Schedule {
     }
 }
 
-fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 10] {
+fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 11] {
     let Workload { change_rate, mix, botnet, returning, .. } = workload;
     [
         (Kind::Login, step.login_rate),
@@ -91,6 +91,7 @@ fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 10] {
         (Kind::Guess, botnet.guesses_per_hour / 3600.0),
         (Kind::AttackedOwnerLogin, botnet.owner_login_rate),
         (Kind::ReturningLogin, returning.login_rate),
+        (Kind::SessionCheck, workload.session_check_rate),
         (Kind::Stuffing, step.stuffing_rate),
     ]
 }

@@ -27,7 +27,7 @@ pub struct Workload {
     pub connections: Connections,
     /// The only carrier for messages that fit it, or `None` for the client's own choice.
     pub transport: Option<Transport>,
-    /// Each operation tries a random one of these relays first.
+    /// Each operation uses a random one of these relays, and another if that one is down.
     pub relays: Vec<String>,
     /// The client's timeout for one operation.
     pub timeout_ms: u32,
@@ -37,6 +37,8 @@ pub struct Workload {
     pub steps: Vec<Step>,
     /// Password changes per second.
     pub change_rate: f64,
+    /// Checks per second of whether an earlier login's session is current.
+    pub session_check_rate: f64,
     /// Which accounts the logins use.
     pub popularity: Popularity,
     /// Further operations.
@@ -168,6 +170,7 @@ impl Default for Workload {
             hold_ms: 0,
             steps: Vec::new(),
             change_rate: 0.0,
+            session_check_rate: 0.0,
             popularity: Popularity::default(),
             mix: Mix::default(),
             botnet: Botnet::default(),
@@ -202,6 +205,7 @@ impl Workload {
             .chain([
                 &mut returning.login_rate,
                 change_rate,
+                &mut self.session_check_rate,
                 &mut botnet.guesses_per_hour,
                 &mut botnet.owner_login_rate,
             ])
@@ -227,6 +231,7 @@ impl Workload {
         for (name, value, maximum) in step_rates.chain([
             ("returning.login_rate", returning.login_rate, MAX_RATE),
             ("change_rate", self.change_rate, MAX_RATE),
+            ("session_check_rate", self.session_check_rate, MAX_RATE),
             ("popularity.zipf_exponent", popularity.zipf_exponent, 0.99),
             ("popularity.busy_fraction", popularity.busy_fraction, 1.0),
             ("mix.typo_fraction", mix.typo_fraction, 1.0),

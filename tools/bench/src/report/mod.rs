@@ -94,6 +94,8 @@ pub enum Kind {
     Stuffing,
     /// A login with the old password, right after a change was acknowledged.
     RevokedPasswordLogin,
+    /// An application's check that an earlier login's password is still current.
+    SessionCheck,
 }
 
 /// All operations of one [`Kind`].
