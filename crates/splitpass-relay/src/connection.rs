@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
@@ -19,14 +19,13 @@ use splitpass_server::service::{
     ConnectionPermit, SourcePermit, accept_connection, contains_address, load_certified_key,
 };
 use splitpass_server::{PublicCertificateConfig, ServerError};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::backlog::Backlog;
-use crate::coalescing::{CoalescedStream, run_coalesced};
 use crate::relay::Relay;
 use crate::request::serve_request;
 
@@ -35,7 +34,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// proxies keep an idle connection, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_HEADER_BYTES: u32 = 32 << 10;
-const MAX_STREAM_COUNT: u32 = 32;
+const MAX_STREAM_COUNT: u32 = 256;
+/// How long the relay reads on after its last response, so that no reset destroys that.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What an HTTP/2 client can send before the relay reads it.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
 /// A pass then takes a few milliseconds, which bounds the delay of logins in progress.
@@ -63,19 +64,9 @@ pub(crate) fn load_tls_acceptor(
     // A client rarely returns to the same relay while a ticket is valid, and each costs a packet.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    // A login's requests are sequential, so HTTP/2 would only add packets and CPU time.
+    config.alpn_protocols = vec![b"http/1.1".to_vec(), b"h2".to_vec()];
     Ok(TlsAcceptor::from(Arc::new(config)))
-}
-
-pub(crate) fn configure_http() -> auto::Builder<TokioExecutor> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(MAX_HEADER_BYTES as usize).header_read_timeout(None);
-    (builder.http2())
-        .max_concurrent_streams(MAX_STREAM_COUNT)
-        .max_header_list_size(MAX_HEADER_BYTES)
-        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-        .initial_stream_window_size(RECEIVE_WINDOW_BYTES);
-    builder
 }
 
 /// Serves the connections of `listener` on the calling worker.
@@ -98,14 +89,13 @@ pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
         }
         while let Some(connection) = backlog.pop_refused(now) {
             // A reset is one packet, and sends the client to another route at once.
-            let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
+            reset_on_close(&connection.stream);
             relay.metrics.count_connection("shed");
         }
         for connection in std::iter::from_fn(|| backlog.pop_next()).take(HANDSHAKES_PER_PASS) {
             let relay = Arc::clone(&relay);
             tokio::spawn(async move {
-                let serve = |stream| serve_connection(&relay, stream, connection.address);
-                let _ = run_coalesced(connection.stream, serve).await;
+                serve_connection(&relay, connection.stream, connection.address).await;
                 drop(connection.permits);
             });
         }
@@ -127,24 +117,40 @@ fn admit_connection(
     Ok(Connection { stream, address, permits })
 }
 
-async fn serve_connection(relay: &Arc<Relay>, stream: CoalescedStream<TcpStream>, address: IpAddr) {
+async fn serve_connection(relay: &Arc<Relay>, mut stream: TcpStream, address: IpAddr) {
     let acceptor = relay.tls.read().clone();
-    let Some(acceptor) = acceptor else { return serve_http(relay, stream, address).await };
-    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-        Ok(Ok(stream)) => serve_http(relay, stream, address).await,
-        Ok(Err(error)) => {
-            tracing::debug!(%address, %error, "TLS handshake failed");
-            relay.metrics.count_connection("handshake_failed");
+    let is_closed_by_client = match acceptor {
+        None => {
+            // The preface of HTTP/2 begins with "PRI", and no method that the relay serves with "PR".
+            let mut start = [0; 2];
+            let Ok(Ok(_)) = timeout(IDLE_TIMEOUT, stream.peek(&mut start)).await else { return };
+            serve_http(relay, &mut stream, address, start == *b"PR").await
         }
-        Err(_) => relay.metrics.count_connection("handshake_timeout"),
+        Some(acceptor) => match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(&mut stream)).await {
+            Ok(Ok(mut stream)) => {
+                let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+                serve_http(relay, &mut stream, address, is_http2).await
+            }
+            Ok(Err(error)) => {
+                tracing::debug!(%address, %error, "TLS handshake failed");
+                return relay.metrics.count_connection("handshake_failed");
+            }
+            Err(_) => return relay.metrics.count_connection("handshake_timeout"),
+        },
+    };
+    if is_closed_by_client {
+        // One packet, where TLS's alert, the FIN and its acknowledgement are three.
+        reset_on_close(&stream);
     }
 }
 
+/// Returns whether the client closed the connection first, and so awaits no further byte.
 async fn serve_http(
     relay: &Arc<Relay>,
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     address: IpAddr,
-) {
+    is_http2: bool,
+) -> bool {
     relay.metrics.count_connection("established");
     let deadline = Mutex::new(Instant::now() + IDLE_TIMEOUT);
     let service = service_fn(|request| {
@@ -152,8 +158,35 @@ async fn serve_http(
         let relay = Arc::clone(relay);
         async move { Ok::<_, Infallible>(serve_request(&relay, address, request).await) }
     });
-    let mut connection = pin!(relay.http.serve_connection(TokioIo::new(stream), service));
-    let get_deadline = || *deadline.lock();
+    let io = TokioIo::new(&mut *stream);
+    if is_http2 {
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+            .serve_connection(io, service);
+        run_until_deadline(Box::pin(connection), &deadline).await;
+        return false;
+    }
+    let connection = http1::Builder::new()
+        .max_buf_size(MAX_HEADER_BYTES as usize)
+        .header_read_timeout(None)
+        .serve_connection(io, service);
+    run_until_deadline(connection.without_shutdown(), &deadline).await;
+    if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
+        return true;
+    }
+    let close = async {
+        stream.shutdown().await?;
+        tokio::io::copy(stream, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(CLOSE_TIMEOUT, close).await;
+    false
+}
+
+async fn run_until_deadline(connection: impl Future, deadline: &Mutex<Instant>) {
+    let (mut connection, get_deadline) = (pin!(connection), || *deadline.lock());
     while get_deadline() > Instant::now() {
         tokio::select! {
             biased;
@@ -161,4 +194,8 @@ async fn serve_http(
             () = sleep_until(get_deadline()) => {}
         }
     }
+}
+
+fn reset_on_close(stream: &TcpStream) {
+    let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
 }

@@ -4,7 +4,6 @@
 //! serves the relay that a [`RelayConfig`] describes. `docs/guide/relay.md` is its manual.
 
 mod backlog;
-mod coalescing;
 mod config;
 mod connection;
 mod limits;
@@ -13,6 +12,7 @@ mod metrics;
 mod relay;
 mod request;
 mod round;
+mod warnings;
 
 pub use self::config::RelayConfig;
 pub use self::relay::run;

@@ -68,7 +68,7 @@ impl SourceLimits {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::link::tests::build_packet;
+    use crate::link::build_packet;
 
     #[test]
     fn a_source_cannot_spend_all_operators_limits_on_one() {

@@ -1,11 +1,11 @@
 //! Start-up, reload and shutdown of a relay, and what its connections share.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hyper_util::rt::TokioExecutor;
-use hyper_util::server::conn::auto;
 use ipnet::IpNet;
 use parking_lot::RwLock;
 use prometheus_client::metrics::family::Family;
@@ -24,13 +24,14 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use crate::RelayConfig;
-use crate::connection::{configure_http, load_tls_acceptor, serve_clients};
+use crate::connection::{load_tls_acceptor, serve_clients};
 use crate::limits::SourceLimits;
 use crate::link::{Links, Route};
 use crate::metrics::{Label, Metrics};
+use crate::warnings::{self, ProxyWarning};
 
-/// The least time between two wake-ups of a worker that is over half busy.
-const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The least time between two wake-ups of a worker.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How often the operators are asked for `cluster.json`.
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The same, while clients name nodes that the relay does not know.
@@ -39,11 +40,11 @@ const MONITORING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Relay {
     pub(crate) links: Arc<Links>,
-    pub(crate) http: auto::Builder<TokioExecutor>,
     pub(crate) tls: RwLock<Option<TlsAcceptor>>,
     pub(crate) connections: Arc<ConnectionLimit>,
     pub(crate) trusted_proxies: Vec<IpNet>,
     pub(crate) source_limits: Option<SourceLimits>,
+    pub(crate) proxy_warning: ProxyWarning,
     pub(crate) has_unknown_node: Notify,
     pub(crate) shutdown: Shutdown,
     pub(crate) metrics: Metrics,
@@ -58,11 +59,19 @@ pub fn run(config: &RelayConfig) -> Result<(), ServerError> {
     let _log_guard = install_diagnostic_log(&config.log)?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let runtimes =
-        Runtimes::start(worker_count, BUSY_POLL_INTERVAL).map_err(ServerError::Runtime)?;
+    let runtimes = Runtimes::start(worker_count, coalesce_wakeups).map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
     runtimes.stop();
     result
+}
+
+/// Makes the events of [`MIN_POLL_INTERVAL`] share one wake-up, as interrupt coalescing does.
+fn coalesce_wakeups(builder: &mut tokio::runtime::Builder) {
+    thread_local!(static WAKE_TIME: Cell<Instant> = Cell::new(Instant::now()));
+    builder.on_thread_unpark(|| WAKE_TIME.set(Instant::now()));
+    builder.on_thread_park(|| {
+        std::thread::sleep(MIN_POLL_INTERVAL.saturating_sub(WAKE_TIME.get().elapsed()))
+    });
 }
 
 async fn serve_until_signal(config: &RelayConfig, executors: Executors) -> Result<(), ServerError> {
@@ -92,17 +101,16 @@ impl Relay {
         let listeners = bind_listeners(config.listen_address, executors.workers.len())?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
         let metrics = Metrics::default();
-        let links = Links::start(config.relay_key.clone(), executors.clone(), &metrics)
-            .map_err(ServerError::Runtime)?;
+        let links = Links::start(config.relay_key.clone(), executors.clone(), &metrics)?;
         links.follow_cluster(&config.cluster);
 
         let relay = Arc::new(Self {
             links,
-            http: configure_http(),
             tls: RwLock::new(tls),
             connections: ConnectionLimit::new(max_connections),
             trusted_proxies: config.trusted_proxies.clone(),
             source_limits: config.operations_per_second.map(SourceLimits::new),
+            proxy_warning: ProxyWarning::default(),
             has_unknown_node: Notify::new(),
             shutdown: Shutdown::new(Duration::ZERO),
             metrics,
@@ -166,6 +174,16 @@ impl Monitored for Relay {
         is_reachable.iter().filter(|it| **it).count() >= THRESHOLD && !self.shutdown.is_draining()
     }
 
+    fn list_warnings(&self) -> Vec<String> {
+        let links = self.links.list_links().into_iter();
+        let operators: BTreeSet<_> = links
+            .filter(|link| link.state.lock().path.is_unlisted())
+            .map(|link| link.operator)
+            .collect();
+        let unlisted = operators.iter().map(|it| format!("operator {it}: {}", warnings::UNLISTED));
+        unlisted.chain(self.proxy_warning.is_active().then(|| warnings::PROXY.to_owned())).collect()
+    }
+
     fn register_metrics(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("relay");
         self.metrics.register(registry);
@@ -190,13 +208,13 @@ impl Monitored for Relay {
             let route = match state.path.get_route() {
                 Route::Datagram(_) => "datagram",
                 Route::Https => "https",
-                Route::Connecting | Route::Down => "down",
+                Route::Down => "down",
             };
             for name in ["datagram", "https", "down"] {
                 routes.get_or_create(&(operator, [("route", name)])).inc_by((name == route).into());
             }
             listed_counts.get_or_create(&operator).inc_by(state.path.is_listed().into());
-            pending_counts.get_or_create(&operator).inc_by(state.get_pending_count() as i64);
+            pending_counts.get_or_create(&operator).inc_by(state.pending.count_unanswered() as i64);
             let longest = round_trip_times.get_or_create(&operator);
             longest.set(longest.get().max(state.path.get_round_trip_time().as_micros() as i64));
         }

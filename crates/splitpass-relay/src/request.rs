@@ -6,23 +6,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper::body::Incoming;
-use splitpass_protocol::transport::link::ForwardedPacket;
+use hyper::body::{Body as _, Incoming};
 use splitpass_protocol::transport::{
-    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse, RequestPacket,
+    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,
 };
 use splitpass_server::service::{Monitored, identify_source};
 
 use crate::relay::Relay;
-use crate::round::{Reply, Round, Waiter};
+use crate::round::{Reply, Round};
+use crate::warnings::has_proxy_header;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Exceeds the revocation lease, for which the reply to a write may wait.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// If all other replies are due by then, a complete round waits this long for them. That saves the
-/// client the requests that would fetch them: see `journal/relay-link.md`.
-const DUE_REPLY_TIMEOUT: Duration = Duration::from_millis(4);
 
 /// A request that starts no round: the label of its metric, its status and the reason.
 struct Refusal(&'static str, StatusCode, String);
@@ -36,8 +30,10 @@ pub(crate) async fn serve_request(
     request: Request<Incoming>,
 ) -> Response<Full<Bytes>> {
     let (status, body) = match (request.method(), request.uri().path()) {
-        (&Method::GET, "/readyz") if relay.is_ready() => (StatusCode::OK, "ready\n".into()),
-        (&Method::GET, "/readyz") => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
+        (&Method::GET, "/readyz") => {
+            let (status, text) = relay.describe_readiness();
+            (status, text.into())
+        }
         // A client opens its connection ahead of a login with this request.
         (&Method::OPTIONS, RELAY_PATH) => (StatusCode::NO_CONTENT, Bytes::new()),
         _ => match run_round(relay, peer_address, request).await {
@@ -67,28 +63,35 @@ async fn run_round(
     request: Request<Incoming>,
 ) -> Result<Bytes, Refusal> {
     let source = identify_source(&relay.trusted_proxies, peer_address, request.headers());
+    let has_proxy_header = has_proxy_header(request.headers());
     let RelayRequest { reply_count, awaited_count, packets } = read_request(request).await?;
     let (start_time, _in_flight) = (Instant::now(), relay.shutdown.track_request());
     let awaited_count = packets.len().min(awaited_count.into());
     let round = Round::new(awaited_count, reply_count.into());
     let is_admitted =
         relay.source_limits.as_ref().is_none_or(|it| it.admit_packets(source, &packets));
+    if source == peer_address {
+        relay.proxy_warning.observe_request(source, has_proxy_header, !is_admitted);
+    }
+    let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
     let mut longest_round_trip = Duration::ZERO;
     for (index, packet) in packets.into_iter().enumerate() {
         let waiter = round.create_waiter(index < awaited_count);
-        match is_admitted {
-            true => {
-                longest_round_trip =
-                    longest_round_trip.max(forward_packet(relay, source, packet, waiter))
+        if !is_admitted {
+            waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited));
+        } else if let Some(link) = relay.links.find_link(&packet) {
+            // A request for no reply only notifies, and the relay keeps nothing of it.
+            let waiter = (reply_count > 0).then_some(waiter);
+            let round_trip = relay.links.forward_packet(link, source, packet, waiter);
+            if index < awaited_count {
+                longest_round_trip = longest_round_trip.max(round_trip);
             }
-            false => _ = waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited)),
+        } else {
+            relay.has_unknown_node.notify_one();
+            waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::Unreachable));
         }
     }
-    round.wait_until_complete(ROUND_TIMEOUT).await;
-    if longest_round_trip <= start_time.elapsed() + DUE_REPLY_TIMEOUT {
-        round.await_all();
-        round.wait_until_complete(DUE_REPLY_TIMEOUT).await;
-    }
+    round.wait_for_replies(longest_round_trip, is_first_round).await;
     let replies = round.take_replies();
 
     let answer_count = replies.iter().filter(|reply| !reply.is_hint()).count();
@@ -103,26 +106,6 @@ async fn run_round(
     Ok(Bytes::from_owner(ResponseBody(RelayResponse(packets).encode(), permits)))
 }
 
-/// Returns the expected round trip.
-fn forward_packet(
-    relay: &Relay,
-    source: IpAddr,
-    packet: RequestPacket,
-    waiter: Waiter,
-) -> Duration {
-    match relay.links.find_link(packet.operator, packet.node) {
-        Some(link) => {
-            let packet = RequestPacket { cookie: None, ..packet };
-            link.submit_packet(ForwardedPacket { source: Some(source), packet }, waiter)
-        }
-        None => {
-            relay.has_unknown_node.notify_one();
-            waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::Unreachable));
-            Duration::MAX
-        }
-    }
-}
-
 async fn read_request(request: Request<Incoming>) -> Result<RelayRequest, Refusal> {
     let refuse = |status, reason| Refusal("invalid", status, reason);
     if request.uri().path() != RELAY_PATH {
@@ -132,14 +115,18 @@ async fn read_request(request: Request<Incoming>) -> Result<RelayRequest, Refusa
     if request.method() != Method::POST {
         return Err(refuse(StatusCode::METHOD_NOT_ALLOWED, "the method must be POST\n".into()));
     }
+    let refuse_length = || {
+        let reason = format!("the body exceeds {MAX_RELAY_REQUEST_BYTES} bytes\n");
+        refuse(StatusCode::PAYLOAD_TOO_LARGE, reason)
+    };
+    if request.body().size_hint().lower() > MAX_RELAY_REQUEST_BYTES as u64 {
+        return Err(refuse_length());
+    }
     let body = Limited::new(request.into_body(), MAX_RELAY_REQUEST_BYTES).collect();
     match tokio::time::timeout(BODY_TIMEOUT, body).await {
         Ok(Ok(body)) => RelayRequest::decode(&body.to_bytes())
             .map_err(|error| refuse(StatusCode::BAD_REQUEST, format!("{error}\n"))),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            let reason = format!("the body exceeds {MAX_RELAY_REQUEST_BYTES} bytes\n");
-            Err(refuse(StatusCode::PAYLOAD_TOO_LARGE, reason))
-        }
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(refuse_length()),
         Ok(Err(error)) => Err(refuse(StatusCode::BAD_REQUEST, format!("{error}\n"))),
         Err(_) => {
             let reason = format!("the body did not arrive within {BODY_TIMEOUT:?}\n");

@@ -6,6 +6,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestId};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::{Instant, timeout_at};
+
+/// Exceeds the revocation lease, for which the reply to a write may wait.
+pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
+/// What a reply may take beyond its round trip: the batch at both ends, and the node's work.
+const SERVICE_TIME: Duration = Duration::from_millis(30);
+/// If all other replies are due by then, a complete first round waits this long for them. The
+/// client then needs no third request: see `journal/relay-link.md`.
+const DUE_REPLY_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// Wakes its request only when enough replies have arrived.
 pub(crate) struct Round {
@@ -32,6 +41,13 @@ struct State {
     missing_answer_count: usize,
     /// The awaited packets without a reply.
     outstanding_count: usize,
+    /// Whether every awaited reply has taken longer than [`compute_reply_timeout`].
+    is_overdue: bool,
+}
+
+/// Returns the time after which a reply is overdue: lost, or held up at its node.
+pub(crate) fn compute_reply_timeout(round_trip: Duration) -> Duration {
+    round_trip.saturating_add(round_trip / 4 + SERVICE_TIME)
 }
 
 impl Reply {
@@ -52,6 +68,7 @@ impl Round {
             replies: Some(Vec::with_capacity(awaited_count)),
             missing_answer_count: answer_count.min(awaited_count),
             outstanding_count: awaited_count,
+            is_overdue: false,
         };
         Arc::new(Self { state: Mutex::new(state), completion: Notify::new() })
     }
@@ -60,32 +77,42 @@ impl Round {
         Waiter { round: Arc::downgrade(self), is_awaited }
     }
 
-    /// Returns once the round is complete or `timeout` has passed.
-    pub(crate) async fn wait_until_complete(&self, timeout: Duration) {
-        let wait = async {
-            while !self.state.lock().is_complete() {
-                self.completion.notified().await;
-            }
-        };
-        let _ = tokio::time::timeout(timeout, wait).await;
-    }
-
-    /// Makes the round incomplete until all awaited packets have answers, or one more has a hint.
-    pub(crate) fn await_all(&self) {
-        let mut state = self.state.lock();
-        state.missing_answer_count = state.outstanding_count;
+    /// Returns when it is time for the response. `round_trip` is the longest of the awaited packets.
+    ///
+    /// An overdue round ends with any answer, so that the client can retransmit or use a spare operator.
+    pub(crate) async fn wait_for_replies(&self, round_trip: Duration, is_first_round: bool) {
+        let start_time = Instant::now();
+        self.wait_until_complete(start_time + compute_reply_timeout(round_trip).min(ROUND_TIMEOUT))
+            .await;
+        self.state.lock().is_overdue = true;
+        self.wait_until_complete(start_time + ROUND_TIMEOUT).await;
+        if is_first_round && round_trip <= start_time.elapsed() + DUE_REPLY_TIMEOUT {
+            self.await_all();
+            self.wait_until_complete(Instant::now() + DUE_REPLY_TIMEOUT).await;
+        }
     }
 
     pub(crate) fn take_replies(&self) -> Vec<Reply> {
         self.state.lock().replies.take().unwrap_or_default()
     }
+
+    async fn wait_until_complete(&self, deadline: Instant) {
+        let wait = async {
+            while !self.state.lock().is_complete() {
+                self.completion.notified().await;
+            }
+        };
+        let _ = timeout_at(deadline, wait).await;
+    }
+
+    /// Makes the round incomplete until all awaited packets have answers, or one more has a hint.
+    fn await_all(&self) {
+        let mut state = self.state.lock();
+        (state.missing_answer_count, state.is_overdue) = (state.outstanding_count, false);
+    }
 }
 
 impl Waiter {
-    pub(crate) fn is_waiting(&self) -> bool {
-        self.round.strong_count() > 0
-    }
-
     /// Returns whether `reply` is in time for the response. It is called at most once.
     pub(crate) fn add_reply(&self, reply: Reply) -> bool {
         let Some(round) = self.round.upgrade() else { return false };
@@ -106,6 +133,48 @@ impl Waiter {
 
 impl State {
     fn is_complete(&self) -> bool {
-        self.missing_answer_count == 0 || self.outstanding_count < self.missing_answer_count
+        self.missing_answer_count == 0
+            || self.outstanding_count < self.missing_answer_count
+            || self.is_overdue && self.replies.iter().flatten().any(|reply| !reply.is_hint())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Awaits three of the first `awaited_count` packets, whose longest round trip is `round_trip_ms`.
+    /// Returns the time of the response in ms, and its number of replies.
+    async fn run_round(
+        awaited_count: usize,
+        round_trip_ms: u64,
+        reply_times_ms: &[u64],
+    ) -> (u128, usize) {
+        let (round, start_time) = (Round::new(awaited_count, 3), Instant::now());
+        for (index, &time_ms) in reply_times_ms.iter().enumerate() {
+            let waiter = round.create_waiter(index < awaited_count);
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(time_ms)).await;
+                let (id, body) =
+                    (RequestId { channel: [0; 8], counter: 0 }, ReplyBody::Sealed(vec![]));
+                waiter.add_reply(Reply { packet: ReplyPacket { id, body }, permit: None });
+            });
+        }
+        round.wait_for_replies(Duration::from_millis(round_trip_ms), awaited_count == 5).await;
+        (start_time.elapsed().as_millis(), round.take_replies().len())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn first_round_waits_briefly_for_replies_that_are_due_and_not_for_a_far_operator() {
+        assert_eq!(run_round(5, 110, &[10, 20, 40, 45, 110]).await, (40, 3));
+        assert_eq!(run_round(5, 48, &[10, 20, 40, 45, 48]).await, (48, 5));
+        assert_eq!(run_round(5, 48, &[10, 20, 40, 45, 900]).await, (50, 4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overdue_round_ends_with_the_replies_that_it_has_or_with_its_first() {
+        assert_eq!(run_round(3, 40, &[10, 20, 900, 5, 60]).await, (80, 4));
+        assert_eq!(run_round(3, 40, &[300, 900, 900]).await, (300, 1));
+        assert_eq!(run_round(3, 40, &[9000, 9000, 9000]).await, (4000, 0));
     }
 }

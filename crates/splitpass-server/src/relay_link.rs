@@ -14,21 +14,18 @@ use splitpass_node::Ingress;
 use splitpass_node::admission::{Level, Origin, Rank, RateTable, SourceClass, require_nonzero};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::transport::link::{
-    ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest, LinkRequestBody,
-    PROBE_BYTES, REPLY_CAPACITY_BYTES, Welcome, build_link_key_context, group_packets,
-    measure_packet,
+    ForwardedPacket, LinkCookie, LinkReplyBody, LinkRequest, LinkRequestBody, PROBE_BYTES,
+    REPLY_CAPACITY_BYTES, Welcome, build_link_key_context, measure_packet,
 };
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use subtle::ConstantTimeEq;
-use tokio::sync::mpsc;
 
+use crate::link_replies::{ReplyBuffer, ReturnPath};
 use crate::server::Server;
 use crate::{NodeConfig, ServerError};
 
 /// Also bounds how long a host on the path can replay a batch.
 const COOKIE_LIFETIME_S: u32 = 10;
-/// The first reply of a batch waits this long for the others, so that they share datagrams.
-const REPLY_DELAY: Duration = Duration::from_millis(1);
 /// The packets that a listed relay may send for each operation that it may begin.
 const PACKETS_PER_OPERATION: NonZeroU32 = require_nonzero::<8>();
 
@@ -36,6 +33,7 @@ pub(crate) struct RelayLinks {
     start_time: Instant,
     cookie_key: SymmetricKey,
     listed_relays: HashMap<PublicSealingKey, ListedRelay>,
+    reply_buffer: Arc<ReplyBuffer>,
 }
 
 /// How a link's message arrived.
@@ -68,7 +66,7 @@ impl Server {
         message: &[u8],
         address: IpAddr,
         carrier: LinkCarrier,
-        mut send: impl FnMut(Vec<u8>) + Send + 'static,
+        send: impl FnMut(Vec<u8>) + Send + 'static,
     ) {
         let now = self.relay_links.start_time.elapsed();
         let Some((link_id, accepted)) =
@@ -76,26 +74,28 @@ impl Server {
         else {
             return self.metrics.count_link_message("refused");
         };
-        let mut send = move |body| send(LinkReply { link_id, body }.encode());
+        let path = ReturnPath::new(address, link_id, send);
         let (relay, packets, max_reply_bytes) = match accepted {
             Accepted::Probe(welcome) => {
                 self.metrics.count_link_message("probe");
-                return send(LinkReplyBody::Welcome(welcome));
+                return path.send_reply(LinkReplyBody::Welcome(welcome));
             }
             Accepted::Batch { relay, packets, max_reply_bytes } => {
                 (relay, packets, max_reply_bytes)
             }
         };
         self.metrics.count_link_message(if relay.is_some() { "listed" } else { "unlisted" });
-        let (sender, receiver) = mpsc::channel(packets.len().max(1));
         for ForwardedPacket { source, packet } in packets {
-            let sender = sender.clone();
+            let (buffer, path) = (Arc::clone(&self.relay_links.reply_buffer), Arc::clone(&path));
             let respond = move |reply: Option<ReplyPacket>| {
                 if let Some(mut reply) = reply {
                     if measure_packet(&reply) > max_reply_bytes {
                         reply.body = ReplyBody::Hint(Hint::TooLarge);
                     }
-                    let _ = sender.try_send(reply);
+                    match carrier {
+                        LinkCarrier::Datagram { .. } => buffer.add_reply(path, reply),
+                        LinkCarrier::Https => path.send_reply(LinkReplyBody::Packets(vec![reply])),
+                    }
                 }
             };
             let origin = match relay.and(source) {
@@ -116,7 +116,6 @@ impl Server {
             let age = if let LinkCarrier::Datagram { age } = carrier { Some(age) } else { None };
             self.submit_packet(packet, origin, age, admit_relay, respond);
         }
-        tokio::spawn(send_replies(receiver, send));
     }
 }
 
@@ -145,6 +144,7 @@ impl RelayLinks {
             start_time: Instant::now(),
             cookie_key: SymmetricKey::generate(rng),
             listed_relays,
+            reply_buffer: Arc::default(),
         })
     }
 
@@ -203,21 +203,6 @@ impl ListedRelay {
         // The cap is on the key, from whichever addresses it is used.
         (has_channel || self.first_packets.admit_key(&[], now))
             && self.all_packets.admit_key(&[], now)
-    }
-}
-
-/// A slow reply, such as that to a write, delays the others of its batch by [`REPLY_DELAY`] only.
-async fn send_replies(
-    mut receiver: mpsc::Receiver<ReplyPacket>,
-    mut send: impl FnMut(LinkReplyBody),
-) {
-    while let Some(reply) = receiver.recv().await {
-        let mut replies = vec![reply];
-        let collect_replies = async { while receiver.recv_many(&mut replies, 64).await > 0 {} };
-        let _ = tokio::time::timeout(REPLY_DELAY, collect_replies).await;
-        for group in group_packets(replies, REPLY_CAPACITY_BYTES) {
-            send(LinkReplyBody::Packets(group));
-        }
     }
 }
 

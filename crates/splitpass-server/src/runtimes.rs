@@ -4,13 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
-
-use crate::moderation::PollModerator;
 
 /// One single-threaded runtime per worker, and one shared runtime for everything else.
 ///
@@ -38,8 +35,8 @@ struct Worker {
 }
 
 impl Runtimes {
-    /// Starts the threads. A busy worker wakes at most once per `poll_interval`.
-    pub fn start(worker_count: usize, poll_interval: Duration) -> io::Result<Self> {
+    /// Starts the threads. `configure_worker` may add hooks to each worker's runtime.
+    pub fn start(worker_count: usize, configure_worker: fn(&mut Builder)) -> io::Result<Self> {
         // With two threads, one computation cannot delay the heartbeats.
         let background = Builder::new_multi_thread()
             .worker_threads(worker_count.clamp(2, 16))
@@ -47,7 +44,7 @@ impl Runtimes {
             .enable_all()
             .build()?;
         let workers = (0..worker_count)
-            .map(|index| Worker::start(index, poll_interval))
+            .map(|index| Worker::start(index, configure_worker))
             .collect::<io::Result<_>>()?;
         Ok(Self { workers, background })
     }
@@ -89,18 +86,12 @@ impl Executors {
 }
 
 impl Worker {
-    fn start(index: usize, poll_interval: Duration) -> io::Result<Self> {
+    fn start(index: usize, configure: fn(&mut Builder)) -> io::Result<Self> {
         // The log thread wakes tasks through the global queue. By default a busy worker serves that
         // queue once in 31 polls, so durable replies would wait behind new connections, unmeasured.
         let mut builder = Builder::new_current_thread();
         builder.global_queue_interval(1).enable_all();
-        let moderator = Arc::new(Mutex::new(PollModerator::new(poll_interval, Instant::now())));
-        let wake_moderator = Arc::clone(&moderator);
-        builder.on_thread_unpark(move || wake_moderator.lock().record_wake(Instant::now()));
-        builder.on_thread_park(move || {
-            let delay = moderator.lock().record_idle(Instant::now());
-            std::thread::sleep(delay);
-        });
+        configure(&mut builder);
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();

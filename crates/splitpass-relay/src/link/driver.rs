@@ -1,23 +1,22 @@
-//! The tasks that drive one link with real sockets and timers.
+//! One link with real sockets and timers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, LinkReplyBody};
-use splitpass_protocol::transport::{PACKET_PATH, RequestId};
+use splitpass_protocol::transport::link::{
+    BATCH_CAPACITY_BYTES, ForwardedPacket, LinkReply, LinkReplyBody, group_packets, measure_packet,
+};
+use splitpass_protocol::transport::{Hint, PACKET_PATH};
 use splitpass_protocol::{NodeId, OperatorIndex};
-use tokio::sync::Notify;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::network::Network;
-use super::path::{Route, Transmission};
-use super::state::LinkState;
-use crate::round::{Reply, Waiter};
+use super::path::{PROBE_INTERVAL, Path, Route};
+use super::pending::PendingPackets;
+use crate::metrics::LinkCounters;
+use crate::round::{Reply, Waiter, compute_reply_timeout};
 
-/// After a batch, packets are collected for this long, which Tokio's timer rounds up to about 2 ms.
-/// The first packet on an idle link is sent at once.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Exceeds the revocation lease, for which the reply to a write may wait.
 const POST_TIMEOUT: Duration = Duration::from_secs(6);
@@ -31,89 +30,127 @@ pub(crate) struct Link {
     pub(crate) address: String,
     pub(crate) state: Mutex<LinkState>,
     pub(super) network: Arc<Network>,
-    pub(super) has_work: Notify,
+    pub(super) counters: LinkCounters,
+}
+
+pub(crate) struct LinkState {
+    pub(crate) path: Path,
+    pub(crate) pending: PendingPackets,
+    /// The packets of the next batch.
+    pub(super) queue: Vec<ForwardedPacket>,
 }
 
 impl Link {
-    /// Returns the expected round trip, which is [`Duration::MAX`] unless the node answers datagrams.
-    pub(crate) fn submit_packet(&self, packet: ForwardedPacket, waiter: Waiter) -> Duration {
-        self.update_state(|state, now| {
-            state.submit_packet(packet, waiter, now);
-            match state.path.get_route() {
-                Route::Datagram(_) => state.path.get_round_trip_time(),
-                _ => Duration::MAX,
+    /// Queues or posts `packet`. Returns the expected round trip, which is [`Duration::MAX`] by
+    /// HTTPS, and whether the packet is the first in the queue.
+    pub(super) fn submit_packet(
+        self: &Arc<Self>,
+        packet: ForwardedPacket,
+        waiter: Option<Waiter>,
+    ) -> (Duration, bool) {
+        let LinkState { path, pending, queue } = &mut *self.state.lock();
+        path.record_use();
+        let round_trip = match path.get_route() {
+            Route::Datagram(_) if measure_packet(&packet) <= BATCH_CAPACITY_BYTES => {
+                path.get_round_trip_time()
             }
-        })
+            Route::Datagram(_) | Route::Https => Duration::MAX,
+            Route::Down => {
+                self.counters.unreachable.inc();
+                let reply = Reply::from_hint(packet.packet.get_id(), Hint::Unreachable);
+                waiter.map(|waiter| waiter.add_reply(reply));
+                return (Duration::ZERO, false);
+            }
+        };
+        let (timeout, now) = (compute_reply_timeout(round_trip), self.network.start_time.elapsed());
+        let was_empty = queue.is_empty();
+        if waiter.is_none_or(|waiter| pending.add_packet(&packet, waiter, timeout, now)) {
+            self.counters.forwarded.inc();
+            match round_trip {
+                Duration::MAX => self.spawn_post(path, packet, false),
+                _ => queue.push(packet),
+            }
+        }
+        (round_trip, was_empty && !queue.is_empty())
     }
 
-    pub(super) fn receive_datagram(&self, body: LinkReplyBody) {
-        self.update_state(|state, now| match body {
-            LinkReplyBody::Welcome(welcome) => state.path.receive_welcome(&welcome, now),
-            LinkReplyBody::Packets(packets) => {
-                for packet in packets {
-                    state.receive_reply(Reply { packet, permit: None }, now);
-                }
+    /// Sends the queued packets from the socket at `socket_index`.
+    pub(super) fn send_batches(&self, socket_index: usize) {
+        let mut state = self.state.lock();
+        let packets = std::mem::take(&mut state.queue);
+        let Route::Datagram(address) = state.path.get_route() else { return };
+        let batches = group_packets(packets, BATCH_CAPACITY_BYTES).into_iter();
+        let datagrams: Vec<_> =
+            batches.map(|batch| state.path.encode_batch(batch, false)).collect();
+        drop(state);
+        for datagram in datagrams {
+            self.network.send_datagram(socket_index, address, &datagram);
+            self.counters.datagram.inc();
+        }
+    }
+
+    pub(super) fn receive_datagram(self: &Arc<Self>, body: LinkReplyBody) {
+        match body {
+            LinkReplyBody::Welcome(welcome) => {
+                self.state.lock().path.receive_welcome(&welcome, self.network.start_time.elapsed());
             }
-        });
+            LinkReplyBody::Packets(packets) => {
+                self.receive_replies(
+                    packets.into_iter().map(|packet| Reply { packet, permit: None }),
+                );
+            }
+        }
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        tokio::join!(self.resolve_addresses(), self.send_transmissions());
+        tokio::join!(self.resolve_addresses(), self.monitor_path());
     }
 
-    fn update_state<T>(&self, update: impl FnOnce(&mut LinkState, Duration) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = update(&mut state, self.network.start_time.elapsed());
-        let has_work = state.has_queued_packets();
-        drop(state);
-        if has_work {
-            self.has_work.notify_one();
+    fn receive_replies(self: &Arc<Self>, replies: impl IntoIterator<Item = Reply>) {
+        let LinkState { path, pending, .. } = &mut *self.state.lock();
+        for packet in replies.into_iter().filter_map(|reply| pending.receive_reply(reply)) {
+            self.spawn_post(path, packet, true);
         }
-        result
     }
 
-    async fn resolve_addresses(&self) {
+    async fn resolve_addresses(self: &Arc<Self>) {
         loop {
             match tokio::net::lookup_host(&self.address).await {
                 Ok(addresses) => self.state.lock().path.set_addresses(addresses),
                 Err(error) => tracing::debug!(address = self.address, %error, "cannot resolve"),
             }
-            self.has_work.notify_one();
+            self.send_probes();
             sleep(RESOLUTION_INTERVAL).await;
         }
     }
 
-    async fn send_transmissions(self: &Arc<Self>) {
-        let (mut output, mut logged_route) = (Vec::new(), Route::Connecting);
+    async fn monitor_path(self: &Arc<Self>) {
+        let (operator, node, address) = (self.operator, self.node.0, &self.address);
+        let (mut logged_route, mut was_unlisted) = (Route::Down, false);
         loop {
-            let (poll_time, route) = {
-                let mut state = self.state.lock();
-                let now = self.network.start_time.elapsed();
-                (state.poll_transmissions(now, &mut output), state.path.get_route())
-            };
+            sleep(PROBE_INTERVAL).await;
+            self.send_probes();
+            let LinkState { path, pending, .. } = &mut *self.state.lock();
+            pending.remove_old_entries(self.network.start_time.elapsed());
+            let route = path.get_route();
+            if route == Route::Down {
+                pending.fail_packets();
+            }
             if std::mem::replace(&mut logged_route, route) != route {
-                let (operator, node) = (self.operator, self.node.0);
-                tracing::info!(%operator, node, address = self.address, ?route, "route changed");
+                tracing::info!(%operator, node, address, ?route, "route changed");
             }
-            let has_sent = !output.is_empty();
-            output.drain(..).for_each(|transmission| self.start_transmission(transmission));
-            if has_sent {
-                sleep(BATCH_INTERVAL).await;
-            }
-            tokio::select! {
-                biased;
-                () = self.has_work.notified() => {}
-                () = sleep_until(self.network.start_time + poll_time) => {}
+            if !std::mem::replace(&mut was_unlisted, path.is_unlisted()) && was_unlisted {
+                tracing::warn!(%operator, node, address, "{}", crate::warnings::UNLISTED);
             }
         }
     }
 
-    fn start_transmission(self: &Arc<Self>, transmission: Transmission) {
-        match transmission {
-            Transmission::Datagram(address, bytes) => self.network.send_datagram(address, &bytes),
-            Transmission::HttpsProbe(body) => drop(tokio::spawn(Arc::clone(self).post_probe(body))),
-            Transmission::HttpsPacket { id, body, is_large } => {
-                tokio::spawn(Arc::clone(self).post_packet(id, body, is_large));
+    fn send_probes(self: &Arc<Self>) {
+        let probes = self.state.lock().path.poll_probes(self.network.start_time.elapsed());
+        for (address, probe) in probes {
+            match address {
+                Some(address) => self.network.send_datagram(0, address, &probe),
+                None => drop(tokio::spawn(Arc::clone(self).post_probe(probe))),
             }
         }
     }
@@ -126,21 +163,27 @@ impl Link {
         self.state.lock().path.finish_https_probe(welcome.as_ref());
     }
 
-    async fn post_packet(self: Arc<Self>, id: RequestId, body: Vec<u8>, is_large: bool) {
-        let post = async {
-            let permit = match is_large {
-                true => Some(Arc::new(self.network.reserve_large_reply(self.operator).await?)),
-                false => None,
+    /// Sends `packet` alone by HTTPS. `is_large` is whether the reply may exceed a datagram.
+    fn spawn_post(self: &Arc<Self>, path: &Path, packet: ForwardedPacket, is_large: bool) {
+        self.counters.posted.inc();
+        let (link, id) = (Arc::clone(self), packet.packet.get_id());
+        let body = path.encode_batch(vec![packet], is_large);
+        tokio::spawn(async move {
+            let post = async {
+                let permit = match is_large {
+                    true => Some(Arc::new(link.network.reserve_large_reply(link.operator).await?)),
+                    false => None,
+                };
+                let LinkReplyBody::Packets(packets) = link.post_message(body, is_large).await?
+                else {
+                    return None;
+                };
+                Some(Reply { packet: packets.into_iter().find(|packet| packet.id == id)?, permit })
             };
-            let LinkReplyBody::Packets(packets) = self.post_message(body, is_large).await? else {
-                return None;
-            };
-            Some(Reply { packet: packets.into_iter().find(|packet| packet.id == id)?, permit })
-        };
-        let reply = timeout(POST_TIMEOUT, post).await.ok().flatten();
-        self.update_state(|state, now| {
-            reply.into_iter().for_each(|reply| state.receive_reply(reply, now));
-            state.finish_post(id, is_large);
+            let reply = timeout(POST_TIMEOUT, post).await.ok().flatten();
+            link.receive_replies(
+                [reply.unwrap_or_else(|| Reply::from_hint(id, Hint::Unreachable))],
+            );
         });
     }
 

@@ -3,31 +3,38 @@
 mod driver;
 mod network;
 mod path;
-mod state;
-#[cfg(test)]
-pub(crate) mod tests;
+mod pending;
 
 use std::collections::HashMap;
-use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use splitpass_crypto::SealingKey;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
-use splitpass_protocol::transport::link::{LinkReply, build_link_key_context};
+use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, build_link_key_context};
+use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, RequestPacket};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
+use splitpass_server::ServerError;
 use splitpass_server::service::Executors;
 use tokio::net::UdpSocket;
-use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::driver::Link;
-use self::network::Network;
+use self::driver::LinkState;
+use self::network::{Network, SOCKET_COUNT};
 use self::path::Path;
 pub(crate) use self::path::Route;
-use self::state::LinkState;
+use self::pending::PendingPackets;
+#[cfg(test)]
+pub(crate) use self::pending::tests::build_packet;
 use crate::metrics::{LinkCounters, Metrics};
+use crate::round::Waiter;
+
+/// The least time between two batches. The first packets after an idle period are sent at once.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
 pub(crate) struct Links {
     table: RwLock<Table>,
@@ -35,6 +42,13 @@ pub(crate) struct Links {
     relay_key: Option<SealingKey>,
     counters: [LinkCounters; OPERATOR_COUNT],
     executors: Executors,
+    batch: Mutex<Batch>,
+}
+
+/// The links that have queued packets. A task is due to send them, unless there are none.
+struct Batch {
+    links: Vec<Arc<Link>>,
+    earliest_time: Instant,
 }
 
 #[derive(Default)]
@@ -49,25 +63,50 @@ impl Links {
         relay_key: Option<SealingKey>,
         executors: Executors,
         metrics: &Metrics,
-    ) -> io::Result<Arc<Self>> {
+    ) -> Result<Arc<Self>, ServerError> {
         let links = Arc::new(Self {
             table: RwLock::default(),
             network: Arc::new(Network::bind()?),
             relay_key,
             counters: OperatorIndex::ALL.map(|operator| metrics.get_link_counters(operator)),
             executors,
+            batch: Mutex::new(Batch { links: Vec::new(), earliest_time: Instant::now() }),
         });
         for socket in links.network.iter_sockets() {
             let worker = links.executors.select_worker();
             let _context = worker.enter();
-            let socket = UdpSocket::from_std(socket.try_clone()?)?;
+            let socket =
+                socket.try_clone().and_then(UdpSocket::from_std).map_err(ServerError::Runtime)?;
             worker.spawn(Arc::clone(&links).receive_datagrams(socket));
         }
         Ok(links)
     }
 
-    pub(crate) fn find_link(&self, operator: OperatorIndex, node: NodeId) -> Option<Arc<Link>> {
-        self.table.read().by_node.get(&(operator, node)).cloned()
+    pub(crate) fn find_link(&self, packet: &RequestPacket) -> Option<Arc<Link>> {
+        self.table.read().by_node.get(&(packet.operator, packet.node)).cloned()
+    }
+
+    /// Forwards `packet` of the client at `source`, and makes `waiter` receive its reply.
+    ///
+    /// Returns the expected round trip, which is [`Duration::MAX`] unless a datagram carries it.
+    pub(crate) fn forward_packet(
+        self: &Arc<Self>,
+        link: Arc<Link>,
+        source: IpAddr,
+        packet: RequestPacket,
+        waiter: Option<Waiter>,
+    ) -> Duration {
+        let packet = RequestPacket { cookie: None, ..packet };
+        let packet = ForwardedPacket { source: Some(source), packet };
+        let (round_trip, is_first_in_queue) = link.submit_packet(packet, waiter);
+        if is_first_in_queue {
+            let mut batch = self.batch.lock();
+            if batch.links.is_empty() {
+                tokio::spawn(Arc::clone(self).send_batches(batch.earliest_time));
+            }
+            batch.links.push(link);
+        }
+        round_trip
     }
 
     pub(crate) fn list_links(&self) -> Vec<Arc<Link>> {
@@ -108,14 +147,28 @@ impl Links {
     ) -> Arc<Link> {
         let key_context = build_link_key_context(cluster.get_id(), operator, node.id);
         let path = Path::new(link_id, self.relay_key.clone(), key_context);
+        let counters = self.counters[operator.to_offset()].clone();
+        let pending = PendingPackets::new(counters.clone());
         Arc::new(Link {
             operator,
             node: node.id,
             address: node.client_address.clone(),
-            state: Mutex::new(LinkState::new(path, self.counters[operator.to_offset()].clone())),
+            state: Mutex::new(LinkState { path, pending, queue: Vec::new() }),
             network: Arc::clone(&self.network),
-            has_work: Notify::new(),
+            counters,
         })
+    }
+
+    async fn send_batches(self: Arc<Self>, time: Instant) {
+        if time > Instant::now() {
+            sleep_until(time).await;
+        }
+        let next_batch =
+            Batch { links: Vec::new(), earliest_time: Instant::now() + BATCH_INTERVAL };
+        let batch = std::mem::replace(&mut *self.batch.lock(), next_batch);
+        // With one port for a whole batch, one worker of each node gets it and fills its SIMD lanes.
+        let socket_index = rand::random_range(0..SOCKET_COUNT);
+        batch.links.iter().for_each(|link| link.send_batches(socket_index));
     }
 
     async fn receive_datagrams(self: Arc<Self>, socket: UdpSocket) {

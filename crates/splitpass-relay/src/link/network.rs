@@ -8,12 +8,13 @@ use splitpass_client::{NativeOptions, NativePlatform, Platform};
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use splitpass_server::ServerError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// Sockets per address family. A node's kernel assigns each source port to one worker, so many
 /// ports spread a link over all workers, and over equal-cost paths.
-const SOCKET_COUNT: usize = 64;
+pub(super) const SOCKET_COUNT: usize = 64;
 /// HTTPS requests in progress to one node. It is half of a node's default limit on one source.
 const MAX_POST_COUNT: usize = 256;
 /// Replies of up to 7 MiB that one operator can have in the relay's memory.
@@ -31,7 +32,7 @@ pub(crate) struct Network {
 
 impl Network {
     /// Fails unless the host has sockets of at least one address family.
-    pub(crate) fn bind() -> io::Result<Self> {
+    pub(crate) fn bind() -> Result<Self, ServerError> {
         let bind_sockets = |address: SocketAddr| -> io::Result<Vec<_>> {
             let bind_socket = |_| {
                 let socket = UdpSocket::bind(address)?;
@@ -40,8 +41,12 @@ impl Network {
             (0..SOCKET_COUNT).map(bind_socket).collect()
         };
         let ipv6_sockets = bind_sockets((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap_or_default();
-        let ipv4_sockets = match bind_sockets((Ipv4Addr::UNSPECIFIED, 0).into()) {
-            Err(error) if ipv6_sockets.is_empty() => return Err(error),
+        let address = (Ipv4Addr::UNSPECIFIED, 0).into();
+        let ipv4_sockets = match bind_sockets(address) {
+            Err(reason) if ipv6_sockets.is_empty() => {
+                let text = format!("cannot bind {SOCKET_COUNT} UDP ports for the links: {reason}");
+                return Err(ServerError::Listen { address, reason: io::Error::other(text) });
+            }
             result => result.unwrap_or_default(),
         };
         let options =
@@ -64,10 +69,10 @@ impl Network {
         self.ipv4_sockets.iter().chain(&self.ipv6_sockets)
     }
 
-    /// An error is a loss, which the link's probes and retransmissions handle.
-    pub(super) fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
+    /// An error is a loss, which probes and the clients' retransmissions handle.
+    pub(super) fn send_datagram(&self, socket_index: usize, address: SocketAddr, datagram: &[u8]) {
         let sockets = if address.is_ipv4() { &self.ipv4_sockets } else { &self.ipv6_sockets };
-        if let Some(socket) = sockets.get(rand::random_range(0..SOCKET_COUNT)) {
+        if let Some(socket) = sockets.get(socket_index) {
             let _ = socket.send_to(datagram, address);
         }
     }

@@ -4,15 +4,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use splitpass_crypto::{SealingKey, SymmetricKey};
-use splitpass_protocol::transport::RequestId;
 use splitpass_protocol::transport::link::{
     ForwardedPacket, LinkCookie, LinkRequest, LinkRequestBody, Probe, Welcome,
 };
 
-/// The time between probes while the link is in use, or a probe is unanswered.
-const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// The time between probes while packets wait for a node that is down.
-const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The time between probes while the link is in use, or its node is about to count as down.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// UDP counts as down when a probe is due and this many are unanswered.
 const MAX_UNANSWERED_PROBE_COUNT: u32 = 3;
@@ -22,26 +19,10 @@ const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// How a link sends its next batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
-    /// Neither UDP nor HTTPS has failed or answered yet.
-    Connecting,
     Datagram(SocketAddr),
     /// The node answers, but not to datagrams.
     Https,
     Down,
-}
-
-/// What a link has to send.
-#[derive(Debug)]
-pub(crate) enum Transmission {
-    Datagram(SocketAddr, Vec<u8>),
-    /// Its outcome goes to [`Path::finish_https_probe`].
-    HttpsProbe(Vec<u8>),
-    /// One packet. `is_large` is whether the reply may exceed a datagram.
-    HttpsPacket {
-        id: RequestId,
-        body: Vec<u8>,
-        is_large: bool,
-    },
 }
 
 pub(crate) struct Path {
@@ -57,6 +38,8 @@ pub(crate) struct Path {
     last_probe_time: Option<Duration>,
     unanswered_probe_count: u32,
     is_probing_https: bool,
+    /// Since the last probe.
+    is_in_use: bool,
 }
 
 impl Path {
@@ -66,13 +49,14 @@ impl Path {
             relay_key,
             key_context,
             addresses: Vec::new(),
-            route: Route::Connecting,
+            route: Route::Down,
             cookie: None,
             link_key: None,
             round_trip_time: Duration::ZERO,
             last_probe_time: None,
             unanswered_probe_count: 0,
             is_probing_https: false,
+            is_in_use: false,
         }
     }
 
@@ -89,6 +73,15 @@ impl Path {
         self.link_key.is_some()
     }
 
+    /// Returns whether the node answers, and does not list this relay.
+    pub(crate) fn is_unlisted(&self) -> bool {
+        self.route != Route::Down && !self.is_listed()
+    }
+
+    pub(crate) fn record_use(&mut self) {
+        self.is_in_use = true;
+    }
+
     pub(crate) fn set_addresses(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
         if self.addresses.is_empty() {
             self.last_probe_time = None;
@@ -96,29 +89,19 @@ impl Path {
         self.addresses = addresses.into_iter().take(MAX_ADDRESS_COUNT).collect();
         self.addresses.sort();
         if matches!(self.route, Route::Datagram(address) if !self.addresses.contains(&address)) {
-            (self.route, self.last_probe_time) = (Route::Connecting, None);
+            (self.route, self.last_probe_time) = (Route::Down, None);
         }
     }
 
-    pub(crate) fn get_next_probe_time(&self, is_in_use: bool) -> Duration {
-        let interval = match self.route {
-            Route::Down if is_in_use => RECOVERY_PROBE_INTERVAL,
-            Route::Down | Route::Https => IDLE_PROBE_INTERVAL,
-            _ if is_in_use || self.unanswered_probe_count > 0 => ACTIVE_PROBE_INTERVAL,
-            _ => IDLE_PROBE_INTERVAL,
-        };
-        self.last_probe_time.map_or(Duration::ZERO, |time| time + interval)
-    }
-
-    /// Appends the probes that are due to `output`.
-    pub(crate) fn poll_probes(
-        &mut self,
-        now: Duration,
-        is_in_use: bool,
-        output: &mut Vec<Transmission>,
-    ) {
-        if now < self.get_next_probe_time(is_in_use) {
-            return;
+    /// Returns the probes that are due, each with its UDP address, or with `None` for HTTPS. The
+    /// outcome of the latter goes to [`Self::finish_https_probe`].
+    pub(crate) fn poll_probes(&mut self, now: Duration) -> Vec<(Option<SocketAddr>, Vec<u8>)> {
+        let is_urgent = self.is_in_use
+            || (1..=MAX_UNANSWERED_PROBE_COUNT).contains(&self.unanswered_probe_count);
+        let interval = if is_urgent { PROBE_INTERVAL / 2 } else { IDLE_PROBE_INTERVAL };
+        let mut output = Vec::new();
+        if self.last_probe_time.is_some_and(|time| now < time + interval) {
+            return output;
         }
         // Probes are counted and not timed, so that a pause of the relay marks no node as down.
         let is_udp_down = self.unanswered_probe_count >= MAX_UNANSWERED_PROBE_COUNT;
@@ -133,15 +116,16 @@ impl Path {
         };
         for (index, &address) in (0..).zip(&self.addresses) {
             if !matches!(self.route, Route::Datagram(current) if current != address) {
-                output.push(Transmission::Datagram(address, encode_probe(index)));
+                output.push((Some(address), encode_probe(index)));
             }
         }
         if is_udp_down && !self.is_probing_https {
-            output.push(Transmission::HttpsProbe(encode_probe(0)));
+            output.push((None, encode_probe(0)));
             self.is_probing_https = true;
         }
         self.unanswered_probe_count = self.unanswered_probe_count.saturating_add(1);
-        self.last_probe_time = Some(now);
+        (self.last_probe_time, self.is_in_use) = (Some(now), false);
+        output
     }
 
     pub(crate) fn receive_welcome(&mut self, welcome: &Welcome, now: Duration) {
@@ -154,9 +138,10 @@ impl Path {
         }
         let sample = now.saturating_sub(Duration::from_micros(welcome.probe.send_time_us));
         let sample = sample.min(MAX_ROUND_TRIP_TIME);
+        // It falls at once, because the long samples of a stalled node say nothing about the path.
         self.round_trip_time = match self.round_trip_time {
             Duration::ZERO => sample,
-            average => (average * 7 + sample) / 8,
+            average => sample.min((average * 7 + sample) / 8),
         };
         (self.route, self.unanswered_probe_count) = (Route::Datagram(address), 0);
         self.store_credentials(welcome);
@@ -193,6 +178,100 @@ impl Path {
                 let bytes = self.relay_key.as_ref()?.open(&self.key_context, &sealed_key).ok()?;
                 Some((sealed_key, SymmetricKey::from_bytes(bytes.as_slice().try_into().ok()?)))
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitpass_crypto::seal;
+
+    use super::*;
+    use crate::link::build_packet;
+
+    const KEY_CONTEXT: &[u8] = b"this node";
+
+    /// A path whose node answers probes at once, at `open_address`.
+    struct Fixture {
+        path: Path,
+        now: Duration,
+        open_address: Option<SocketAddr>,
+        has_https: bool,
+        sealed_key: Option<[u8; 80]>,
+    }
+
+    fn build_address(host: u8) -> SocketAddr {
+        ([192, 0, 2, host], 443).into()
+    }
+
+    fn get_relay_key() -> SealingKey {
+        SealingKey::from_seed(&[2; 32])
+    }
+
+    impl Fixture {
+        fn new(open_address: Option<SocketAddr>) -> Self {
+            let mut path = Path::new(7, Some(get_relay_key()), KEY_CONTEXT.to_vec());
+            path.set_addresses([build_address(1), build_address(2)]);
+            Self { path, now: Duration::ZERO, open_address, has_https: false, sealed_key: None }
+        }
+
+        /// Uses the link for `count` times [`PROBE_INTERVAL`].
+        fn run_intervals(&mut self, count: u32) -> Route {
+            for _ in 0..count {
+                self.path.record_use();
+                for (address, probe) in self.path.poll_probes(self.now) {
+                    let LinkRequestBody::Probe(probe) = LinkRequest::decode(&probe).unwrap().body
+                    else {
+                        panic!("the message is not a probe");
+                    };
+                    let cookie = LinkCookie { issue_time_s: 0, mac: [3; 16] };
+                    let welcome = Welcome { probe, cookie, sealed_key: self.sealed_key };
+                    if address.is_none() {
+                        self.path.finish_https_probe(self.has_https.then_some(&welcome));
+                    } else if address == self.open_address {
+                        self.path.receive_welcome(&welcome, self.now);
+                    }
+                }
+                self.now += PROBE_INTERVAL;
+            }
+            self.path.get_route()
+        }
+    }
+
+    #[test]
+    fn route_follows_the_address_and_the_carrier_that_answer() {
+        let mut link = Fixture::new(Some(build_address(2)));
+        assert_eq!(link.run_intervals(1), Route::Datagram(build_address(2)));
+        link.open_address = None;
+        assert_eq!(link.run_intervals(3), Route::Datagram(build_address(2)));
+        assert_eq!(link.run_intervals(1), Route::Down);
+        link.has_https = true;
+        assert_eq!(link.run_intervals(1), Route::Https);
+        link.open_address = Some(build_address(1));
+        assert_eq!(link.run_intervals(1), Route::Datagram(build_address(1)));
+    }
+
+    #[test]
+    fn pause_of_the_relay_marks_no_node_as_down() {
+        let mut link = Fixture::new(Some(build_address(1)));
+        link.run_intervals(1);
+        (link.open_address, link.now) = (None, Duration::from_secs(60));
+        assert_eq!(link.run_intervals(1), Route::Datagram(build_address(1)));
+    }
+
+    #[test]
+    fn client_addresses_go_only_to_a_node_that_sealed_a_key_for_itself() {
+        for (context, is_listed) in [(KEY_CONTEXT, true), (b"another node", false)] {
+            let mut link = Fixture::new(Some(build_address(1)));
+            let sealed =
+                seal(&get_relay_key().get_public_key(), context, &[4; 32], &mut rand::rng());
+            link.sealed_key = Some(sealed.unwrap().try_into().unwrap());
+            link.run_intervals(1);
+            let packet =
+                ForwardedPacket { source: Some([198, 51, 100, 1].into()), packet: build_packet(0) };
+            let batch = LinkRequest::decode(&link.path.encode_batch(vec![packet], false)).unwrap();
+            let LinkRequestBody::Batch { packets, .. } = batch.body else { panic!("{batch:?}") };
+            assert_eq!([packets[0].source.is_some(), !link.path.is_unlisted()], [is_listed; 2]);
         }
     }
 }

@@ -31,6 +31,21 @@ pub trait Monitored: Send + Sync + 'static {
     /// Returns whether it should receive requests.
     fn is_ready(&self) -> bool;
 
+    /// Returns the mistakes in its configuration that do not end its readiness.
+    fn list_warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Returns the response to `GET /readyz`.
+    fn describe_readiness(&self) -> (StatusCode, String) {
+        let (status, line) = match self.is_ready() {
+            true => (StatusCode::OK, "ready\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        };
+        let warnings = self.list_warnings().into_iter().map(|text| format!("warning: {text}\n"));
+        (status, std::iter::once(line.to_owned()).chain(warnings).collect())
+    }
+
     /// Adds its current metrics to `registry`.
     fn register_metrics(&self, registry: &mut Registry);
 }
@@ -65,8 +80,7 @@ fn build_response(server: &impl Monitored, path: &str) -> Response<Full<Bytes>> 
     let (status, body) = match path {
         "/metrics" => (StatusCode::OK, render_metrics(server)),
         "/livez" => (StatusCode::OK, "live\n".to_owned()),
-        "/readyz" if server.is_ready() => (StatusCode::OK, "ready\n".to_owned()),
-        "/readyz" => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".to_owned()),
+        "/readyz" => server.describe_readiness(),
         _ => (StatusCode::NOT_FOUND, "the paths are /metrics, /livez and /readyz\n".to_owned()),
     };
     let content_type = if path == "/metrics" { METRICS_CONTENT_TYPE } else { "text/plain" };

@@ -234,9 +234,65 @@ fn bad_requests_are_refused_with_the_reason() {
     wait_until("the relay is not ready", || !relay.process.is_ready());
 }
 
+#[test]
+fn a_huge_content_length_is_refused_before_the_body() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    for length in [MAX_RELAY_REQUEST_BYTES as u64 + 1, 1 << 60] {
+        let mut stream = TcpStream::connect(relay.url.trim_start_matches("http://")).unwrap();
+        write!(stream, "POST /v2/relay HTTP/1.1\r\nHost: a\r\nContent-Length: {length}\r\n\r\n")
+            .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 413"), "{response}");
+    }
+}
+
+#[test]
+fn an_unlisted_relay_and_an_unlisted_proxy_show_in_the_health_check_and_the_log() {
+    let cluster = TestCluster::create(Default::default());
+    cluster.edit_config(2, 1, |config| config.relays.clear());
+    cluster.start_operators(&[1, 2, 3, 4, 5]);
+    let relay = cluster.start_relay(&["--trusted-proxy=127.0.0.2"]);
+    let log_path =
+        cluster.build_path(&format!("relay-{}.log", relay.url.rsplit(':').next().unwrap()));
+    let read_health =
+        || String::from_utf8(send_request(&relay.url, DIRECT.0, "GET /readyz", "", b"").1).unwrap();
+    let wait_for_warning = |text| {
+        wait_until("the relay warns", || {
+            let pages = [read_health(), relay.process.fetch_page("/readyz").unwrap()];
+            pages.iter().all(|page| {
+                page.contains("ready\nwarning: ")
+                    && !page.contains("not ready")
+                    && page.contains(text)
+            }) && std::fs::read_to_string(&log_path).unwrap().contains(text)
+        });
+    };
+    wait_for_warning("does not list this relay");
+    let packets = [seal_packet(&cluster, 1, &Request::GetStatus)];
+    let header_lines = "X-Forwarded-For: 192.0.2.1\r\n";
+    post_packets(&relay, DIRECT, 1, &packets);
+    post_packets(&relay, ([127, 0, 0, 2].into(), header_lines), 1, &packets);
+    let health = read_health();
+    assert!(health.contains("warning: operator 2") && health.lines().count() == 2, "{health}");
+    post_packets(&relay, ([127, 0, 0, 3].into(), header_lines), 1, &packets);
+    wait_for_warning("--trusted-proxy");
+}
+
 #[splitpass_prerequisites::requires_program("curl")]
 #[test]
-fn a_relay_with_a_certificate_serves_both_http_versions() {
+fn a_client_that_has_only_http_2_is_served() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    let mut command = std::process::Command::new("curl");
+    command.args(["--http2-prior-knowledge", "--noproxy", "*", "--write-out", "%{http_version}"]);
+    command.arg(format!("{}/readyz", relay.url));
+    assert_eq!(run_command(&mut command, "").stdout, "ready\n2");
+}
+
+#[splitpass_prerequisites::requires_program("curl")]
+#[test]
+fn a_relay_with_a_certificate_reloads_it_and_prefers_http_1() {
     let cluster = TestCluster::start();
     let [certificate_path, key_path] = ["relay.pem", "tls.key"].map(|it| cluster.build_path(it));
     let write_certificate = || {
@@ -253,7 +309,7 @@ fn a_relay_with_a_certificate_serves_both_http_versions() {
 
     write_certificate();
     relay.process.send_signal(Signal::HUP).unwrap();
-    for (option, expected_output) in [("--http1.1", "ready\n1.1"), ("--http2", "ready\n2")] {
+    for (option, expected_output) in [("--http1.1", "ready\n1.1"), ("--http2", "ready\n1.1")] {
         wait_until("the relay presents the new certificate", || {
             let mut command = std::process::Command::new("curl");
             command.args([option, "--noproxy", "*", "--write-out", "%{http_version}", "--cacert"]);

@@ -1,0 +1,236 @@
+//! The packets that wait for one node's replies, and the replies that wait for a client's next
+//! request. No sockets, no clock and no retransmission: only a client sends a packet again.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use splitpass_protocol::transport::link::ForwardedPacket;
+use splitpass_protocol::transport::{Hint, ReplyBody, RequestId};
+
+use crate::metrics::LinkCounters;
+use crate::round::{ROUND_TIMEOUT, Reply, Waiter};
+
+/// The oldest entry is evicted, so that packets which never get a reply keep no others out.
+const MAX_ENTRY_COUNT: usize = 8192;
+/// The most requests that wait for one packet's reply. The oldest gets none.
+const MAX_WAITER_COUNT: usize = 4;
+
+pub(crate) struct PendingPackets {
+    entries: HashMap<RequestId, Entry>,
+    /// Each transmission within [`ROUND_TIMEOUT`], the oldest first.
+    send_times: VecDeque<(Duration, RequestId)>,
+    counters: LinkCounters,
+}
+
+struct Entry {
+    packet: ForwardedPacket,
+    send_time: Duration,
+    waiters: Vec<Waiter>,
+    /// A reply that missed its response.
+    late_reply: Option<Reply>,
+    /// Whether the reply exceeds a datagram, so that an HTTPS request fetches it.
+    has_large_reply: bool,
+}
+
+impl PendingPackets {
+    pub(crate) fn new(counters: LinkCounters) -> Self {
+        Self { entries: HashMap::new(), send_times: VecDeque::new(), counters }
+    }
+
+    pub(crate) fn count_unanswered(&self) -> usize {
+        self.entries.values().filter(|entry| entry.late_reply.is_none()).count()
+    }
+
+    /// Makes `waiter` receive the reply to `packet`, and returns whether to send the packet.
+    ///
+    /// That is unnecessary if the reply is here, or if a copy was sent less than `timeout` ago.
+    pub(super) fn add_packet(
+        &mut self,
+        packet: &ForwardedPacket,
+        waiter: Waiter,
+        timeout: Duration,
+        now: Duration,
+    ) -> bool {
+        self.remove_old_entries(now);
+        let id = packet.packet.get_id();
+        match self.entries.get_mut(&id) {
+            None => {
+                let (packet, waiters) = (packet.clone(), vec![waiter]);
+                let entry = Entry {
+                    packet,
+                    send_time: now,
+                    waiters,
+                    late_reply: None,
+                    has_large_reply: false,
+                };
+                self.entries.insert(id, entry);
+            }
+            Some(entry) if entry.packet.packet.body != packet.packet.body => {
+                waiter.add_reply(Reply::from_hint(id, Hint::Unreachable));
+                return false;
+            }
+            Some(entry) => {
+                if let Some(reply) = entry.late_reply.take() {
+                    self.counters.late_reply_fetched.inc();
+                    self.entries.remove(&id);
+                    waiter.add_reply(reply);
+                    return false;
+                }
+                if entry.waiters.len() == MAX_WAITER_COUNT {
+                    entry.waiters.remove(0);
+                }
+                entry.waiters.push(waiter);
+                if entry.has_large_reply || now - entry.send_time < timeout {
+                    return false;
+                }
+                self.counters.retransmitted.inc();
+                entry.send_time = now;
+            }
+        }
+        self.send_times.push_back((now, id));
+        true
+    }
+
+    /// Passes `reply` to the requests that wait for it, or keeps it for the client's next one.
+    ///
+    /// Returns the packet if an HTTPS request must fetch its reply.
+    pub(super) fn receive_reply(&mut self, reply: Reply) -> Option<ForwardedPacket> {
+        let id = reply.packet.id;
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.late_reply.is_none())?;
+        if reply.packet.body == ReplyBody::Hint(Hint::TooLarge) {
+            let is_new = !std::mem::replace(&mut entry.has_large_reply, true);
+            return is_new.then(|| entry.packet.clone());
+        }
+        match reply.packet.body {
+            ReplyBody::Hint(Hint::Unreachable) => self.counters.unreachable.inc(),
+            _ => self.counters.answered.inc(),
+        };
+        if entry.deliver_reply(&reply) || reply.is_hint() || reply.permit.is_some() {
+            self.entries.remove(&id);
+        } else {
+            entry.late_reply = Some(reply);
+        }
+        None
+    }
+
+    /// Answers every unanswered packet with [`Hint::Unreachable`].
+    pub(super) fn fail_packets(&mut self) {
+        for (id, mut entry) in self.entries.extract_if(|_, entry| entry.late_reply.is_none()) {
+            self.counters.unreachable.inc();
+            entry.deliver_reply(&Reply::from_hint(id, Hint::Unreachable));
+        }
+    }
+
+    /// Removes the entries that have expired, and makes room for another.
+    pub(super) fn remove_old_entries(&mut self, now: Duration) {
+        while let Some(&(send_time, id)) = self.send_times.front() {
+            let is_expired = send_time + ROUND_TIMEOUT <= now;
+            if !is_expired && self.entries.len() < MAX_ENTRY_COUNT {
+                return;
+            }
+            self.send_times.pop_front();
+            if self.entries.get(&id).is_some_and(|entry| entry.send_time == send_time)
+                && let Some(mut entry) = self.entries.remove(&id)
+                && !is_expired
+                && entry.late_reply.is_none()
+            {
+                self.counters.queue_full.inc();
+                entry.deliver_reply(&Reply::from_hint(id, Hint::Overloaded));
+            }
+        }
+    }
+}
+
+impl Entry {
+    /// Returns whether `reply` is part of any response.
+    fn deliver_reply(&mut self, reply: &Reply) -> bool {
+        self.waiters.drain(..).filter(|waiter| waiter.add_reply(reply.clone())).count() > 0
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::Arc;
+
+    use splitpass_protocol::transport::{ReplyPacket, RequestBody, RequestPacket};
+    use splitpass_protocol::{NodeId, OperatorIndex};
+
+    use super::*;
+    use crate::round::Round;
+
+    const TIMEOUT: Duration = Duration::from_millis(50);
+
+    fn build_id(counter: u32) -> RequestId {
+        RequestId { channel: [1; 8], counter }
+    }
+
+    pub(crate) fn build_packet(counter: u32) -> RequestPacket {
+        let (body, operator) = (RequestBody::GetCluster(build_id(counter)), OperatorIndex::ALL[0]);
+        RequestPacket { operator, node: NodeId(1), cookie: None, priority: None, body }
+    }
+
+    /// Returns the request's round, and whether the packet is sent.
+    fn add_packet(pending: &mut PendingPackets, counter: u32, time_ms: u64) -> (Arc<Round>, bool) {
+        let packet = ForwardedPacket { source: None, packet: build_packet(counter) };
+        let (round, now) = (Round::new(1, 1), Duration::from_millis(time_ms));
+        let is_sent = pending.add_packet(&packet, round.create_waiter(true), TIMEOUT, now);
+        (round, is_sent)
+    }
+
+    fn build_reply(counter: u32, body: ReplyBody) -> Reply {
+        Reply { packet: ReplyPacket { id: build_id(counter), body }, permit: None }
+    }
+
+    fn take_bodies(round: &Round) -> Vec<ReplyBody> {
+        round.take_replies().into_iter().map(|reply| reply.packet.body).collect()
+    }
+
+    #[test]
+    fn late_reply_is_fetched_without_the_node_and_then_expires() {
+        let pending = &mut PendingPackets::new(LinkCounters::default());
+        for counter in 0..2 {
+            add_packet(pending, counter, 0);
+            pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])));
+        }
+        let (round, is_sent) = add_packet(pending, 0, 3999);
+        assert_eq!((take_bodies(&round), is_sent), (vec![ReplyBody::Sealed(vec![5])], false));
+        let (round, is_sent) = add_packet(pending, 1, 4000);
+        assert_eq!((take_bodies(&round), is_sent), (vec![], true));
+    }
+
+    #[test]
+    fn repeated_packet_is_sent_at_most_once_per_timeout_and_every_request_gets_the_reply() {
+        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let requests = [0, 49, 50, 99].map(|time_ms| add_packet(pending, 0, time_ms));
+        assert_eq!(requests.each_ref().map(|(_, is_sent)| *is_sent), [true, false, true, false]);
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        for (round, _) in requests {
+            assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
+        }
+        assert!(pending.entries.is_empty());
+    }
+
+    #[test]
+    fn unanswered_packets_are_bounded_and_keep_no_new_packet_out() {
+        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let requests: Vec<_> =
+            (1..=MAX_ENTRY_COUNT as u32).map(|counter| add_packet(pending, counter, 0)).collect();
+        let (round, is_sent) = add_packet(pending, 0, 10);
+        assert!(is_sent && pending.count_unanswered() <= MAX_ENTRY_COUNT);
+        assert_eq!(take_bodies(&requests[0].0), [ReplyBody::Hint(Hint::Overloaded)]);
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
+    }
+
+    #[test]
+    fn large_reply_is_fetched_once_and_a_failed_link_answers_its_packets() {
+        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let (round, _) = add_packet(pending, 0, 0);
+        let hint = build_reply(0, ReplyBody::Hint(Hint::TooLarge));
+        assert!(pending.receive_reply(hint.clone()).is_some());
+        assert!(pending.receive_reply(hint).is_none());
+        assert!(!add_packet(pending, 0, 1000).1);
+        pending.fail_packets();
+        assert_eq!(take_bodies(&round), [ReplyBody::Hint(Hint::Unreachable)]);
+    }
+}
