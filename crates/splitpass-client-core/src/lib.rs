@@ -44,7 +44,7 @@ pub use platform::{Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use policy::{PasswordCheck, PasswordPolicy};
 pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
-use splitpass_crypto::{Digest, Element, ExchangeKey, SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, Element, KeyExchange, SigningKey, SymmetricKey};
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::encoding::encode;
@@ -334,20 +334,17 @@ impl Client {
         }
         let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
         let application_key = request.select_application_key(&cluster)?;
-        let client_key = ExchangeKey::generate(&mut PlatformRng(&**platform));
-        let shared_secret = client_key.diffie_hellman(&application_key)?;
-        let purpose = Purpose::Session {
-            audience: request.audience.clone(),
-            nonce: request.nonce.unwrap_or_else(|| Nonce(platform.generate_bytes())),
-            client_key: client_key.get_public_key(),
-        };
-
         let mut device = self.open_device(&username, device).await;
         let state = device.get_state();
         state.recovery_code = recovery_code.cloned().or(state.recovery_code.take());
         let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
-        let handshake = Handshake::start(&operation, &oprf_input)?;
+        let (handshake, exchange) =
+            Handshake::start_with_exchange(&operation, &oprf_input, Some(&application_key))?;
+        let KeyExchange { public_key: client_key, shared_secret } =
+            exchange.expect("peer_key is present");
+        let nonce = request.nonce.unwrap_or_else(|| Nonce(platform.generate_bytes()));
+        let purpose = Purpose::Session { audience: request.audience.clone(), nonce, client_key };
         let result = prove_password(&mut operation, handshake, purpose, Some(state), ticket).await;
         device.save().await;
         let proof = result?;

@@ -6,6 +6,7 @@ use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use crate::backend::{Base, GroupBatch, Hash};
+use crate::exchange::hash_shared_element;
 use crate::opaque::{
     self, EnvelopeContents, Identities, Masking, RandomizedPassword, Response, Transcript, offset,
 };
@@ -31,6 +32,15 @@ pub struct ClientLogin {
     static_elements: Zeroizing<[[u8; 32]; OPERATOR_COUNT]>,
     cluster_id: [u8; 32],
     ke1: Ke1,
+}
+
+/// The client's side of a session's key exchange, whose private key is erased.
+#[derive(Clone, Debug)]
+pub struct KeyExchange {
+    /// The client's public key.
+    pub public_key: Element,
+    /// Equals the peer's [`crate::ExchangeKey::diffie_hellman`] with `public_key`.
+    pub shared_secret: SymmetricKey,
 }
 
 /// One operator's `KE2`.
@@ -86,21 +96,41 @@ impl ClientLogin {
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Self, CryptoError> {
         let (blind, randomness) = (draw_scalar(rng), draw_bytes(rng));
-        Self::start_with_randomness(oprf_input, cluster_id, server_keys, blind, &randomness)
+        Ok(Self::start_with_randomness(
+            oprf_input,
+            cluster_id,
+            server_keys,
+            blind,
+            &randomness,
+            None,
+        )?
+        .0)
     }
 
     /// As [`Self::start`], but the secret random `seed` and `oprf_input` determine the blind, so equal
     /// arguments give an equal blinded element. The rest of `KE1` is fresh.
+    ///
+    /// With `peer_key`, it also returns a new [`crate::ExchangeKey`]'s public key and its
+    /// `diffie_hellman` with that key. They occupy idle SIMD lanes of the login's batch.
     pub fn start_with_seed(
         oprf_input: &[u8],
         cluster_id: &[u8; 32],
         server_keys: &[Element; OPERATOR_COUNT],
         seed: &SymmetricKey,
+        peer_key: Option<&Element>,
         rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Result<Self, CryptoError> {
+    ) -> Result<(Self, Option<KeyExchange>), CryptoError> {
         let key = seed.derive("splitpass/2/blind", &[oprf_input]);
         let blind = Zeroizing::new(opaque::derive_private_key(key.expose_secret()));
-        Self::start_with_randomness(oprf_input, cluster_id, server_keys, blind, &draw_bytes(rng))
+        let exchange = peer_key.map(|peer_key| (draw_scalar(rng), peer_key));
+        Self::start_with_randomness(
+            oprf_input,
+            cluster_id,
+            server_keys,
+            blind,
+            &draw_bytes(rng),
+            exchange,
+        )
     }
 
     /// Returns the message for every operator.
@@ -176,11 +206,12 @@ impl ClientLogin {
         server_keys: &[Element; OPERATOR_COUNT],
         blind: Zeroizing<Scalar>,
         randomness: &[u8; 64],
-    ) -> Result<Self, CryptoError> {
+        exchange: Option<(Zeroizing<Scalar>, &Element)>,
+    ) -> Result<(Self, Option<KeyExchange>), CryptoError> {
         let input = OprfInput::new(oprf_input)?;
         let ephemeral_key = Zeroizing::new(opaque::derive_private_key(get_array(randomness, 32)));
         // The products with the static keys need no answer, and here they occupy idle SIMD lanes.
-        let mut batch = GroupBatch::with_capacity(2 + OPERATOR_COUNT);
+        let mut batch = GroupBatch::with_capacity(4 + OPERATOR_COUNT);
         let hashed_input = batch.add_base(input.hash_to_group());
         batch.add_sum(&[(&blind, hashed_input)]);
         batch.add_sum(&[(&ephemeral_key, GroupBatch::GENERATOR)]);
@@ -188,14 +219,27 @@ impl ClientLogin {
             let base = batch.add_base(Base::Encoded(server_key.0));
             batch.add_sum(&[(&ephemeral_key, base)]);
         }
+        if let Some((private_key, peer_key)) = &exchange {
+            batch.add_sum(&[(private_key, GroupBatch::GENERATOR)]);
+            let base = batch.add_base(Base::Encoded(peer_key.0));
+            batch.add_sum(&[(private_key, base)]);
+        }
         let sums = batch.compute();
+        let exchange = match &sums[2 + OPERATOR_COUNT..] {
+            [Some(public_key), shared] => Some(KeyExchange {
+                public_key: Element(*public_key),
+                shared_secret: hash_shared_element(shared)?,
+            }),
+            _ => None,
+        };
         if sums.iter().any(Option::is_none) {
             return Err(CryptoError::InvalidElement("operator 3DH public key"));
         }
         let get_sum = |index: usize| sums[index].unwrap_or_default();
         let ke1 = Ke1(concatenate(&[&get_sum(0), &randomness[..32], &get_sum(1)]));
         let static_elements = Zeroizing::new(std::array::from_fn(|offset| get_sum(2 + offset)));
-        Ok(Self { input, blind, ephemeral_key, static_elements, cluster_id: *cluster_id, ke1 })
+        let cluster_id = *cluster_id;
+        Ok((Self { input, blind, ephemeral_key, static_elements, cluster_id, ke1 }, exchange))
     }
 
     pub(crate) fn open_with_identities(

@@ -54,11 +54,15 @@ impl ExchangeKey {
         let mut batch = GroupBatch::with_capacity(1);
         let base = batch.add_base(Base::Encoded(peer_key.0));
         batch.add_sum(&[(&self.scalar, base)]);
-        let products = batch.compute();
-        let shared = products[0].as_ref().ok_or(CryptoError::InvalidElement("peer public key"))?;
-        let key = Zeroizing::new(compute_digest("splitpass-v1 diffie-hellman", &[shared]).0);
-        Ok(SymmetricKey::from_bytes(&key))
+        hash_shared_element(&batch.compute()[0])
     }
+}
+
+/// `shared` is `None` if the peer's key was invalid.
+pub(crate) fn hash_shared_element(shared: &Option<[u8; 32]>) -> Result<SymmetricKey, CryptoError> {
+    let shared = shared.as_ref().ok_or(CryptoError::InvalidElement("peer public key"))?;
+    let key = Zeroizing::new(compute_digest("splitpass-v1 diffie-hellman", &[shared]).0);
+    Ok(SymmetricKey::from_bytes(&key))
 }
 
 pub(crate) fn multiply_generator(scalar: &Scalar) -> [u8; 32] {

@@ -36,7 +36,9 @@ pub use backend::Backend;
 #[cfg(feature = "fuzzing")]
 pub use backend::differential::compare_backends;
 pub use channel::{ChannelKeys, DecapsulationJob, decapsulate_batch, encapsulate_batch};
-pub use client::{Answer, ClientLogin, ClientSession, OpenedEnvelope, is_on_polynomial};
+pub use client::{
+    Answer, ClientLogin, ClientSession, KeyExchange, OpenedEnvelope, is_on_polynomial,
+};
 pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
 pub use error::CryptoError;
 pub use exchange::{ExchangeKey, validate_element};

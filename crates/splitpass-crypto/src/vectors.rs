@@ -154,7 +154,9 @@ fn start_login(
     randomness: &[u8; 64],
 ) -> ClientLogin {
     let key = server_key.get_public_key();
-    ClientLogin::start_with_randomness(input, &key.0, &[key; _], blind.into(), randomness).unwrap()
+    ClientLogin::start_with_randomness(input, &key.0, &[key; _], blind.into(), randomness, None)
+        .unwrap()
+        .0
 }
 
 fn build_job(

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use splitpass_crypto::{
-    Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, OpenedEnvelope, OprfOutput,
-    StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
+    Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, KeyExchange, OpenedEnvelope,
+    OprfOutput, StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
 };
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::message::Evaluation;
@@ -55,6 +55,15 @@ pub(super) enum SearchResult {
 
 impl Handshake {
     pub fn start(operation: &Operation, oprf_input: &[u8]) -> Result<Self, ClientError> {
+        Ok(Self::start_with_exchange(operation, oprf_input, None)?.0)
+    }
+
+    /// As [`Self::start`], and with `peer_key` also makes a session's key exchange.
+    pub fn start_with_exchange(
+        operation: &Operation,
+        oprf_input: &[u8],
+        peer_key: Option<&Element>,
+    ) -> Result<(Self, Option<KeyExchange>), ClientError> {
         let cluster = &operation.cluster;
         let server_keys = OperatorIndex::ALL
             .map(|operator| cluster.get_operator(operator).get_current_keys().exchange_key);
@@ -62,15 +71,16 @@ impl Handshake {
         let seed = operation.client.shared.take_blind_seed(&operation.account);
         let is_repetition = seed.is_some();
         let seed = seed.unwrap_or_else(|| SymmetricKey::generate(rng));
-        let login = ClientLogin::start_with_seed(
+        let (login, exchange) = ClientLogin::start_with_seed(
             oprf_input,
             &cluster.get_id().0,
             &server_keys,
             &seed,
+            peer_key,
             rng,
         )?;
         let (key_epochs, blind_seed) = (cluster.get_key_epochs(), Some(seed));
-        Ok(Self { login, blind_seed, is_repetition, key_epochs, stretched: Vec::new() })
+        Ok((Self { login, blind_seed, is_repetition, key_epochs, stretched: Vec::new() }, exchange))
     }
 
     pub fn get_ke1(&self) -> &Ke1 {

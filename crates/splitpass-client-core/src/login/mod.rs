@@ -406,8 +406,11 @@ impl Login {
         if let Some(evaluation) = &evaluation {
             let state = self.state.get_operator_mut(operator);
             state.profile = Some((version_tag, evaluation.argon2_profile));
-            (self.handshake.check_element(evaluation))
-                .inspect_err(|_| state.has_sent_invalid_element = true)?;
+            // Once the envelope is open, a late evaluation's element is not used.
+            if self.opened.is_none() {
+                (self.handshake.check_element(evaluation))
+                    .inspect_err(|_| state.has_sent_invalid_element = true)?;
+            }
             self.handshake.prepare(&operation.cluster, operator, evaluation)?;
         }
         let candidate = evaluation.map(|evaluation| {
