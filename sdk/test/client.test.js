@@ -301,15 +301,6 @@ test("a logged error does not show its recovery code", () => {
   assert.doesNotMatch(inspect(error) + JSON.stringify(error), /SECRET/);
 });
 
-test("two stopped operators do not stop a login, and three give `unavailable`", async () => {
-  await client.register("grace", PASSWORD);
-  await cluster.stopOperators(1, 4);
-  assert.deepEqual((await client.login("grace", PASSWORD)).operators, [2, 3, 5]);
-  await cluster.stopOperators(5);
-  const login = (await createClient({ timeoutMs: 2000 })).login("grace", PASSWORD);
-  await expectCode("unavailable", login, /operator 1: .*ECONNREFUSED/);
-});
-
 test("concurrent logins share at most 16 UDP sockets", async () => {
   const device = await createClient({ transport: "datagram" });
   const usernames = Array.from({ length: 60 }, (_, index) => `socket-user-${index}`);
@@ -326,4 +317,13 @@ test("concurrent logins share at most 16 UDP sockets", async () => {
   }
   unsubscribe("udp.socket", countSocket);
   assert.ok(maxOpenCount > 0 && maxOpenCount <= 16, `${maxOpenCount} sockets`);
+});
+
+test("two stopped operators do not stop a login, and three give `unavailable`", async () => {
+  await client.register("grace", PASSWORD);
+  await cluster.stopOperators(1, 4);
+  assert.deepEqual((await client.login("grace", PASSWORD)).operators, [2, 3, 5]);
+  await cluster.stopOperators(5);
+  const login = (await createClient({ timeoutMs: 2000 })).login("grace", PASSWORD);
+  await expectCode("unavailable", login, /operator 1: .*ECONNREFUSED/);
 });

@@ -19,42 +19,42 @@ use super::delivery::{Delivery, Mode, RequestKind};
 use super::driver::{Driver, DriverEvent};
 use super::error::sanitize_text;
 use super::operation::{Failure, Operation};
-use super::{Carrier, ClientError, PlatformFuture, ThreadSafe};
+use super::{Carrier, ClientError, PlatformFuture};
 
-/// One phase of an [`Operation`]. `T` tells the caller which request a reply belongs to.
-pub(super) struct Exchange<T> {
+/// One phase of an [`Operation`].
+pub(super) struct Exchange {
     pub operation: Operation,
     pub driver: Driver,
-    tags: Vec<(RequestId, T)>,
-    replies: VecDeque<OperatorReply<T>>,
-    latest_ids: [Option<RequestId>; OPERATOR_COUNT],
+    /// Of each request that [`Self::send`] took.
+    ids: Vec<(OperatorIndex, Option<RequestId>)>,
+    replies: VecDeque<OperatorReply>,
     /// Each operator's last reply to a latest request. It is current while no request is pending.
     outcomes: [Option<Result<(), Failure>>; OPERATOR_COUNT],
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
-pub(super) enum Event<T> {
-    Reply(OperatorReply<T>),
+pub(super) enum Event {
+    Reply(OperatorReply),
     /// Waiting is unlikely to give a result. [`Self::Retry`] follows after a backoff.
     Stall,
     Retry,
     Deadline,
 }
 
-pub(super) struct OperatorReply<T> {
+pub(super) struct OperatorReply {
     pub operator: OperatorIndex,
-    pub tag: T,
+    /// How many requests [`Exchange::send`] took before this one.
+    pub index: usize,
     pub result: Result<Response, Failure>,
 }
 
-impl<T: ThreadSafe + 'static> Exchange<T> {
+impl Exchange {
     pub fn new(operation: Operation) -> Self {
         Self {
             driver: Driver::new(&operation, operation.get_operators()),
             operation,
-            tags: Vec::new(),
+            ids: Vec::new(),
             replies: VecDeque::new(),
-            latest_ids: Default::default(),
             outcomes: Default::default(),
         }
     }
@@ -63,11 +63,10 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         self.operation.get_monotonic_time()
     }
 
-    /// Sends an encoded request, whose reply becomes an [`Event::Reply`] with `tag`.
-    pub fn send(&mut self, operator: OperatorIndex, request: &[u8], tag: T) {
+    /// Sends an encoded request, whose reply becomes an [`Event::Reply`].
+    pub fn send(&mut self, operator: OperatorIndex, request: &[u8]) {
         let id = self.driver.send(&self.operation, (operator, None), request, RequestKind::Awaited);
-        self.tags.extend(id.zip(Some(tag)));
-        self.latest_ids[operator.to_offset()] = id;
+        self.ids.push((operator, id));
     }
 
     /// Sends a request that is never replaced and whose reply does not matter.
@@ -96,12 +95,12 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     }
 
     /// Returns the next reply or timer event. Replies take precedence.
-    pub async fn wait_for_event(&mut self) -> Event<T> {
+    pub async fn wait_for_event(&mut self) -> Event {
         self.wait_for_event_until(Duration::MAX).await.unwrap_or(Event::Deadline)
     }
 
     /// As [`Self::wait_for_event`], but returns `None` if no event occurs by `wake_time`.
-    pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event<T>> {
+    pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event> {
         let deadline = self.operation.deadline;
         let get_timer = |driver: &Driver| driver.scheduler.poll_retry_timeout().min(deadline);
         let get_wake_time = |driver: &Driver| get_timer(driver).min(wake_time);
@@ -126,7 +125,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
     }
 
     /// Returns a reply that has already arrived, so that several can be processed in one batch.
-    pub fn pop_reply(&mut self) -> Option<OperatorReply<T>> {
+    pub fn pop_reply(&mut self) -> Option<OperatorReply> {
         self.replies.pop_front()
     }
 
@@ -153,7 +152,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         &mut self,
         mode: Mode,
         end_time: Duration,
-    ) -> Option<OperatorReply<T>> {
+    ) -> Option<OperatorReply> {
         self.receive_reply(mode, &|driver| if driver.is_idle() { Duration::ZERO } else { end_time })
             .await
     }
@@ -259,7 +258,7 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         &mut self,
         mode: Mode,
         get_wake_time: &WakeTime<'_>,
-    ) -> Option<OperatorReply<T>> {
+    ) -> Option<OperatorReply> {
         poll_fn(|context| {
             let poll = self.poll_requests(context, mode, get_wake_time);
             self.replies.pop_front().map_or(poll.map(|()| None), |reply| Poll::Ready(Some(reply)))
@@ -293,14 +292,13 @@ impl<T: ThreadSafe + 'static> Exchange<T> {
         if let Err(Failure::Refused(Refusal::RateLimited(_) | Refusal::UnknownHandshake)) = result {
             self.driver.scheduler.deliveries[operator.to_offset()].avoid_relay();
         }
-        let Some(index) = self.tags.iter().position(|it| it.0 == id) else { return };
-        let (_, tag) = self.tags.swap_remove(index);
+        let Some(index) = self.ids.iter().position(|it| it.1 == Some(id)) else { return };
         self.request_cluster_update(operator);
-        if self.latest_ids[operator.to_offset()] == Some(id) {
+        if self.ids.iter().rposition(|it| it.0 == operator) == Some(index) {
             self.outcomes[operator.to_offset()] =
                 Some(result.as_ref().map(drop).map_err(Failure::clone));
         }
-        self.replies.push_back(OperatorReply { operator, tag, result });
+        self.replies.push_back(OperatorReply { operator, index, result });
     }
 }
 

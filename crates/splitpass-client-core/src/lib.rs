@@ -257,7 +257,7 @@ impl Client {
             let view = self.shared.get_view();
             exchange.operation.adopt_cluster();
             for operator in exchange.operation.list_silent_operators().iter() {
-                exchange.send(operator, &encode(&Request::GetCluster), ());
+                exchange.send(operator, &encode(&Request::GetCluster));
             }
             while let Event::Reply(_) | Event::Retry = exchange.wait_for_event().await {}
             // One reply may have shown the others' keys, or where their nodes are now.
@@ -282,9 +282,9 @@ impl Client {
     /// will use. Browsers may ignore a mere hint to connect.
     pub fn preconnect(&self, username: &Username) {
         let account = username.derive_account(self.get_cluster().get_id());
-        let mut exchange = Exchange::<()>::new(Operation::new(self, account));
+        let mut exchange = Exchange::new(Operation::new(self, account));
         for operator in exchange.operation.get_operators().iter() {
-            exchange.send(operator, &encode(&Request::GetStatus), ());
+            exchange.send(operator, &encode(&Request::GetStatus));
         }
         exchange.linger_for(PRECONNECT_TIMEOUT);
     }

@@ -8,7 +8,6 @@ use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
 use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use super::ThreadSafe;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 
@@ -46,10 +45,7 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
 
     /// Returns a statement with three valid signatures that nodes and verifiers will accept too.
     /// Invalid ones are discarded.
-    pub fn find_quorum<T: ThreadSafe + 'static>(
-        &mut self,
-        exchange: &mut Exchange<T>,
-    ) -> Option<(Certified<S>, D)> {
+    pub fn find_quorum(&mut self, exchange: &mut Exchange) -> Option<(Certified<S>, D)> {
         loop {
             let (certified, details) = self.find_equal_entries(&exchange.operation)?;
             let cluster = exchange.operation.client.get_cluster();
@@ -92,7 +88,7 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
 ///
 /// After `None`, any operator may have received the request.
 pub(super) async fn collect_votes<V: Copy + PartialEq>(
-    exchange: &mut Exchange<()>,
+    exchange: &mut Exchange,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
 ) -> Option<V> {
@@ -103,7 +99,7 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
         match event {
             Event::Retry => {
                 for operator in exchange.list_due().iter() {
-                    exchange.send(operator, &request, ());
+                    exchange.send(operator, &request);
                 }
             }
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {

@@ -1,6 +1,5 @@
 //! The state that all clones of a client share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +17,8 @@ const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most credentials that one client refreshes at a time.
 const MAX_REFRESH_COUNT: usize = 16;
 
-/// The most accounts whose blind seeds one client keeps.
-const MAX_BLIND_SEED_COUNT: usize = 65_536;
+/// The most accounts whose blind seeds one client keeps. The oldest is evicted.
+const MAX_BLIND_SEED_COUNT: usize = 16_384;
 
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
@@ -34,7 +33,7 @@ struct State {
     /// For sealed and for unsealed requests.
     next_update_times: [[Duration; OPERATOR_COUNT]; 2],
     refreshing_accounts: Vec<AccountId>,
-    blind_seeds: BTreeMap<AccountId, SymmetricKey>,
+    blind_seeds: Vec<(AccountId, SymmetricKey)>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
@@ -132,7 +131,9 @@ impl Shared {
     }
 
     pub fn take_blind_seed(&self, account: &AccountId) -> Option<SymmetricKey> {
-        self.state.lock().blind_seeds.remove(account)
+        let seeds = &mut self.state.lock().blind_seeds;
+        let index = seeds.iter().rposition(|it| it.0 == *account)?;
+        Some(seeds.remove(index).1)
     }
 
     pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
@@ -183,9 +184,9 @@ impl Drop for BlindSeedGuard {
         if let Some(seed) = self.seed.take() {
             let seeds = &mut self.shared.state.lock().blind_seeds;
             if seeds.len() == MAX_BLIND_SEED_COUNT {
-                seeds.pop_first();
+                seeds.remove(0);
             }
-            seeds.insert(self.account, seed);
+            seeds.push((self.account, seed));
         }
     }
 }

@@ -397,7 +397,7 @@ async fn authorize_by_evidence(
     let mut exchange = Exchange::new(operation.clone());
     let mut signatures = SignatureCollector::default();
     let (mut expiry, mut ticket_refusals) = (None, TicketRefusals::default());
-    let mut event = Event::<Option<Epochs>>::Retry;
+    let (mut event, mut requested_epochs) = (Event::Retry, Vec::new());
     let result = loop {
         match event {
             Event::Retry => {
@@ -416,15 +416,16 @@ async fn authorize_by_evidence(
                 let request = AuthorizeRequest { account, intent, expiry, epochs, sync, evidence };
                 let request = encode(&Request::Authorize(request));
                 for operator in exchange.list_due().iter() {
-                    exchange.send(operator, &request, epochs);
+                    exchange.send(operator, &request);
+                    requested_epochs.push(epochs);
                 }
             }
             Event::Reply(OperatorReply {
                 operator,
-                tag: requested_epochs,
+                index,
                 result: Ok(Response::Authorize { authorization, signature }),
             }) => {
-                if requested_epochs.is_none() {
+                if requested_epochs[index].is_none() {
                     exchange.operation.record_epochs(operator, authorization.epochs);
                 }
                 if let Err(reason) = signatures.insert(operator, authorization, (), signature) {
@@ -466,7 +467,7 @@ async fn authorize_by_evidence(
 
 /// Waits while three operators, and so an honest one, report a `cluster.json` that is not merged.
 pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
-    let mut exchange = Exchange::<()>::new(operation.clone());
+    let mut exchange = Exchange::new(operation.clone());
     while exchange.operation.list_updated_operators().count() >= THRESHOLD {
         if exchange.get_time() >= operation.deadline {
             let detail =

@@ -11,7 +11,6 @@ use splitpass_protocol::message::Evaluation;
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use super::Step;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
 use crate::{ClientError, PlatformRng};
@@ -120,7 +119,7 @@ impl Handshake {
     /// Tries three of `candidates`, and the other subsets if they would give other outputs.
     pub(super) async fn search(
         &mut self,
-        exchange: &mut Exchange<Step>,
+        exchange: &mut Exchange,
         profile: Argon2Profile,
         candidates: &[&Candidate],
     ) -> Result<SearchResult, ClientError> {
@@ -170,7 +169,7 @@ impl Handshake {
     /// Runs Argon2id once per distinct output, however often the login retries.
     async fn stretch(
         &mut self,
-        exchange: &mut Exchange<Step>,
+        exchange: &mut Exchange,
         output: &OprfOutput,
         profile: Argon2Profile,
     ) -> Result<StretchedOutput, ClientError> {

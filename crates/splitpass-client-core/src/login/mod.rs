@@ -50,7 +50,7 @@ pub(super) struct Proof {
 }
 
 /// The request that a reply belongs to.
-pub(super) enum Step {
+enum Step {
     Start(Context),
     /// Holds the OPAQUE session key.
     Finish(SymmetricKey),
@@ -59,7 +59,9 @@ pub(super) enum Step {
 /// Performs the actions that [`select_action`] returns, and records their results in `state`.
 struct Login {
     state: State,
-    exchange: Exchange<Step>,
+    exchange: Exchange,
+    /// Of each request in `exchange`, until its reply.
+    steps: Vec<Option<Step>>,
     handshake: Handshake,
     attempt: AttemptId,
     purpose: Purpose,
@@ -188,6 +190,7 @@ impl Login {
             refresh_interval: u32::MAX,
             priority_tokens: Default::default(),
             exchange: Exchange::new(operation),
+            steps: Vec::new(),
         }
     }
 
@@ -323,16 +326,18 @@ impl Login {
             owner_proof,
         }));
         for operator in operators.iter() {
-            self.exchange.send(operator, &request, Step::Start(context));
+            self.exchange.send(operator, &request);
+            self.steps.push(Some(Step::Start(context)));
         }
     }
 
     /// Handles `first` and every other reply that has arrived.
-    fn handle_replies(&mut self, first: OperatorReply<Step>) {
+    fn handle_replies(&mut self, first: OperatorReply) {
         let mut next = Some(first);
-        while let Some(OperatorReply { operator, tag, result }) = next {
-            let is_outdated = matches!(tag, Step::Start(context) if context != self.state.context);
-            let outcome = match (tag, result) {
+        while let Some(OperatorReply { operator, index, result }) = next {
+            let step = self.steps[index].take().expect("a request has at most one reply");
+            let is_outdated = matches!(step, Step::Start(context) if context != self.state.context);
+            let outcome = match (step, result) {
                 (Step::Start(context), Ok(Response::Start(response))) => {
                     let result = self.handle_start_response(operator, context, *response);
                     result.map(|()| Reply::Accepted)
@@ -541,7 +546,8 @@ impl Login {
                     expiry: self.expiry,
                     ticket: ticket.map(Box::new),
                 });
-                self.exchange.send(operator, &encode(&request), Step::Finish(session_key));
+                self.exchange.send(operator, &encode(&request));
+                self.steps.push(Some(Step::Finish(session_key)));
             }
         }
     }
