@@ -1,7 +1,7 @@
 //! The login's rules: a pure function from its state and the time to its next action.
 //!
 //! The rules read replies, silence and time. The transport only tells them whether every carrier
-//! was tried, and whether the last one failed.
+//! was tried, and whether the last one failed. `rules.md` states them in words.
 
 mod rejection;
 #[cfg(test)]
