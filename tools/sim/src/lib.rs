@@ -14,6 +14,7 @@ pub mod hooks;
 pub mod load;
 pub mod malicious;
 mod network;
+pub mod raw_channel;
 mod relay;
 pub mod scenario;
 mod scheduler;

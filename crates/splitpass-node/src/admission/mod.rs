@@ -41,6 +41,8 @@ const TOKEN_INTERVAL: Duration = Duration::from_secs(2);
 /// A request that has waited this long in the socket has probably been served by three other
 /// operators, so it must not delay those that arrive after the stall.
 const LATE_AGE: Duration = Duration::from_millis(200);
+/// Datagrams that wait longer than this in the socket show that its reader has no time to spare.
+const MAX_RECEIVER_LAG: Duration = Duration::from_millis(10);
 /// Arrivals beyond this multiple of the served jobs are a flood, in which an address needs a cookie.
 /// An ordinary overload must not reach it, because a cookie doubles a login's first packets.
 const FLOOD_FACTOR: u64 = 32;
@@ -72,8 +74,11 @@ pub struct Admission<T> {
     cookie_hasher: siphasher::sip128::SipHasher24,
     priority_key: PriorityKey,
     token_rates: RateTable,
-    /// The ranks and the proofs of tokens that have been used, and the addresses that have a write to send.
-    recent_hashes: RecentHashes,
+    /// The ranks that have been used, alone and with their requests.
+    used_ranks: RecentHashes,
+    used_token_proofs: RecentHashes,
+    /// The addresses that have a write to send.
+    writers: RecentHashes,
     limits: Option<SourceLimits>,
     queue: Mutex<Queue<(Origin, T)>>,
     priority_packet_count: AtomicU64,
@@ -171,7 +176,9 @@ impl<T> Admission<T> {
             cookie_hasher,
             priority_key: PriorityKey::new(enumeration_key),
             token_rates: RateTable::with_interval(TOKEN_INTERVAL, 10 * TOKEN_INTERVAL, table_key),
-            recent_hashes: RecentHashes::new(),
+            used_ranks: RecentHashes::new(),
+            used_token_proofs: RecentHashes::new(),
+            writers: RecentHashes::new(),
             limits: rate_limit.enabled.then(|| SourceLimits::new(rate_limit, table_key)),
             queue: Mutex::new(Queue::new(
                 parameters.worker_count,
@@ -197,7 +204,7 @@ impl<T> Admission<T> {
         match (&packet.body, &self.limits) {
             (RequestBody::GetCluster(_), _) => self.admit_unsealed_request(origin, time)?,
             (_, Some(limits)) if !limits.admit_sealed_packet(origin, has_channel, time) => {
-                return Err(self.reject_source(limits, origin, time));
+                return Err(self.reject_source(limits, origin, arrival.datagram_age, time));
             }
             _ => {}
         }
@@ -215,8 +222,12 @@ impl<T> Admission<T> {
             RequestBody::Sealed(sealed) => self.hash_rank([0, sealed.shedding_tag.into()], now),
             RequestBody::GetCluster(_) => self.hash_rank([1, u64::from_le_bytes(id.channel)], now),
         };
-        // A client that has found a low rank can use it once, and once more with a cookie.
-        let is_copy = !self.recent_hashes.insert(hash ^ class as u64);
+        let request_hash = [hash, u64::from_le_bytes(id.channel), id.counter.into(), class as u64];
+        let request_hash = self.rank_hasher.hash(request_hash.map(u64::to_le_bytes).as_flattened());
+        let is_copy = !self.used_ranks.insert(request_hash);
+        // A client that has found a low rank can use it once, and once more with a cookie. Whoever
+        // sends another's tag first only gives that request another random rank.
+        let hash = if self.used_ranks.insert(hash ^ class as u64) { hash } else { request_hash };
         let level = match class {
             // Without a backlog the order does not matter, so the token is neither checked nor charged.
             _ if load.has_backlog && self.admit_token(packet, now) => Level::Token,
@@ -240,7 +251,7 @@ impl<T> Admission<T> {
             Some(limits) => Some(limits.connections.admit_connection(address, now.monotonic_time)?),
             None => None,
         };
-        let (level, hash) = match self.recent_hashes.remove(self.hash_writer(address)) {
+        let (level, hash) = match self.writers.remove(self.hash_writer(address)) {
             true => (Level::Continuation, 0),
             false => (Level::Connection, self.hash_rank(group_address(address), now)),
         };
@@ -249,7 +260,7 @@ impl<T> Admission<T> {
 
     /// Makes the next connection from `address` a continuation, because a write does not fit a datagram.
     pub fn expect_write(&self, address: IpAddr) {
-        self.recent_hashes.insert(self.hash_writer(address));
+        self.writers.insert(self.hash_writer(address));
     }
 
     /// Counts a request that is answered without a channel.
@@ -258,7 +269,7 @@ impl<T> Admission<T> {
             Some(limits)
                 if !limits.get_budgets(origin.class).requests.admit(origin.address, now) =>
             {
-                Err(self.reject_source(limits, origin, now))
+                Err(self.reject_source(limits, origin, None, now))
             }
             _ => Ok(()),
         }
@@ -360,11 +371,18 @@ impl<T> Admission<T> {
         Origin { address, class }
     }
 
-    /// An unvalidated source gets a cookie, because someone else may have used its budget.
-    fn reject_source(&self, limits: &SourceLimits, origin: Origin, now: Duration) -> Rejection {
+    /// An unvalidated source gets a cookie while the node has time, because someone else may have used its budget.
+    fn reject_source(
+        &self,
+        limits: &SourceLimits,
+        origin: Origin,
+        age: Option<Duration>,
+        now: Duration,
+    ) -> Rejection {
         let may_hint = limits.get_budgets(origin.class).hints.admit(origin.address, now);
         let hint = match origin.class {
-            SourceClass::Unvalidated => (may_hint || !self.get_load().is_overloaded)
+            SourceClass::Unvalidated => (may_hint
+                || age < Some(MAX_RECEIVER_LAG) && !self.get_load().is_overloaded)
                 .then(|| Hint::Cookie(self.issue_cookie(origin.address, now))),
             _ => may_hint.then_some(Hint::RateLimited),
         };
@@ -375,7 +393,7 @@ impl<T> Admission<T> {
         // A copy of a packet must not use up its account's rate.
         let is_admitted = (packet.operator, packet.node) == self.node
             && self.priority_key.verify(packet, now.wall_time).is_some_and(|token| {
-                self.recent_hashes.insert(token.id)
+                self.used_token_proofs.insert(token.id)
                     && self.token_rates.admit_key(&token.account_prefix, now.monotonic_time)
             });
         if is_admitted {

@@ -10,12 +10,11 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use socket2::{Domain, Socket, Type};
-use splitpass_crypto::{ExchangeKey, Ke1};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{Purpose, Request, Response, StartRequest};
+use splitpass_protocol::message::{Request, Response, StartRequest};
 use splitpass_protocol::transport::Hint;
-use splitpass_protocol::{AccountId, NodeId, Nonce, OperatorIndex};
+use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_testkit::{TIMEOUT, TestCluster};
 
 use crate::raw_packets::{Failure, RawChannel};
@@ -210,22 +209,7 @@ pub fn build_post(header_lines: &str, body: &[u8]) -> Vec<u8> {
 
 /// Returns a valid start request for a random account.
 pub fn build_start() -> StartRequest {
-    let element = ExchangeKey::generate(&mut rand::rng()).get_public_key();
-    StartRequest {
-        account: AccountId(rand::random()),
-        ke1: Ke1([element.0; 3].as_flattened().try_into().unwrap()),
-        timestamp: SystemTime::now().into(),
-        purpose: Purpose::Session {
-            audience: "default".into(),
-            nonce: Nonce(rand::random()),
-            client_key: element,
-        },
-        epochs: None,
-        sync: false,
-        claim_reservation: false,
-        reservation_tag: None,
-        owner_proof: None,
-    }
+    splitpass_sim::raw_channel::generate_start(SystemTime::now().into(), &mut rand::rng())
 }
 
 /// Returns the value of `series` at node 1 of operator 1, or 0 if it has no sample.

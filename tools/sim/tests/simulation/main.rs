@@ -4,6 +4,7 @@ mod attacks;
 mod client;
 mod formats;
 mod harness;
+mod ingress;
 mod login;
 mod recovery;
 mod support;
