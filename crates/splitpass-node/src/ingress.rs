@@ -12,9 +12,13 @@ use splitpass_protocol::transport::{
 
 use crate::Node;
 use crate::admission::{
-    Admission, Arrival, Now, Origin, PacketResult, Permit, Rank, Rejection, SourceClass, Verdict,
+    Admission, Arrival, Load, Now, Origin, PacketResult, Permit, Rank, Rejection, SourceClass,
+    Verdict,
 };
 use crate::endpoint::Channel;
+
+/// Background work yields while jobs wait longer than this on average. It exceeds the wait for a batch.
+const MAX_MEAN_DELAY: Duration = Duration::from_millis(10);
 
 /// Work that waits in the queue of the [`Ingress`] `I`. It must not block.
 pub type Job<I> = Box<dyn FnOnce(&Arc<I>, Verdict) + Send>;
@@ -104,22 +108,21 @@ pub trait Ingress: Send + Sync + Sized + 'static {
                 Err(Rejection { result: PacketResult::RateLimited, hint: Some(Hint::RateLimited) });
         }
         let is_ranked = !arrival.has_channel;
-        let job = move |ingress: &Arc<Self>, verdict: Verdict| match verdict {
-            Ok(permit) => {
-                let serve =
-                    serve_packet(Arc::clone(ingress), packet, origin, is_ranked.then_some(permit));
-                ingress.get_node().environment.spawn(Box::pin(async { respond(serve.await) }));
-            }
-            Err(rejection) => {
-                ingress.record_packet(origin.class, rejection.result);
-                respond(
-                    rejection.hint.map(|hint| ReplyPacket {
+        let job =
+            move |ingress: &Arc<Self>, verdict: Verdict| match verdict {
+                Ok(permit) => {
+                    let permit = is_ranked.then_some(permit);
+                    let task = serve_packet(Arc::clone(ingress), packet, origin, permit, respond);
+                    ingress.get_node().environment.spawn(Box::pin(task));
+                }
+                Err(rejection) => {
+                    ingress.record_packet(origin.class, rejection.result);
+                    respond(rejection.hint.map(|hint| ReplyPacket {
                         id: packet.get_id(),
                         body: ReplyBody::Hint(hint),
-                    }),
-                );
-            }
-        };
+                    }));
+                }
+            };
         match rank {
             Ok(rank) => self.enqueue_job(rank, origin, Box::new(job)),
             Err(rejection) => job(self, Err(rejection)),
@@ -134,12 +137,15 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         }
     }
 
-    /// Wakes as many workers as the queue needs.
+    /// Wakes as many workers as the queue needs, and slows background work if they are too few.
     fn wake_workers(&self) {
         let now = self.get_node().environment.get_monotonic_time();
         while let Some(worker_index) = self.get_admission().poll_worker(now) {
             self.wake_worker(worker_index);
         }
+        let Load { counts, is_overloaded, .. } = self.get_admission().get_load();
+        let is_slow = counts.total_delay > MAX_MEAN_DELAY.mul_f64(counts.served_count as f64);
+        self.get_node().set_backlogged(is_overloaded || is_slow);
     }
 
     /// Begins a worker's next jobs, and returns whether there were any. Their tasks must run before the next call.
@@ -165,7 +171,8 @@ async fn serve_packet<I: Ingress>(
     packet: RequestPacket,
     origin: Origin,
     permit: Option<Permit>,
-) -> Option<ReplyPacket> {
+    respond: impl Responder,
+) {
     let (ingress, packet, node) = (&ingress, &packet, ingress.get_node());
     let serve = async |mut request: Request, channel: Arc<Channel>| {
         let permit = match permit {
@@ -218,7 +225,7 @@ async fn serve_packet<I: Ingress>(
         _ => PacketResult::Served,
     };
     ingress.record_packet(origin.class, result);
-    reply
+    respond(reply);
 }
 
 /// Queues a packet again whose request begins a new operation on an old channel.

@@ -31,6 +31,7 @@ pub mod takeover;
 mod tickets;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -41,6 +42,7 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 
 pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
 pub use self::ingress::{Ingress, Job, Responder};
+pub use self::pacer::yield_to_scheduler;
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 
 /// How long a node waits for the owner to answer a forwarded request.
@@ -88,6 +90,7 @@ pub struct Node {
     keys: RwLock<Arc<OperatorKeys>>,
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
+    is_backlogged: AtomicBool,
     pending_resets: pending_resets::PendingResets,
     ticket_caps: tickets::Caps,
     leases: lease::Leases,
@@ -113,6 +116,7 @@ impl Node {
             paxos: paxos::State::load(&parameters)?,
             records: records::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,
+            is_backlogged: AtomicBool::new(false),
             pending_resets: Default::default(),
             ticket_caps: Default::default(),
             operator: parameters.operator,
@@ -193,23 +197,27 @@ impl Node {
         } else {
             return self.serve_request(request).await;
         };
-        let result = self.call_node(self.operator, target, &request, FORWARD_TIMEOUT).await;
+        let result =
+            Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
         result.map_err(|error| match error {
             PeerError::Refused(refusal) => refusal,
             _ => Refusal::NotReady(format!("forwarding to node {}: {error}", target.id.0)),
         })
     }
 
+    /// Each handler is boxed, so that a request allocates and copies only its own handler's state.
     async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
         match request {
-            Request::Start(request) => login::start(self, request, false).await,
-            Request::Reserve(request) => login::start(self, request, true).await,
-            Request::Finish(request) => login::finish(self, request).await,
+            Request::Start(request) => Box::pin(login::start(self, request, false)).await,
+            Request::Reserve(request) => Box::pin(login::start(self, request, true)).await,
+            Request::Finish(request) => Box::pin(login::finish(self, request)).await,
             Request::Release { account, attempt } => login::release(self, account, attempt),
             Request::Confirm(certified) => login::confirm(self, &certified),
-            Request::CheckSession(certified) => login::check_session(self, &certified).await,
-            Request::Authorize(request) => paxos::authorize(self, request).await,
-            Request::Write(request) => paxos::submit(self, *request).await,
+            Request::CheckSession(certified) => {
+                Box::pin(login::check_session(self, &certified)).await
+            }
+            Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
+            Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }

@@ -1,8 +1,10 @@
 //! Keeps background work from delaying the logins that share its thread.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
-use crate::Environment;
+use crate::{Environment, Node};
 
 /// The cost of one operation on an in-memory table, which is the unit of all costs.
 pub(crate) const TABLE_COST: usize = 1;
@@ -13,6 +15,8 @@ pub(crate) const QUORUM_COST: usize = 512;
 /// The work between two pauses: about half a millisecond.
 const SLICE_COST: usize = 2048;
 const PAUSE: Duration = Duration::from_millis(1);
+/// The pause between two slices of bulk work while clients' requests wait.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(20);
 
 /// Counts a task's work. It does not read a clock, so that simulations stay deterministic.
 pub(crate) struct Pacer<'a> {
@@ -33,4 +37,37 @@ impl<'a> Pacer<'a> {
             self.environment.sleep(PAUSE).await;
         }
     }
+}
+
+impl Node {
+    /// Tells the node whether clients' requests have to wait for a worker.
+    ///
+    /// Meanwhile repairs, rebuilds and scrubs run at a fraction of their speed, and refreshes are refused.
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        if self.is_backlogged.load(Relaxed) != is_backlogged {
+            self.is_backlogged.store(is_backlogged, Relaxed);
+            self.store.set_backlogged(is_backlogged);
+        }
+    }
+
+    /// Ends a slice of bulk work, which takes up to about 2 ms.
+    pub(crate) async fn yield_to_logins(&self) {
+        match self.is_backlogged.load(Relaxed) {
+            true => self.environment.sleep(BACKLOG_PAUSE).await,
+            false => yield_to_scheduler().await,
+        }
+    }
+}
+
+/// Lets the other ready tasks run.
+pub async fn yield_to_scheduler() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

@@ -91,6 +91,11 @@ pub trait Store: Send + Sync + 'static {
     /// Returns the value of `key`. Fails if it has none and is in a [`DamagedRange`].
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
 
+    /// Returns `true` if the row of `key` in [`Table::Logins`] needs a disk read, which it then begins.
+    fn prefetch_login(&self, _key: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the first `limit` rows with `first_key <= key <= last_key`, in key order. Fails if a
     /// [`DamagedRange`] may hide one of them.
     fn scan(
@@ -120,6 +125,9 @@ pub trait Store: Send + Sync + 'static {
     /// it has kept.
     fn confirm_complete(&self) {}
 
+    /// Tells the store whether logins are waiting for the processor, so that its scrub must slow down.
+    fn set_backlogged(&self, _is_backlogged: bool) {}
+
     /// Applies `batch` without blocking and returns its position. An error changes nothing.
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError>;
 
@@ -135,11 +143,6 @@ pub trait Store: Send + Sync + 'static {
         &self,
         position: LogPosition,
     ) -> BoxFuture<'static, Result<(), StoreError>>;
-
-    /// Requests that the batches up to `position` become durable, and completes once the sync that
-    /// covers them is about to begin, or cannot. It promises nothing: it lets the callers of one
-    /// sync compute together while they would otherwise wait for the disk.
-    fn wait_for_sync_start(&self, position: LogPosition) -> BoxFuture<'static, ()>;
 
     /// Completes when the store has room for bulk writes. Rebuilds and imports wait for it before
     /// each batch, so that they never make [`Store::write`] fail for a login.

@@ -1,11 +1,10 @@
 //! Runs the node's [`Ingress`] on the worker threads.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use splitpass_node::admission::{Admission, PacketResult, SourceClass};
-use splitpass_node::{Ingress, Job, Node};
+use splitpass_node::{Ingress, Job, Node, yield_to_scheduler};
 use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::transport::Hint;
 
@@ -60,20 +59,7 @@ pub(crate) async fn serve_queue(server: Arc<Server>, worker_index: usize) {
     loop {
         server.worker_wakeups[worker_index].notified().await;
         while server.run_pass(worker_index) {
-            requeue_task().await;
+            yield_to_scheduler().await;
         }
     }
-}
-
-/// Moves the calling task to the back of the run queue.
-pub(crate) async fn requeue_task() {
-    let mut is_requeued = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut is_requeued, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

@@ -46,6 +46,8 @@ pub(crate) struct Engine {
     pub(crate) capacity_signal: Mutex<Option<Signal>>,
     /// Set by each write that may replace a credential, and reset when a scrub begins.
     pub(crate) is_scrub_due: AtomicBool,
+    /// Whether logins are waiting for the processor.
+    pub(crate) is_backlogged: AtomicBool,
     /// Set once the node has everything that the quarantined files held.
     pub(crate) is_quarantine_obsolete: AtomicBool,
     pub(crate) counters: Counters,

@@ -78,6 +78,7 @@ pub(crate) fn recover_store(
         counters: Default::default(),
         shutdown: Default::default(),
         is_scrub_due: true.into(),
+        is_backlogged: false.into(),
         is_quarantine_obsolete: false.into(),
         directory,
     };

@@ -15,6 +15,9 @@ const BYTES_PER_SECOND: usize = 16 << 20;
 const STEP_INTERVAL: Duration =
     Duration::from_micros((STEP_BYTES * 1_000_000 / BYTES_PER_SECOND) as u64);
 
+/// By this factor a scrub slows down while logins wait for the processor.
+const BACKLOG_FACTOR: u32 = 8;
+
 /// The time between two scrubs while no credential changes.
 const IDLE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
@@ -42,6 +45,10 @@ pub(crate) fn run_scrubs(engine: &Engine) {
             tracing::warn!(%error, "a scrub failed and will be repeated");
         }
     }
+}
+
+pub(crate) fn get_step_interval(engine: &Engine) -> Duration {
+    STEP_INTERVAL * if engine.is_backlogged.load(Relaxed) { BACKLOG_FACTOR } else { 1 }
 }
 
 /// Erases every credential that was replaced or deleted before the call.
@@ -77,7 +84,7 @@ fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
             next_key = database
                 .run_isolating(|| database.scrub_leaves(table, &key))
                 .map_err(report_error)?;
-            pause(STEP_INTERVAL.saturating_sub(step_time.elapsed()))?;
+            pause(get_step_interval(engine).saturating_sub(step_time.elapsed()))?;
         }
     }
     let barrier = database.create_barrier().map_err(report_error)?;
@@ -88,7 +95,7 @@ fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
     while let Some(page) = next_page {
         let step_time = Instant::now();
         next_page = database.scrub_free_pages(&barrier, page).map_err(report_error)?;
-        pause(STEP_INTERVAL.saturating_sub(step_time.elapsed()))?;
+        pause(get_step_interval(engine).saturating_sub(step_time.elapsed()))?;
     }
     engine.counters.scrub_count.fetch_add(1, Relaxed);
     Ok(())

@@ -141,6 +141,10 @@ impl Store for DiskStore {
         self.engine.get(table, key)
     }
 
+    fn prefetch_login(&self, key: &[u8]) -> bool {
+        self.engine.database.prefetch_login(key)
+    }
+
     fn scan(
         &self,
         table: Table,
@@ -178,6 +182,10 @@ impl Store for DiskStore {
         self.engine.is_quarantine_obsolete.store(true, Relaxed);
     }
 
+    fn set_backlogged(&self, is_backlogged: bool) {
+        self.engine.is_backlogged.store(is_backlogged, Relaxed);
+    }
+
     fn write(&self, batch: WriteBatch) -> Result<LogPosition, StoreError> {
         self.engine.write(batch).map(LogPosition)
     }
@@ -195,10 +203,6 @@ impl Store for DiskStore {
         position: LogPosition,
     ) -> BoxFuture<'static, Result<(), StoreError>> {
         self.engine.log.wait_until_durable(position.0)
-    }
-
-    fn wait_for_sync_start(&self, position: LogPosition) -> BoxFuture<'static, ()> {
-        self.engine.log.wait_for_sync_start(position.0)
     }
 
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()> {

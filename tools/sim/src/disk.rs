@@ -268,10 +268,6 @@ impl Store for Disk {
         .boxed()
     }
 
-    fn wait_for_sync_start(&self, _: LogPosition) -> BoxFuture<'static, ()> {
-        std::future::ready(()).boxed()
-    }
-
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()> {
         std::future::ready(()).boxed()
     }

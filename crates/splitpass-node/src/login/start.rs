@@ -1,6 +1,7 @@
-//! The first round of a login: admit, record, evaluate while the record syncs, answer.
+//! The first round of a login: admit, record, evaluate, sync, answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -21,6 +22,7 @@ use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
 use super::finish::Handshake;
 use super::proof::Proof;
 use super::{confirmation, credential};
+use crate::pacer::yield_to_scheduler;
 use crate::records::LoginRecord;
 use crate::{Node, records, repair, tickets};
 
@@ -105,6 +107,11 @@ async fn serve_start(
     let blinded_element = request.ke1.get_blinded_element();
     let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
     if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
+        if node.is_backlogged.load(Relaxed) {
+            return Err(Refusal::InvalidRequest(
+                "the node has no capacity for a refresh".to_owned(),
+            ));
+        }
         let now = node.environment.get_monotonic_time();
         node.login.refresh_limiter.check_refresh(&attempt, now)?;
     }
@@ -121,9 +128,13 @@ async fn serve_start(
         read_time,
     };
     if request.sync {
-        repair::sync_account(node, account).await;
+        Box::pin(repair::sync_account(node, account)).await;
     }
 
+    if node.store.prefetch_login(&account.0) {
+        // The other starts of this batch begin their reads before this one blocks on its own.
+        yield_to_scheduler().await;
+    }
     let result = start.build_response(request).await;
     let read_time = start.read_time;
     drop(start);
@@ -317,8 +328,7 @@ impl Start<'_> {
         Ok((snapshot, decision))
     }
 
-    /// Records the attempt, and evaluates while the disk syncs it, so that the starts of one group
-    /// commit form one batch. An invalid `KE1` rolls its entry back.
+    /// Records the attempt, evaluates, and waits until the record is durable. An invalid `KE1` rolls its entry back.
     async fn evaluate(
         &mut self,
         request: StartRequest,
@@ -345,7 +355,6 @@ impl Start<'_> {
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
         let position = self.record_attempt(&ke1, key, class, timestamp, proof, *epochs)?;
-        self.node.store.wait_for_sync_start(position).await;
         let output = (environment.evaluate(job).await)
             .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         self.node.store.wait_until_durable(position).await?;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::Poll;
 
 use splitpass_crypto::Digest;
 use splitpass_protocol::Partition;
@@ -83,7 +82,10 @@ pub(crate) async fn adopt_in_chunks(
             node.store.wait_for_capacity().await;
         }
         adopted_count += adopt_records(node, chunk, source)?;
-        yield_to_scheduler().await;
+        // A write in progress waits for the adoption of its one record.
+        if records.len() > 1 {
+            node.yield_to_logins().await;
+        }
     }
     Ok(adopted_count)
 }
@@ -114,21 +116,8 @@ pub(crate) async fn delete_partition(
             }
             changes.commit()?;
         }
-        yield_to_scheduler().await;
+        node.yield_to_logins().await;
     }
-}
-
-/// Lets the other ready tasks run.
-pub(crate) async fn yield_to_scheduler() {
-    let mut has_yielded = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 pub(crate) fn prepare_records<'a>(

@@ -12,7 +12,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, Partition};
 
 use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
-use crate::records::adoption::{adopt_in_chunks, yield_to_scheduler};
+use crate::records::adoption::adopt_in_chunks;
 use crate::records::storage::read_version;
 use crate::records::summary::contains_account;
 use crate::records::{BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, RecordVersion, Source};
@@ -134,7 +134,7 @@ impl Peer {
             accounts.sort_unstable();
             accounts.dedup();
             if accounts.is_empty() {
-                yield_to_scheduler().await;
+                self.node.yield_to_logins().await;
                 continue;
             }
             // A follower waits for the whole timeout if its request is lost.

@@ -9,7 +9,7 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
 use crate::Node;
 use crate::ownership::SourceRule;
-use crate::records::adoption::{adopt_in_chunks, yield_to_scheduler};
+use crate::records::adoption::adopt_in_chunks;
 use crate::records::storage::RecordRow;
 use crate::records::{BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, Source, feed, read_record};
 
@@ -49,7 +49,7 @@ pub(crate) async fn handle_peer_request(
                 for account in chunk {
                     records.push(lock_and_read_record(node, account)?);
                 }
-                yield_to_scheduler().await;
+                node.yield_to_logins().await;
             }
             Ok(PeerResponse::Records { records, is_complete: true })
         }
@@ -121,7 +121,7 @@ async fn read_page<T>(
                     after = Some(account);
                 }
             }
-            yield_to_scheduler().await;
+            node.yield_to_logins().await;
         }
     }
     // A partition that moved away meanwhile may have been deleted in part.

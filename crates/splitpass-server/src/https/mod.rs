@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
-use splitpass_node::Ingress;
 use splitpass_node::admission::{Origin, SourceClass, SourcePermit, Verdict, contains_address};
+use splitpass_node::{Ingress, yield_to_scheduler};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, timeout_at};
@@ -21,7 +21,7 @@ use tokio_rustls::TlsAcceptor;
 
 use self::connection::{Peer, serve_requests};
 use self::proxy::read_proxy_header;
-use crate::ingress::requeue_task;
+
 use crate::monitoring::ConnectionResult;
 use crate::server::Server;
 use crate::sockets::{ConnectionPermit, accept_connection};
@@ -52,7 +52,7 @@ pub(crate) async fn serve_clients(server: Arc<Server>, listener: AsyncFd<TcpList
             }
         })
         .await;
-        requeue_task().await;
+        yield_to_scheduler().await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod isolation;
 mod pages;
+mod prefetch;
 mod rows;
 pub(crate) mod scrub;
 
@@ -16,7 +17,7 @@ use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, WithoutTls}
 use parking_lot::{Mutex, RwLock};
 use splitpass_protocol::store::{DamagedRange, Table};
 
-use self::pages::PageFile;
+use self::pages::{PageFile, Tree};
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row, verify_value};
 use crate::directory::{create_directory, open_file, sync_directory};
 use crate::memtable::Change;
@@ -65,6 +66,7 @@ pub(crate) struct Database {
     environment: RwLock<Option<Arc<Environment>>>,
     /// Held for each write transaction and each step of a scrub.
     writer_lock: Mutex<()>,
+    login_tree: RwLock<Option<Tree>>,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
     /// Changes before a damaged range is cleared.
     pub(crate) clear_count: AtomicU64,
@@ -164,6 +166,7 @@ impl Database {
             page_bytes: environment.handle.unnamed_database_stat().page_size as usize,
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
+            login_tree: RwLock::new(None),
             damaged_ranges: RwLock::new(damaged_ranges),
             clear_count: AtomicU64::new(0),
             corrupt_row_count: AtomicU64::new(0),
@@ -176,6 +179,7 @@ impl Database {
         if stored_state.is_none() {
             database.commit_state_row(STATE_NAME.as_bytes(), &new_state)?;
         }
+        database.update_login_tree();
         sync_directory(path)?;
         Ok((database, stored_state.unwrap_or(new_state)))
     }
@@ -249,6 +253,9 @@ impl Database {
             #[cfg(test)]
             crate::tests::faults::intercept_commit(&self.path)?;
             transaction.commit()?;
+            if table == Table::Logins {
+                self.update_login_tree();
+            }
             Ok(row_count)
         })
     }

@@ -1,5 +1,5 @@
 //! Reads LMDB's file page by page, for what its API lacks: checking the structure without mapping
-//! the file, and zeroing the bytes that no row uses. The layout is LMDB's data version 1 on a 64-bit
+//! the file, locating a row without reading it, and zeroing the bytes that no row uses. The layout is LMDB's data version 1 on a 64-bit
 //! machine.
 
 use std::fs::File;
@@ -20,7 +20,8 @@ const LEAF_PAGE_FLAG: u16 = 2;
 const OVERFLOW_PAGE_FLAG: u16 = 4;
 const OVERFLOW_NODE_FLAG: u16 = 1;
 const TABLE_NODE_FLAG: u16 = 2;
-/// The offset of the root's page number in the description of a tree.
+/// The offsets of the depth and of the root's page number in the description of a tree.
+const DEPTH_OFFSET: usize = 6;
 const ROOT_OFFSET: usize = 40;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
@@ -37,6 +38,13 @@ pub(super) struct PageFile<'a> {
     pub(super) is_zeroing: bool,
     free_root: u64,
     main_root: u64,
+}
+
+/// The pages of one table.
+#[derive(Clone, Copy)]
+pub(super) struct Tree {
+    root: u64,
+    depth: u16,
 }
 
 /// A row of a leaf page, or a child of a branch page.
@@ -116,16 +124,22 @@ impl<'a> PageFile<'a> {
         first_key: &[u8],
         mut visit: impl FnMut(&[Node]) -> Result<ControlFlow<()>>,
     ) -> Result<ControlFlow<()>> {
-        let mut root = NO_PAGE;
+        self.visit_tree(self.find_tree(name)?.root, first_key, 0, &mut visit)
+    }
+
+    /// Returns the tree of the table `name`.
+    pub(super) fn find_tree(&self, name: &str) -> Result<Tree> {
+        let mut tree = Tree { root: NO_PAGE, depth: 0 };
         let _ = self.visit_tree(self.main_root, &[], 0, &mut |leaf| {
             let is_table =
                 |node: &&Node| node.key.strip_suffix(&[0]).unwrap_or(node.key) == name.as_bytes();
-            if let Some(node) = leaf.iter().find(is_table) {
-                root = get_u64(node.data, ROOT_OFFSET)?;
+            if let Some(Node { data, .. }) = leaf.iter().find(is_table) {
+                tree =
+                    Tree { root: get_u64(data, ROOT_OFFSET)?, depth: get_u16(data, DEPTH_OFFSET)? };
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        self.visit_tree(root, first_key, 0, &mut visit)
+        Ok(tree)
     }
 
     /// Returns the value of a leaf's `node`.
@@ -201,8 +215,7 @@ impl<'a> PageFile<'a> {
         // The first child has no key.
         let first_index = nodes[1..].partition_point(|node| node.key <= first_key);
         for node in &nodes[first_index..] {
-            let child = u64::from(node.flags) << 32 | u64::from(node.size);
-            if self.visit_tree(child, first_key, depth + 1, visit)?.is_break() {
+            if self.visit_tree(node.get_child(), first_key, depth + 1, visit)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -210,7 +223,32 @@ impl<'a> PageFile<'a> {
     }
 }
 
+impl Tree {
+    /// Returns the offset of the leaf that covers `key`, without reading that leaf. The result is
+    /// arbitrary if later transactions have reused the tree's pages.
+    pub(super) fn locate_leaf(self, file: &File, page_bytes: usize, key: &[u8]) -> Result<u64> {
+        let (mut page, mut offset) =
+            (vec![0; page_bytes], self.root.wrapping_mul(page_bytes as u64));
+        for _ in 1..self.depth {
+            file.read_exact_at(&mut page, offset)?;
+            let pointers =
+                get_slice(&page, PAGE_HEADER_BYTES..get_u16(&page, 12)?.into())?.as_chunks().0;
+            let parse = |pointer: &[u8; 2]| Node::parse(&page, u16::from_ne_bytes(*pointer).into());
+            require(!pointers.is_empty(), offset)?;
+            // The first child has no key.
+            let index =
+                pointers[1..].partition_point(|it| parse(it).is_ok_and(|node| node.key <= key));
+            offset = parse(&pointers[index])?.get_child().wrapping_mul(page_bytes as u64);
+        }
+        Ok(offset)
+    }
+}
+
 impl<'a> Node<'a> {
+    fn get_child(&self) -> u64 {
+        u64::from(self.flags) << 32 | u64::from(self.size)
+    }
+
     fn parse(page: &'a [u8], offset: usize) -> Result<Self> {
         let key_start = offset + NODE_HEADER_BYTES;
         let key_end = key_start + usize::from(get_u16(page, offset + 6)?);

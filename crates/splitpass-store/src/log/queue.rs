@@ -40,11 +40,7 @@ pub(crate) struct LogQueue {
 struct State {
     group: GroupBuilder,
     group_signal: Signal,
-    /// Completes when the writer takes `group`. Present while someone waits for that.
-    start_signal: Option<Signal>,
     is_requested: bool,
-    /// The writer is blocked in `take_group`, so it takes a requested group at once.
-    is_writer_idle: bool,
     /// The last position and the signal of the group that the writer holds.
     committing: Option<(u64, Signal)>,
     /// Set from a failed commit until it has been repeated successfully.
@@ -73,9 +69,7 @@ impl LogQueue {
             state: Mutex::new(State {
                 group: GroupBuilder::default(),
                 group_signal: Signal::new(),
-                start_signal: None,
                 is_requested: false,
-                is_writer_idle: false,
                 committing: None,
                 failure: None,
                 is_closing: false,
@@ -148,30 +142,9 @@ impl LogQueue {
         }
     }
 
-    pub(crate) fn wait_for_sync_start(&self, position: u64) -> BoxFuture<'static, ()> {
-        let mut state = self.state.lock();
-        let taken_position = match &state.committing {
-            Some((last_position, _)) => *last_position,
-            None => self.get_durable_position(),
-        };
-        if taken_position < position
-            && position <= self.get_written_position()
-            && state.failure.is_none()
-        {
-            state.is_requested = true;
-            self.writer_condition.notify_one();
-            if !state.is_writer_idle {
-                let signal = state.start_signal.get_or_insert_with(Signal::new);
-                return signal.subscribe().map(drop).boxed();
-            }
-        }
-        future::ready(()).boxed()
-    }
-
     /// Blocks until a group is due and returns it with its last position, or `None` after `close`.
     pub(crate) fn take_group(&self, buffer: Vec<u8>) -> Option<(GroupBuilder, u64)> {
         let mut state = self.state.lock();
-        state.is_writer_idle = true;
         self.writer_condition
             .wait_while(&mut state, |state| state.group.is_empty() && !state.is_closing);
         let may_wait = |state: &mut State| {
@@ -186,13 +159,8 @@ impl LogQueue {
         let last_position = self.get_written_position();
         let signal = mem::replace(&mut state.group_signal, Signal::new());
         state.committing = Some((last_position, signal));
-        (state.is_requested, state.is_writer_idle) = (false, false);
+        state.is_requested = false;
         let group = mem::replace(&mut state.group, GroupBuilder::reuse_buffer(buffer));
-        let start_signal = state.start_signal.take();
-        drop(state);
-        if let Some(signal) = start_signal {
-            signal.send(Ok(()));
-        }
         Some((group, last_position))
     }
 
@@ -214,9 +182,8 @@ impl LogQueue {
         state.failure = Some(failure.clone());
         let committing = state.committing.take().map(|(_, signal)| signal);
         let next_signal = mem::replace(&mut state.group_signal, Signal::new());
-        let start_signal = state.start_signal.take();
         drop(state);
-        for signal in [committing, start_signal, Some(next_signal)].into_iter().flatten() {
+        for signal in [committing, Some(next_signal)].into_iter().flatten() {
             signal.send(Err(failure.clone()));
         }
     }
@@ -230,43 +197,4 @@ impl LogQueue {
 
 pub(crate) fn build_closed_error() -> StoreError {
     StoreError::Unavailable("the store is closed".to_owned())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn push_empty_batch(queue: &LogQueue) -> u64 {
-        queue.push_batch(&WriteBatch::default()).unwrap()
-    }
-
-    #[test]
-    fn sync_starts_when_the_writer_takes_the_group_and_is_not_durability() {
-        let queue = LogQueue::new(0);
-        let first_position = push_empty_batch(&queue);
-        let mut first_start = queue.wait_for_sync_start(first_position);
-        assert_eq!((&mut first_start).now_or_never(), None);
-        assert!(queue.state.lock().is_requested);
-        queue.take_group(Vec::new()).unwrap();
-        assert_eq!(first_start.now_or_never(), Some(()));
-        assert_eq!(queue.wait_for_sync_start(first_position).now_or_never(), Some(()));
-        assert_eq!(queue.wait_until_durable(first_position).now_or_never(), None);
-
-        let mut second_start = queue.wait_for_sync_start(push_empty_batch(&queue));
-        queue.complete_group(first_position);
-        assert_eq!((&mut second_start).now_or_never(), None);
-        queue.take_group(Vec::new()).unwrap();
-        assert_eq!(second_start.now_or_never(), Some(()));
-    }
-
-    #[test]
-    fn nobody_waits_for_the_start_of_a_sync_after_a_failure() {
-        let queue = LogQueue::new(0);
-        let position = push_empty_batch(&queue);
-        let start = queue.wait_for_sync_start(position);
-        queue.fail_group(&build_closed_error());
-        assert_eq!(start.now_or_never(), Some(()));
-        assert_eq!(queue.wait_for_sync_start(position).now_or_never(), Some(()));
-        assert!(matches!(queue.wait_until_durable(position).now_or_never(), Some(Err(_))));
-    }
 }

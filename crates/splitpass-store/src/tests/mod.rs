@@ -6,6 +6,7 @@ mod erasure;
 pub(crate) mod faults;
 mod model;
 mod origin;
+mod prefetch;
 
 use std::fs;
 use std::path::{Path, PathBuf};

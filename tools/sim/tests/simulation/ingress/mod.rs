@@ -1,6 +1,7 @@
 //! Real nodes behind the production admission: limits, cookies, priorities and sizes.
 #![allow(clippy::unwrap_used)]
 
+mod background;
 mod datagrams;
 mod limits;
 mod priority;
