@@ -7,10 +7,13 @@ create_python_environment() {
     "$1/bin/pip" install --quiet maturin==1.17.3 mypy==2.5.0 ruff==0.17.9
 }
 
-# Puts uniffi-bindgen, maturin, kotlinc and a JDK on PATH, and sets JNA_JAR and KOTLIN_JAR.
-require_binding_tools() {
-    require_crate uniffi "$(cargo pkgid uniffi | sed 's/.*@//')" --features cli --bin uniffi-bindgen
+# Puts maturin, mypy and ruff on PATH.
+require_python_tools() {
     install_once binding-python-tools create_python_environment
+}
+
+# Puts kotlinc and a JDK on PATH, and sets JNA_JAR and KOTLIN_JAR.
+require_jvm_tools() {
     if ! command -v kotlinc >/dev/null; then
         install_once kotlin-2.3.20 install_from_conda_forge kotlin=2.3.20 --prefix
         # The wrapper in bin works only in an activated environment.

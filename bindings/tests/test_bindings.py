@@ -13,6 +13,7 @@ import random
 import re
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -23,7 +24,18 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from splitpass import Client, ClientOptions, ExpiringStore, SplitpassError, Verifier, VerifierOptions
+from splitpass import (
+    Action,
+    Client,
+    ClientOptions,
+    ErrorSubcode,
+    ExpiringStore,
+    SplitpassError,
+    TicketIssuer,
+    TicketSource,
+    Verifier,
+    VerifierOptions,
+)
 
 PASSWORD = "tulip anchor nin\u00e9"
 NEW_PASSWORD = "granite violin seven"
@@ -47,7 +59,11 @@ def reserve_ports() -> int:
 
 
 def setUpModule() -> None:
-    command = ["./splitpass", "dev", "--dir=cluster", "--argon2=minimal", f"--base-port={reserve_ports()}"]
+    start_cluster("--dir=cluster", "--argon2=minimal")
+
+
+def start_cluster(*options: str) -> None:
+    command = ["./splitpass", "dev", *options, f"--base-port={reserve_ports()}"]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     unittest.addModuleCleanup(process.communicate)
     unittest.addModuleCleanup(process.terminate)
@@ -148,6 +164,15 @@ class DictionaryStore(ExpiringStore):
         return self.values.pop(key, None) is not None
 
 
+class ResetTickets(TicketSource):
+    def __init__(self, username: str) -> None:
+        self.username = username
+
+    def fetch_ticket(self) -> str:
+        issuer = TicketIssuer(read_file("cluster.json"), read_file("registrar.key"))
+        return issuer.issue_ticket(self.username, Action.RESET)
+
+
 class BindingsTest(unittest.TestCase):
     def test_each_package_logs_in_to_anothers_account_and_all_verify_it(self) -> None:
         parties: list[Party] = [
@@ -191,6 +216,29 @@ class BindingsTest(unittest.TestCase):
         client.erase("bob", issue_ticket("bob", "erase"))
         self.assertRaises(ERRORS.InvalidCredentials, client.login, "bob", NEW_PASSWORD)
 
+    def test_source_replaces_a_voided_ticket(self) -> None:
+        client, source = create_client(), ResetTickets("frank")
+        ticket = source.fetch_ticket()
+        client.register("frank", PASSWORD)
+        with self.assertRaises(ERRORS.InvalidCredentials) as context:
+            client.reset_with_ticket("frank", NEW_PASSWORD, ticket)
+        self.assertEqual(context.exception.subcode, ErrorSubcode.TICKET_SUPERSEDED)
+        client.reset_with_ticket("frank", NEW_PASSWORD, ticket, source)
+        client.login("frank", NEW_PASSWORD)
+
+    def test_guide_works_on_a_cluster_that_needs_tickets(self) -> None:
+        start_cluster("--dir=closed", "--argon2=minimal", "--sign-up=grant")
+        (program,) = re.findall(r"```python\n(.*?)```", Path("bindings.md").read_text(), re.DOTALL)
+        output = subprocess.check_output([sys.executable, "-c", program], cwd="closed", text=True)
+        self.assertRegex(output, r"\n[0-9a-f]{32} True\n$")
+
+    def test_argon2_does_not_count_towards_the_timeout(self) -> None:
+        start_cluster("--dir=slow", "--argon2=65536,160,1")
+        options = ClientOptions(state_directory=tempfile.mkdtemp(dir="."), timeout_ms=2000)
+        client = Client(Path("slow/cluster.json").read_text(), options)
+        client.register("grace", PASSWORD)
+        client.login("grace", PASSWORD)
+
     def test_verifiers_that_share_a_store_accept_a_login_once(self) -> None:
         client, store = create_client(), DictionaryStore()
         client.register("carol", PASSWORD)
@@ -217,6 +265,9 @@ class BindingsTest(unittest.TestCase):
         client = create_client("shop")
         client.register("erin", PASSWORD)
         self.assertRaises(ERRORS.Conflict, create_client().register, "erin", NEW_PASSWORD)
+        with self.assertRaises(ERRORS.InvalidInput) as context:
+            client.register("heidi", "password1")
+        self.assertEqual(context.exception.subcode, ErrorSubcode.WEAK_PASSWORD)
         challenge = create_verifier().create_challenge()
         self.assertRaisesRegex(ERRORS.InvalidInput, "shop", client.login, "erin", PASSWORD, challenge)
         self.assertRaisesRegex(ERRORS.InvalidInput, "cluster_json", Client, "{}", ClientOptions())

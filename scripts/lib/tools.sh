@@ -38,6 +38,11 @@ require_wasm_target() {
     install_once "rust-$version" install_from_conda_forge rust=$version rust-std-$target=$version --prefix
 }
 
+# The command must have exactly the version of the library.
+require_wasm_bindgen() {
+    require_crate wasm-bindgen-cli "$(cargo pkgid wasm-bindgen | sed 's/.*@//')" --bin wasm-bindgen
+}
+
 # Provides npm, and a version of Node.js that the bundlers support.
 require_node() {
     local pattern='^v(20\.(19|2[0-9])|22\.(1[2-9]|[2-9][0-9])|2[3-9]|[3-9][0-9])\.'

@@ -1,6 +1,7 @@
 // Legacy accounts in Node.js, on a table that `splitpass import` wrote.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -18,11 +19,12 @@ import {
   TIMEOUT_MS,
 } from "./support/processes.js";
 
-const VECTORS_PATH = join(SDK_DIRECTORY, "../crates/splitpass-import/tests/data/hashes.jsonl");
+const DATA_DIRECTORY = join(SDK_DIRECTORY, "../crates/splitpass-import/tests/data");
+const VECTORS_PATH = join(DATA_DIRECTORY, "hashes.jsonl");
 const VECTORS = readFileSync(VECTORS_PATH, "utf8").trim().split("\n").map(JSON.parse);
 const INVALID_CREDENTIALS = { code: "invalid_credentials" };
 
-let cluster, options, legacy, importRows;
+let cluster, options, legacy, importRows, directory;
 
 before(async () => {
   // The default Argon2 profile shows that both languages omit it.
@@ -31,12 +33,13 @@ before(async () => {
     "--sign-up=grant",
     "--require-change-ticket=true",
   );
-  const directory = createTemporaryDirectory();
+  directory = createTemporaryDirectory();
   const [keyPath, tablePath] = ["migration.key", "table"].map((name) => join(directory, name));
-  const args = ["import", VECTORS_PATH, "--json", "--cluster", cluster.clusterPath];
+  const args = ["--json", "--digest-length=16", "--cluster", cluster.clusterPath];
   args.push("--migration-key", keyPath, "--table", tablePath);
   args.push("--registrar-key", join(cluster.directory, "registrar.key"));
-  importRows = () => JSON.parse(runCommand(BINARY, args));
+  args.push("--firebase-hash-config", join(DATA_DIRECTORY, "firebase-hash-config.txt"));
+  importRows = (path = VECTORS_PATH) => JSON.parse(runCommand(BINARY, ["import", path, ...args]));
   importRows();
   options = {
     cluster: cluster.document,
@@ -55,6 +58,18 @@ test("the hashes of other implementations accept their password and no other", a
     await assert.doesNotReject(legacy.checkPassword(id, password), id);
     await assert.rejects(legacy.checkPassword(id, `!${password}`), INVALID_CREDENTIALS, id);
   }
+});
+
+test("a hash from Firebase works, and its deletion leaves its salt in no file", async () => {
+  importRows(join(DATA_DIRECTORY, "firebase.json"));
+  await legacy.checkPassword("firebase-1", "user1password");
+  await assert.rejects(legacy.checkPassword("firebase-1", "other"), INVALID_CREDENTIALS);
+  const salt = Buffer.from("42xEC+ixf3L2lw==", "base64").toString("hex");
+  // Closing a file in this process would release SQLite's locks on it.
+  const hasSalt = () => spawnSync("grep", ["-rq", salt, directory]).status === 0;
+  assert.ok(hasSalt());
+  await legacy.deleteAccount("firebase-1");
+  assert.ok(!hasSalt());
 });
 
 test("bcrypt reads exactly 72 bytes, and an id may be padded", async () => {

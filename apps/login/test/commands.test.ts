@@ -93,6 +93,15 @@ describe("import-users", () => {
     }
   });
 
+  it("reads every file that `splitpass import` reads", async () => {
+    const hash = "$argon2id$v=19$m=65536,t=3,p=4$c2FsdHNhbHQ$ZGlnZXN0";
+    const csv = `Users\nid,hash,email\nauth0|aa11,${hash},a@example.com\nb;c\td,x,\n`;
+    assert.deepEqual((await importUsers(csv)).rows, ["auth0|aa11 a@example.com 0"]);
+    const users = [{ localId: "7", email: "b@example.com", emailVerified: true }];
+    const { rows } = await importUsers(JSON.stringify({ users }, null, 2));
+    assert.deepEqual(rows, ["7 b@example.com 1"]);
+  });
+
   it("names each bad row, and imports the others", async () => {
     const badRows = [
       "3,B@example.com,",
@@ -115,7 +124,7 @@ describe("import-users", () => {
   });
 
   it("refuses a file without the columns, and text that is not Unicode", async () => {
-    assert.match((await importUsers("id,address\n1,a@b.c\n")).stderr ?? "", /no column "email"/);
+    assert.match((await importUsers("id,address\n1,a@b.c\n")).stderr ?? "", /`id` and `email`/);
     assert.match((await importUsers(Buffer.from(text, "latin1"))).stderr ?? "", /:2: .*UTF-8/);
   });
 });

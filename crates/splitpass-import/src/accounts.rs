@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use splitpass_client::{
     Action, Client, ClientError, SessionRequest, Ticket, Username, WriteOptions,
 };
+use splitpass_client_core::RowKey;
 use splitpass_crypto::{ExchangeKey, SigningKey, Zeroizing};
 
-use crate::key::RowKey;
 use crate::table::{Entry, Table};
 use crate::{DeletionKey, Error, MigrationKey};
 
@@ -63,7 +63,7 @@ impl LegacyAccounts {
     /// Returns whether `id` was imported and has not moved. For an id that the table does not have,
     /// it returns a stable pseudorandom choice, so do not ask about a user with a Splitpass account.
     pub fn is_pending(&self, id: &str) -> Result<bool, Error> {
-        let row_key = self.key.derive_row_key(id);
+        let row_key = self.key.derive_row_key(id).map_err(ClientError::from)?;
         let is_decoy = self.key.derive_fraction(&row_key) < self.decoy_fraction;
         let entry = self.table.lock().get_entry(&row_key)?;
         Ok(entry.map_or(is_decoy, |entry| entry != Entry::Moved))
@@ -77,7 +77,7 @@ impl LegacyAccounts {
         if password.len() > MAX_LEGACY_PASSWORD_BYTES {
             return Err(Error::PasswordTooLong);
         }
-        let row_key = self.key.derive_row_key(id);
+        let row_key = self.key.derive_row_key(id).map_err(ClientError::from)?;
         let (table, password) = (Arc::clone(&self.table), Zeroizing::new(password.to_vec()));
         let digest = run_blocking(move || {
             let row = table.lock().find_next_pending(&row_key)?;
@@ -101,7 +101,8 @@ impl LegacyAccounts {
         id: &str,
         deletion_key: Option<&DeletionKey>,
     ) -> Result<(), Error> {
-        let (table, row_key) = (Arc::clone(&self.table), self.key.derive_row_key(id));
+        let (table, row_key) =
+            (Arc::clone(&self.table), self.key.derive_row_key(id).map_err(ClientError::from)?);
         run_blocking(move || table.lock().write_entries([&(row_key, Entry::Moved)])).await?;
         let Some(password) = deletion_key.map(DeletionKey::expose_text) else { return Ok(()) };
         let username = self.key.derive_username(&row_key);

@@ -1,9 +1,9 @@
 //! The errors of a whole call, and of one input row.
 
 use splitpass_client::ClientError;
+use splitpass_rows::FormatError;
 
 use crate::MAX_LEGACY_PASSWORD_BYTES;
-use crate::rows::MAX_ROW_BYTES;
 
 /// Why a call failed. No variant contains a secret.
 #[derive(Debug, thiserror::Error)]
@@ -15,7 +15,7 @@ pub enum Error {
     /// The table cannot be read or written.
     #[error("cannot use the table: {0}")]
     Table(String),
-    /// The import's input cannot be read, or is neither CSV with a header nor JSON Lines.
+    /// The import's input cannot be read, or is in no known format.
     #[error("cannot read the input: {0}")]
     Input(String),
     /// The password is too long.
@@ -31,24 +31,17 @@ pub enum Error {
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each message describes its variant")]
 pub enum RowError {
-    #[error("the row has more than {MAX_ROW_BYTES} bytes; a quotation mark may be unclosed")]
-    TooLong,
-    #[error("the row has {actual} fields, but the header has {expected}")]
-    FieldCount { expected: usize, actual: usize },
-    #[error("a field spans several lines and contains a hash; a quotation mark may be unclosed")]
-    UnclosedQuote,
-    #[error("the row is not one JSON object with unique members; the error is at column {0}")]
-    Json(usize),
-    #[error("`{0}` is missing or empty")]
-    Missing(&'static str),
-    #[error("`{0}` is not a string")]
-    NotString(&'static str),
-    #[error("`{0}` has a NUL or is not valid Unicode; save the file as UTF-8")]
-    Encoding(&'static str),
-    #[error("`id` is a floating-point number, like 1.0 or 1.2E+11; export the column as text")]
-    FloatingPointId,
-    #[error("`hash` is not a bcrypt ($2a$, $2b$, $2y$), Argon2 or PBKDF2 hash")]
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("`hash` is not a bcrypt ($2a$, $2b$, $2y$), Argon2, PBKDF2 or ASP.NET Identity hash")]
     UnknownAlgorithm,
+    #[error("`hash` names no algorithm; if it is from Firebase, pass --firebase-hash-config")]
+    MissingFirebaseConfig,
+    #[error(
+        "`hash` has a digest of {0} bytes and is probably truncated; if the old system made digests \
+         of that length, pass --digest-length {0}"
+    )]
+    DigestLength(usize),
     #[error("`hash` has a truncated or malformed {0}")]
     MalformedHash(&'static str),
     #[error("`hash` has {name} {value}; it must be from {minimum} to {maximum}")]

@@ -10,16 +10,16 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
+use splitpass_client_core::RowKey;
 use splitpass_crypto::SigningKey;
+use splitpass_rows::{Column, Row, RowReader};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::hash::LegacyHash;
-use crate::key::RowKey;
-use crate::rows::{Row, RowReader};
 use crate::table::{Entry, Origin};
 use crate::window::Window;
-use crate::{DeletionKey, Error, LegacyAccounts, RowError};
+use crate::{DeletionKey, Error, HashOptions, LegacyAccounts, RowError};
 
 /// How often the table is written and progress is reported.
 const COMMIT_PERIOD: Duration = Duration::from_millis(250);
@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);
 
 /// The options of [`LegacyAccounts::import_rows`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ImportOptions {
     /// The most registrations in progress; the import uses fewer while they delay each other. The
     /// client must allow as many requests, and the process five times as many sockets. Default: 128.
@@ -39,6 +39,8 @@ pub struct ImportOptions {
     /// table has from the same source and line is skipped. Any other row that it has is compared by
     /// a login. Default: random.
     pub source: u64,
+    /// What the hashes do not state themselves. Default: nothing.
+    pub hashes: HashOptions,
 }
 
 /// The number of rows with each result.
@@ -104,13 +106,14 @@ impl Default for ImportOptions {
             concurrency: NonZeroUsize::new(128).expect("128 is not zero"),
             retry_timeout: Duration::from_secs(60),
             source: rand::random(),
+            hashes: HashOptions::default(),
         }
     }
 }
 
 impl LegacyAccounts {
     /// Imports each valid row of `input`, which is CSV with the columns `id` and `hash`, or JSON
-    /// Lines with those members. After an error or a crash, repeat the call to resume.
+    /// with those members. After an error or a crash, repeat the call to resume.
     ///
     /// Its memory does not depend on the size of `input`. It blocks its thread while it reads and
     /// writes files, so run it with `block_on` of a multi-threaded runtime.
@@ -124,16 +127,17 @@ impl LegacyAccounts {
         let mut importer = Importer {
             accounts: self,
             registrar_key: Arc::new(registrar_key.clone()),
+            window: Window::new(options.concurrency.get()),
             options,
             report_event,
             tasks: JoinSet::new(),
-            window: Window::new(options.concurrency.get()),
             latest_jobs: HashMap::new(),
             unwritten_entries: Vec::new(),
             commit_time: Instant::now(),
             summary: ImportSummary::default(),
         };
-        let result = importer.import_all(RowReader::new(input)?).await;
+        let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt])?;
+        let result = importer.import_all(reader).await;
         result.and(importer.commit_entries()).map(|()| importer.summary)
     }
 
@@ -197,8 +201,11 @@ impl LegacyAccounts {
 impl<F: FnMut(ImportEvent)> Importer<'_, F> {
     async fn import_all(&mut self, mut reader: RowReader<impl Read>) -> Result<(), Error> {
         while let Some(Row { lines, fields }) = reader.read_row()? {
-            match fields.and_then(|(id, hash)| Ok((id, LegacyHash::parse(&hash)?))) {
-                Ok((id, hash)) => self.start_row(lines, &id, hash)?,
+            let parse_hash = |fields: Vec<String>| {
+                Ok((LegacyHash::parse(&fields[1], &fields[2], &self.options.hashes)?, fields))
+            };
+            match fields.map_err(RowError::from).and_then(parse_hash) {
+                Ok((hash, fields)) => self.start_row(lines, &fields[0], hash)?,
                 Err(error) => self.count_outcome(lines, Outcome::Rejected(error)),
             }
             while self.tasks.len() >= self.window.get_size() {
@@ -215,7 +222,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
     }
 
     fn start_row(&mut self, lines: [u64; 2], id: &str, hash: LegacyHash) -> Result<(), Error> {
-        let key = self.accounts.key.derive_row_key(id);
+        let key = self.accounts.key.derive_row_key(id).map_err(ClientError::from)?;
         let origin =
             Origin { source: self.options.source.cast_signed(), line: lines[0].cast_signed() };
         let entry = self.accounts.table.lock().get_entry(&key)?;

@@ -23,12 +23,12 @@ mod accounts;
 mod error;
 mod hash;
 mod import;
-mod key;
-mod rows;
 mod table;
 mod window;
 
 pub use accounts::{LegacyAccounts, MAX_LEGACY_PASSWORD_BYTES};
 pub use error::{Error, RowError};
+pub use hash::{FirebaseConfig, HashOptions};
 pub use import::{ImportEvent, ImportOptions, ImportSummary};
-pub use key::{DeletionKey, MigrationKey};
+pub use splitpass_client_core::{DeletionKey, MigrationKey};
+pub use splitpass_rows::FormatError;

@@ -4,21 +4,39 @@
 use std::path::Path;
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use splitpass_client_core::RowKey;
 
 use crate::Error;
 use crate::hash::Parameters;
-use crate::key::RowKey;
 
-const FORMAT_VERSION: u32 = 1;
+/// In version 1, `pending` is a table. Every statement below works on both versions.
+const FORMAT_VERSION: u32 = 2;
 
+/// When SQLite rebalances a B-tree, it leaves copies of rows in unused space, which `secure_delete`
+/// does not overwrite. So each salt is appended to `parameters`, whose rows never move, and is
+/// overwritten there with as many zeros. `journal/import.md` has the measurement.
 const SCHEMA: &str = "
     CREATE TABLE migration (format_version INTEGER NOT NULL, fingerprint BLOB NOT NULL);
-    CREATE TABLE pending (
-        key BLOB PRIMARY KEY, parameters TEXT NOT NULL, source INTEGER NOT NULL, line INTEGER NOT NULL
+    CREATE TABLE moved (key BLOB PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE parameters (id INTEGER PRIMARY KEY, parameters TEXT NOT NULL);
+    CREATE TABLE pending_keys (
+        key BLOB PRIMARY KEY, id INTEGER NOT NULL, source INTEGER NOT NULL, line INTEGER NOT NULL
     ) WITHOUT ROWID;
-    CREATE TABLE moved (key BLOB PRIMARY KEY) WITHOUT ROWID;";
+    CREATE VIEW pending AS
+        SELECT key, parameters, source, line FROM pending_keys CROSS JOIN parameters USING (id);
+    CREATE TRIGGER insert_pending INSTEAD OF INSERT ON pending BEGIN
+        INSERT INTO parameters VALUES (NULL, new.parameters);
+        INSERT INTO pending_keys VALUES (new.key, last_insert_rowid(), new.source, new.line);
+    END;
+    CREATE TRIGGER update_pending INSTEAD OF UPDATE OF source, line ON pending BEGIN
+        UPDATE pending_keys SET source = new.source, line = new.line WHERE key = old.key;
+    END;
+    CREATE TRIGGER delete_pending INSTEAD OF DELETE ON pending BEGIN
+        UPDATE parameters SET parameters = zeroblob(length(parameters))
+            WHERE id = (SELECT id FROM pending_keys WHERE key = old.key);
+        DELETE FROM pending_keys WHERE key = old.key;
+    END;";
 
-/// `secure_delete` overwrites the salt of a user who has moved.
 const PRAGMAS: &str = "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;";
 
 pub(crate) struct Table(Connection);
@@ -58,8 +76,8 @@ impl Table {
         let query = "SELECT format_version, fingerprint FROM migration";
         let (version, actual): (u32, Vec<u8>) =
             connection.query_one(query, [], |row| row.try_into())?;
-        if version != FORMAT_VERSION {
-            let reason = format!("its format_version is {version}; expected {FORMAT_VERSION}");
+        if !(1..=FORMAT_VERSION).contains(&version) {
+            let reason = format!("its format_version is {version}; expected 1 to {FORMAT_VERSION}");
             return Err(Error::Table(reason));
         }
         if actual != fingerprint {
@@ -98,6 +116,8 @@ impl Table {
     }
 
     /// Writes `entries` in one durable transaction. It changes no parameters and undoes no move.
+    ///
+    /// If it succeeds, no file has the salt of a user whom `entries` move.
     pub fn write_entries<'a>(
         &mut self,
         entries: impl IntoIterator<Item = &'a (RowKey, Entry)>,
@@ -106,19 +126,29 @@ impl Table {
         let execute = |query, values: &[&dyn rusqlite::ToSql]| {
             transaction.prepare_cached(query).and_then(|mut statement| statement.execute(values))
         };
+        let mut has_move = false;
         for (key, entry) in entries {
             if let Entry::Pending(parameters, Origin { source, line }) = entry {
+                let query = "UPDATE pending SET source = ?, line = ? WHERE key = ?";
+                execute(query, params![source, line, key])?;
                 let text = serde_json::to_string(parameters).expect("all map keys are strings");
                 let query = "INSERT INTO pending SELECT ?1, ?2, ?3, ?4
                              WHERE NOT EXISTS (SELECT 1 FROM moved WHERE key = ?1)
-                             ON CONFLICT DO UPDATE SET source = ?3, line = ?4";
+                             AND NOT EXISTS (SELECT 1 FROM pending WHERE key = ?1)";
                 execute(query, params![key, text, source, line])?;
             } else {
+                has_move = true;
                 execute("INSERT OR IGNORE INTO moved VALUES (?)", params![key])?;
                 execute("DELETE FROM pending WHERE key = ?", params![key])?;
             }
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
+        let query = "PRAGMA wal_checkpoint(TRUNCATE)";
+        match has_move && self.0.query_one(query, [], |row| row.get(0))? {
+            true => Err(Error::Table("another connection delays the erasure of a salt".to_owned())),
+            false => Ok(()),
+        }
     }
 }
 
@@ -129,6 +159,58 @@ fn parse_parameters(text: &str) -> Result<Parameters, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_file_keeps_the_salt_of_a_user_who_has_moved() {
+        let directory = tempfile::tempdir().expect("a temporary directory");
+        let mut table =
+            Table::open(&directory.path().join("table"), &[1; 32], true).expect("opens");
+        // Rows of unequal lengths in random order make SQLite move them between pages.
+        let build_row = |index: usize| {
+            let salt = format!("<{index:05}>{}", "x".repeat([0, 0, 90][index % 3]));
+            let parameters = Parameters::Bcrypt { cost: 4, salt, is_prehashed: false };
+            let digest = splitpass_crypto::compute_digest("key", &[&index.to_le_bytes()]);
+            let key: RowKey = std::array::from_fn(|offset| digest.0[offset]);
+            (key, Entry::Pending(parameters, Origin { source: 1, line: 2 }))
+        };
+        let rows: Vec<_> = (0..60_000).map(build_row).collect();
+        table.write_entries(&rows).expect("writes");
+        for moved_count in [30_000, 45_000] {
+            let moves: Vec<_> =
+                rows[..moved_count].iter().map(|row| (row.0, Entry::Moved)).collect();
+            table.write_entries(&moves).expect("writes");
+            let files = std::fs::read_dir(&directory).expect("lists");
+            let read_file =
+                |entry: std::io::Result<std::fs::DirEntry>| std::fs::read(entry?.path());
+            let bytes =
+                files.flat_map(|entry| read_file(entry).expect("reads")).collect::<Vec<_>>();
+            let indices: std::collections::BTreeSet<usize> = (bytes.windows(7))
+                .filter(|window| window[0] == b'<' && window[6] == b'>')
+                .filter_map(|window| std::str::from_utf8(&window[1..6]).ok()?.parse().ok())
+                .collect();
+            assert_eq!(indices.range(..moved_count).count(), 0);
+            assert_eq!(indices.len(), rows.len() - moved_count);
+        }
+    }
+
+    /// Release 0.2.0 imported the first two rows of `hashes.jsonl` into the fixture.
+    #[test]
+    fn a_table_of_version_1_works_unchanged() {
+        let directory = tempfile::tempdir().expect("a temporary directory");
+        let path = directory.path().join("table");
+        std::fs::write(&path, include_bytes!("../tests/data/version-1.table")).expect("writes");
+        let connection = Connection::open(&path).expect("opens");
+        let query = "SELECT fingerprint FROM migration";
+        let fingerprint = connection.query_one(query, [], |row| row.get(0)).expect("reads");
+        let mut table = Table::open(&path, &fingerprint, true).expect("opens");
+        let (key, parameters) = table.find_next_pending(&[0; 16]).expect("reads").expect("a row");
+        assert!(matches!(parameters, Parameters::Bcrypt { cost: 4, .. }));
+        let entry = Entry::Pending(parameters, Origin { source: 1, line: 2 });
+        table.write_entries(&[(key, Entry::Moved), ([0; 16], entry.clone())]).expect("writes");
+        assert_eq!(table.get_entry(&key).expect("reads"), Some(Entry::Moved));
+        assert_eq!(table.get_entry(&[0; 16]).expect("reads"), Some(entry));
+        assert!(table.find_next_pending(&key).expect("reads").expect("a row").0 > key);
+    }
 
     #[test]
     fn an_import_that_races_with_a_move_does_not_restore_the_row() {

@@ -1,9 +1,9 @@
-//! The application's side, apart from verification: signing keys and tickets.
+//! The application's side, apart from verification: signing keys, tickets and legacy accounts.
 
 use std::time::Duration;
 
 use js_sys::{Array, Uint8Array};
-use splitpass_client_core::{Platform, PlatformRng, Ticket, Username};
+use splitpass_client_core::{MigrationKey, Platform, PlatformRng, Ticket, Username};
 use splitpass_crypto::{SigningKey, Zeroizing};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{KeyPolicy, parse_registrar_key};
@@ -44,6 +44,28 @@ impl Core {
     #[wasm_bindgen(js_name = isChangeRequired)]
     pub fn is_change_required(&self) -> bool {
         self.client.get_cluster().get_settings().is_change_ticket_required()
+    }
+
+    /// Returns what the text of a migration key file derives for the user `id` with `digest`.
+    #[wasm_bindgen(js_name = deriveLegacyAccount)]
+    pub fn derive_legacy_account(
+        &self,
+        migration_key: String,
+        id: &str,
+        digest: Vec<u8>,
+    ) -> Result<JsValue, Error> {
+        let key = MigrationKey::parse(&Zeroizing::new(migration_key))
+            .map_err(|error| Error::from_argument("migrationKey", error))?;
+        let row_key = key.derive_row_key(id)?;
+        let password = key.derive_password(&row_key, &Zeroizing::new(digest));
+        let fingerprint = key.compute_fingerprint(self.client.get_cluster().get_id());
+        Ok(build_object(&[
+            ("rowKey", Uint8Array::from(&row_key[..]).into()),
+            ("username", key.derive_username(&row_key).into()),
+            ("password", password.expose_text().as_str().into()),
+            ("fraction", key.derive_fraction(&row_key).into()),
+            ("fingerprint", Uint8Array::from(&fingerprint[..]).into()),
+        ]))
     }
 
     /// Returns the text of a ticket.

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Seek;
 use std::num::NonZeroUsize;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use splitpass_client::{Client, ClientConfig, NativeOptions, NativePlatform};
 use splitpass_crypto::compute_digest;
 use splitpass_import::{
-    Error, ImportEvent, ImportOptions, ImportSummary, LegacyAccounts, MigrationKey,
+    Error, FirebaseConfig, HashOptions, ImportEvent, ImportOptions, ImportSummary, LegacyAccounts,
+    MigrationKey,
 };
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_server::reserve_descriptors;
@@ -33,7 +34,8 @@ const FILE_COUNT: u64 = 64;
 /// The options of `splitpass import`.
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// CSV with the columns `id` and `hash`, or JSON Lines with those members. It may be a pipe
+    /// CSV with the columns `id` and `hash`, JSON with those members, or an export of Keycloak,
+    /// Firebase or ASP.NET Identity. It may be a pipe
     file: PathBuf,
     #[command(flatten)]
     migration: MigrationFiles,
@@ -45,6 +47,12 @@ pub struct ImportArguments {
     /// The most registrations in progress. The import uses fewer while they delay each other
     #[arg(long, value_name = "COUNT", default_value = "2048")]
     concurrency: NonZeroUsize,
+    /// Also accept digests of these lengths, which otherwise count as truncated
+    #[arg(long, value_name = "BYTES", value_delimiter = ',')]
+    digest_length: Vec<usize>,
+    /// The password hash parameters of a Firebase project, as its console shows them
+    #[arg(long, value_name = "FILE")]
+    firebase_hash_config: Option<PathBuf>,
     /// Print the counts as one JSON object
     #[arg(long)]
     json: bool,
@@ -73,7 +81,10 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     )?;
     let concurrency = (descriptor_count.saturating_sub(FILE_COUNT) / SOCKETS_PER_ROW) as usize;
     let concurrency = NonZeroUsize::new(concurrency).unwrap_or(NonZeroUsize::MIN);
-    let mut options = ImportOptions { concurrency, ..Default::default() };
+    let firebase =
+        arguments.firebase_hash_config.as_deref().map(read_firebase_config).transpose()?;
+    let hashes = HashOptions { digest_lengths: arguments.digest_length.clone(), firebase };
+    let mut options = ImportOptions { concurrency, hashes, ..Default::default() };
     let (metadata, bar) = (input.metadata()?, ProgressBar::no_length());
     if metadata.is_file() {
         let identity = [metadata.ino(), metadata.size()].map(u64::to_le_bytes);
@@ -156,6 +167,11 @@ impl MigrationFiles {
     fn read_key(&self) -> Result<MigrationKey> {
         parse_file(&self.migration_key, Access::Private, MigrationKey::parse)
     }
+}
+
+fn read_firebase_config(path: &Path) -> Result<FirebaseConfig> {
+    let parse = || std::fs::read_to_string(path)?.parse().map_err(|error: String| anyhow!(error));
+    parse().with_context(|| path.display().to_string())
 }
 
 fn describe_summary(summary: &ImportSummary) -> String {

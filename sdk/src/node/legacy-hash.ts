@@ -1,7 +1,7 @@
 // Computes the digest of a legacy hash from a row of the import's table. The import has parsed and
 // bounded the parameters: see `crates/splitpass-import/src/hash`.
 
-import { createHash, pbkdf2 } from "node:crypto";
+import { createCipheriv, createHash, pbkdf2, scrypt } from "node:crypto";
 import { promisify } from "node:util";
 
 import { loadPackage } from "./load-package.js";
@@ -24,11 +24,18 @@ export type HashParameters =
       iterations: number;
       salt: string;
       length: number;
+    }
+  | {
+      algorithm: "firebase_scrypt";
+      memory_cost: number;
+      rounds: number;
+      salt: string;
+      length: number;
     };
 
 const BCRYPT_DIGEST_LENGTH = 31;
 
-/** All three libraries run on the thread pool of Node.js. */
+/** All the hash functions run on the thread pool of Node.js. */
 export async function computeDigest(row: HashParameters, password: Buffer): Promise<Buffer> {
   if (row.algorithm === "bcrypt") {
     const bcrypt = await loadPeer<typeof import("bcrypt")>("bcrypt");
@@ -39,6 +46,11 @@ export async function computeDigest(row: HashParameters, password: Buffer): Prom
   const salt = Buffer.from(row.salt, "hex");
   if (row.algorithm === "pbkdf2") {
     return promisify(pbkdf2)(password, salt, row.iterations, row.length, row.function);
+  }
+  if (row.algorithm === "firebase_scrypt") {
+    const costs = { N: 2 ** row.memory_cost, r: row.rounds };
+    const key = await promisify<Buffer>((done) => scrypt(password, salt, 32, costs, done))();
+    return createCipheriv("aes-256-ctr", key, Buffer.alloc(16)).update(Buffer.alloc(row.length));
   }
   const argon2 = await loadPeer<typeof import("argon2")>("argon2");
   return argon2.hash(password, {

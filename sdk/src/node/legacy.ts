@@ -1,7 +1,7 @@
 // The provider's calls at an imported user's first login. `crates/splitpass-import` writes the
-// table and has the same calls; `docs/guide/import.md` specifies the table and the derivations.
+// table and has the same calls; `docs/guide/import.md` specifies the table.
 
-import { createHmac, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 
 import { checkText } from "../arguments.js";
 import { BaseClient } from "../client.js";
@@ -41,7 +41,19 @@ export interface LegacyLogin {
   deletionKey: string;
 }
 
-const FORMAT_VERSION = 1;
+/** What the migration key derives for one user. */
+interface LegacyAccount {
+  rowKey: Uint8Array;
+  username: string;
+  password: string;
+  /** Pseudorandom, from 0 to 1. */
+  fraction: number;
+  /** Binds a table to the key and the cluster. */
+  fingerprint: Uint8Array;
+}
+
+/** The same statements work on both. */
+const FORMAT_VERSIONS = [1, 2];
 const MAX_PASSWORD_BYTES = 64 << 10;
 /** No application has this audience, so none accepts the token of a legacy account. */
 const AUDIENCE = "splitpass/legacy";
@@ -50,8 +62,7 @@ const APPLICATION_KEY = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a6594
 
 /** A client whose passwords are random keys. It runs no Argon2 and keeps no device key. */
 class LegacyClient extends BaseClient {
-  clusterId = "";
-  declare issuer: Pick<Core, "isChangeRequired" | "issueTicket">;
+  declare core: Core;
 
   static create(options: CommonOptions): Promise<LegacyClient> {
     const storage = { get: () => undefined, set: () => undefined };
@@ -60,11 +71,7 @@ class LegacyClient extends BaseClient {
         result: Promise.resolve(bytes),
         cancel() {},
       });
-      const clusterId = runtime.core.getClusterId();
-      return Object.assign(new LegacyClient(runtime, storage), {
-        clusterId,
-        issuer: runtime.core,
-      });
+      return Object.assign(new LegacyClient(runtime, storage), { core: runtime.core });
     });
   }
 }
@@ -72,14 +79,14 @@ class LegacyClient extends BaseClient {
 /** The accounts that `splitpass import` made. Ids are compared trimmed and in NFC. */
 export class LegacyAccounts {
   readonly #client: LegacyClient;
-  readonly #key: Buffer;
+  readonly #key: string;
   readonly #table: SqliteConnection;
   readonly #decoyFraction: number;
   readonly #registrarKey: string | undefined;
 
   private constructor(client: LegacyClient, options: LegacyAccountsOptions) {
     this.#client = client;
-    this.#key = parseMigrationKey(options.migrationKey);
+    this.#key = checkText("migrationKey", options.migrationKey);
     this.#table = options.table;
     this.#registrarKey = options.registrarKey && checkText("registrarKey", options.registrarKey);
     this.#decoyFraction = options.decoyFraction ?? 0.5;
@@ -104,12 +111,11 @@ export class LegacyAccounts {
    */
   // eslint-disable-next-line @typescript-eslint/require-await -- every failure is a rejection
   async isPending(id: string): Promise<boolean> {
-    const rowKey = this.#deriveRowKey(id);
-    const isDecoy = this.#computeMac("decoy", rowKey).readUint16BE() / 65536 < this.#decoyFraction;
+    const { rowKey, fraction } = this.#deriveAccount(id);
     const query = `SELECT 1 AS isPending FROM pending WHERE key = ?
       UNION ALL SELECT 0 FROM moved WHERE key = ?`;
     const row = this.#readRow<{ isPending: number }>(query, rowKey, rowKey);
-    return row ? Boolean(row.isPending) : isDecoy;
+    return row ? Boolean(row.isPending) : fraction < this.#decoyFraction;
   }
 
   /**
@@ -118,7 +124,7 @@ export class LegacyAccounts {
    * the same work, and gives `invalid_credentials`.
    */
   async checkPassword(id: string, password: string | Uint8Array): Promise<LegacyLogin> {
-    const rowKey = this.#deriveRowKey(id);
+    const { rowKey, username } = this.#deriveAccount(id);
     const bytes = Buffer.from(
       password instanceof Uint8Array ? password : checkText("password", password),
     );
@@ -131,10 +137,10 @@ export class LegacyAccounts {
     const digest =
       row && (await computeDigest(JSON.parse(row.parameters) as HashParameters, bytes));
     // No imported digest is empty.
-    const ownDigest = digest && rowKey.equals(row.key) ? digest : Buffer.alloc(0);
-    const deletionKey = this.#computeMac("password", rowKey, ownDigest).toString("hex");
+    const ownDigest = digest && Buffer.compare(rowKey, row.key) === 0 ? digest : undefined;
+    const deletionKey = this.#deriveAccount(id, ownDigest).password;
     const nonce = randomBytes(32).toString("hex");
-    await this.#client.login(this.#deriveUsername(rowKey), deletionKey, {
+    await this.#client.login(username, deletionKey, {
       audience: AUDIENCE,
       challenge: { audience: AUDIENCE, nonce, publicKey: APPLICATION_KEY },
     });
@@ -149,8 +155,8 @@ export class LegacyAccounts {
    * `deletionKey`, it then deletes the legacy account from the cluster.
    */
   async deleteAccount(id: string, deletionKey?: string): Promise<void> {
-    const rowKey = this.#deriveRowKey(id);
-    const key = `x'${rowKey.toString("hex")}'`;
+    const { rowKey, username } = this.#deriveAccount(id);
+    const key = `x'${Buffer.from(rowKey).toString("hex")}'`;
     this.#table.exec("BEGIN IMMEDIATE");
     try {
       this.#table.exec(`INSERT OR IGNORE INTO moved VALUES (${key});
@@ -159,9 +165,12 @@ export class LegacyAccounts {
       this.#table.exec("ROLLBACK");
       throw error;
     }
+    // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
+    if (this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy) {
+      throw new SplitpassError("unavailable", "another connection delays the erasure of a salt");
+    }
     if (deletionKey === undefined) return;
-    const { issuer } = this.#client;
-    const username = this.#deriveUsername(rowKey);
+    const issuer = this.#client.core;
     const ticket =
       this.#registrarKey && issuer.isChangeRequired()
         ? (issuer.issueTicket(this.#registrarKey, username, "change", undefined) as string)
@@ -186,11 +195,10 @@ export class LegacyAccounts {
     } catch (error) {
       throw createInputError(`table must be a connection to an import's table: ${String(error)}`);
     }
-    if (row?.version !== FORMAT_VERSION) {
-      throw createInputError(`the table's format_version is ${row?.version}; expected 1`);
+    if (!row || !FORMAT_VERSIONS.includes(row.version)) {
+      throw createInputError(`the table's format_version is ${row?.version}; expected 1 or 2`);
     }
-    const clusterId = Buffer.from(this.#client.clusterId, "hex");
-    if (!this.#computeMac("table", clusterId).equals(row.fingerprint)) {
+    if (Buffer.compare(this.#deriveAccount("").fingerprint, row.fingerprint) !== 0) {
       throw createInputError("the table belongs to another migration key or cluster");
     }
   }
@@ -199,27 +207,10 @@ export class LegacyAccounts {
     return this.#table.prepare(query).get(...values) as T | undefined;
   }
 
-  /** `String.trim` has another definition of white space than Unicode and the import have. */
-  #deriveRowKey(id: string): Buffer {
-    const text = /\P{White_Space}(?:.*\P{White_Space})?/su.exec(checkText("id", id))?.[0] ?? "";
-    return this.#computeMac("row", Buffer.from(text.normalize())).subarray(0, 16);
+  #deriveAccount(id: string, digest: Uint8Array = new Uint8Array()): LegacyAccount {
+    const { core } = this.#client;
+    return core.deriveLegacyAccount(this.#key, checkText("id", id), digest) as LegacyAccount;
   }
-
-  #deriveUsername(rowKey: Buffer): string {
-    return this.#computeMac("username", rowKey).toString("hex");
-  }
-
-  #computeMac(name: string, ...parts: Buffer[]): Buffer {
-    const hmac = createHmac("sha512", this.#key).update(`splitpass/1/legacy-${name}\0`);
-    return hmac.update(Buffer.concat(parts)).digest().subarray(0, 32);
-  }
-}
-
-/** An error of `JSON.parse` would quote the key. */
-function parseMigrationKey(text: string): Buffer {
-  const hex = /"migration_key"\s*:\s*"([0-9a-f]{64})"/i.exec(checkText("migrationKey", text))?.[1];
-  if (!hex) throw createInputError("migrationKey must be the text of a migration key file");
-  return Buffer.from(hex, "hex");
 }
 
 function createInputError(message: string): SplitpassError {

@@ -1,8 +1,6 @@
-import { createReadStream } from "node:fs";
-import { pipeline } from "node:stream/promises";
+import { closeSync, openSync, readFileSync, readSync } from "node:fs";
 
-import { type Info, parse } from "csv-parse";
-
+import { initSync, UserReader } from "../../generated/rows.js";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
@@ -10,6 +8,13 @@ import { type Database, openDatabase } from "./database.js";
 const BATCH_SIZE = 2000;
 /** OpenID Connect allows at most 255 ASCII characters in `sub`. */
 const ID_PATTERN = /^[\x20-\x7e]{1,255}$/;
+
+interface Row {
+  line: number;
+  /** The columns `id`, `email` and `email_verified`. */
+  fields?: string[];
+  error?: string;
+}
 
 interface Entry {
   line: number;
@@ -19,7 +24,7 @@ interface Entry {
 }
 
 /**
- * Adds the users of a CSV file with the columns `id`, `email` and optionally `email_verified`.
+ * Adds the users of a CSV or JSON file with the columns `id`, `email` and optionally `email_verified`.
  * An id that exists or was deleted is left alone, so the import can be repeated.
  */
 export async function importUsers(config: Config, path: string) {
@@ -61,47 +66,43 @@ export async function importUsers(config: Config, path: string) {
     }
   }
 
-  const parser = parse({
-    bom: true,
-    columns: normalizeHeader,
-    delimiter: [",", ";", "\t", "|"],
-    info: true,
-    relax_column_count: true,
-    skip_records_with_empty_values: true,
-    skip_empty_lines: true,
-    max_record_size: 1 << 20,
-  });
-  type Rows = AsyncIterable<{
-    info: Info & { error?: unknown };
-    record: Partial<Record<string, string>>;
-  }>;
-  await pipeline(createReadStream(path), parser, async (rows: Rows) => {
+  try {
     let entries: Entry[] = [];
-    for await (const { info, record } of rows) {
-      const [id, email] = [record.id?.trim() ?? "", normalizeAddress(record.email ?? "")];
-      const isVerified = /^(1|t|true|yes)$/i.test(record.email_verified?.trim() ?? "");
-      if (info.error) reject(info.lines, "the row has another number of fields than the header");
-      else if (!ID_PATTERN.test(id))
-        reject(info.lines, "the id must have 1 to 255 ASCII characters");
-      else if (/^\d[.,]\d+E\+\d+$/.test(id)) reject(info.lines, "a spreadsheet has rounded the id");
-      else if (!email) reject(info.lines, "the column email holds no address in UTF-8");
-      else entries.push({ line: info.lines, id, email, is_email_verified: isVerified ? 1 : 0 });
+    for (const { line, fields: [id = "", address = "", flag = ""] = [], error } of readRows(path)) {
+      const email = normalizeAddress(address);
+      const isVerified = /^(1|t|true|yes)$/i.test(flag);
+      if (error) reject(line, error);
+      else if (!ID_PATTERN.test(id)) reject(line, "the id must have 1 to 255 ASCII characters");
+      else if (!email) reject(line, "the column email holds no address");
+      else entries.push({ line, id, email, is_email_verified: isVerified ? 1 : 0 });
       if (entries.length === BATCH_SIZE) {
         await addBatch(entries);
         entries = [];
-        if (process.stderr.isTTY) process.stderr.write(`line ${info.lines}\r`);
+        if (process.stderr.isTTY) process.stderr.write(`line ${line}\r`);
       }
     }
     if (entries.length > 0) await addBatch(entries);
-  }).finally(() => database.destroy());
+  } finally {
+    await database.destroy();
+  }
   return counts;
 }
 
-function normalizeHeader(header: string[]): string[] {
-  const names = header.map((name) => name.trim().toLowerCase());
-  const missingName = ["id", "email"].find((name) => !names.includes(name));
-  if (missingName) throw new Error(`the first line names no column "${missingName}"`);
-  return names;
+/** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */
+function* readRows(path: string): Generator<Row> {
+  initSync({ module: readFileSync(new URL("../../generated/rows_bg.wasm", import.meta.url)) });
+  const descriptor = openSync(path, "r");
+  try {
+    const reader = new UserReader((maxByteCount: number) => {
+      const buffer = Buffer.alloc(maxByteCount);
+      return buffer.subarray(0, readSync(descriptor, buffer));
+    });
+    for (let json; (json = reader.readRow());) yield JSON.parse(json) as Row;
+  } catch (error) {
+    throw new Error(`cannot read ${path}: ${(error as Error).message}`);
+  } finally {
+    closeSync(descriptor);
+  }
 }
 
 /** Returns the ids of the entries that conflict with no row. */

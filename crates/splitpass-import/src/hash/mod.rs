@@ -1,5 +1,6 @@
 //! Legacy password hashes: their parameters, which the table keeps, and their digests.
 
+mod firebase;
 mod parse;
 #[cfg(test)]
 mod tests;
@@ -11,15 +12,26 @@ use base64::Engine as _;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::Zeroizing;
 
+pub use self::firebase::FirebaseConfig;
 use crate::Error;
 
 /// The characters of a bcrypt hash that encode its digest.
 const BCRYPT_DIGEST_LENGTH: usize = 31;
 
+/// What an import must be told about its hashes.
+#[derive(Clone, Debug, Default)]
+pub struct HashOptions {
+    /// Digest lengths in bytes to accept besides the usual ones. A hash does not state its length,
+    /// so a column that was too narrow gives a valid hash of another password.
+    pub digest_lengths: Vec<usize>,
+    /// The parameters of a Firebase project.
+    pub firebase: Option<FirebaseConfig>,
+}
+
 /// One parsed hash.
 pub(crate) struct LegacyHash {
     pub parameters: Parameters,
-    /// For bcrypt, the canonical text of the digest. Otherwise its bytes.
+    /// For bcrypt, the canonical text of the digest. For Firebase, the key stream. Otherwise its bytes.
     pub digest: Zeroizing<Vec<u8>>,
 }
 
@@ -48,6 +60,16 @@ pub(crate) enum Parameters {
     Pbkdf2 {
         function: HashFunction,
         iterations: NonZeroU32,
+        #[serde(with = "hex")]
+        salt: Vec<u8>,
+        length: usize,
+    },
+    FirebaseScrypt {
+        /// The base-2 logarithm of scrypt's N.
+        memory_cost: u8,
+        /// scrypt's r.
+        rounds: u32,
+        /// The user's salt, followed by the project's separator.
         #[serde(with = "hex")]
         salt: Vec<u8>,
         length: usize,
@@ -106,6 +128,9 @@ impl Parameters {
                 let mut output = Zeroizing::new(vec![0; *length]);
                 pbkdf2::derive(algorithm, *iterations, salt, password, &mut output);
                 Ok(output)
+            }
+            Self::FirebaseScrypt { memory_cost, rounds, salt, length } => {
+                firebase::compute_key_stream(password, salt, *memory_cost, *rounds, *length)
             }
         }
     }

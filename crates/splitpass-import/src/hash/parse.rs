@@ -9,7 +9,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use base64::{Engine as _, alphabet};
 use splitpass_crypto::Zeroizing;
 
-use super::{BCRYPT_DIGEST_LENGTH, HashFunction, LegacyHash, Parameters};
+use super::{BCRYPT_DIGEST_LENGTH, HashFunction, HashOptions, LegacyHash, Parameters};
 use crate::RowError::{self, MalformedHash, UnknownAlgorithm};
 
 const BCRYPT_SALT_LENGTH: usize = 22;
@@ -37,25 +37,37 @@ pub(super) const BCRYPT_BASE64: GeneralPurpose =
 const LABELS: [&str; 4] = ["bcrypt$", "argon2", "{bcrypt}", "{argon2}"];
 
 impl LegacyHash {
-    pub fn parse(text: &str) -> Result<Self, RowError> {
+    /// `salt` is the row's own column, which only a hash from Firebase needs.
+    pub fn parse(text: &str, salt: &str, options: &HashOptions) -> Result<Self, RowError> {
         let text = LABELS.iter().find_map(|label| text.strip_prefix(label)).unwrap_or(text);
         match text.split('$').collect::<Vec<_>>()[..] {
             ["", "2a" | "2b" | "2y", ref rest @ ..] => parse_bcrypt(rest, false),
             ["bcrypt_sha256", "", "2a" | "2b" | "2y", ref rest @ ..] => parse_bcrypt(rest, true),
             ["", variant @ ("argon2d" | "argon2i" | "argon2id"), ref rest @ ..] => {
-                parse_argon2(variant, rest)
+                parse_argon2(variant, rest, options)
             }
-            ["", name, ref rest @ ..] if name.starts_with("pbkdf2") => parse_phc_pbkdf2(name, rest),
-            [name, ref rest @ ..] if name.starts_with("pbkdf2") => parse_python_pbkdf2(name, rest),
+            ["", name, ref rest @ ..] if name.starts_with("pbkdf2") => {
+                parse_phc_pbkdf2(name, rest, options)
+            }
+            [name, ref rest @ ..] if name.starts_with("pbkdf2") => {
+                parse_python_pbkdf2(name, rest, options)
+            }
+            [text] if !salt.is_empty() => match &options.firebase {
+                Some(config) => config.parse_hash(text, salt),
+                None => parse_asp_net(text, options).or(Err(RowError::MissingFirebaseConfig)),
+            },
+            [text] => parse_asp_net(text, options),
             _ => Err(UnknownAlgorithm),
         }
     }
+}
 
-    /// Returns whether `text` contains the name of an algorithm, as it stands in a hash.
-    pub fn is_named_in(text: &str) -> bool {
-        ["$2a$", "$2b$", "$2y$", "$argon2", "$pbkdf2", "pbkdf2_sha", "pbkdf2:sha"]
-            .iter()
-            .any(|name| text.contains(name))
+impl HashOptions {
+    fn check_length(&self, digest: &[u8], usual_lengths: &[usize]) -> Result<(), RowError> {
+        check_range("digest length", digest.len() as u64, DIGEST_BYTES)?;
+        let is_expected =
+            usual_lengths.iter().chain(&self.digest_lengths).any(|it| *it == digest.len());
+        is_expected.then_some(()).ok_or(RowError::DigestLength(digest.len()))
     }
 }
 
@@ -77,7 +89,11 @@ fn parse_bcrypt(parts: &[&str], is_prehashed: bool) -> Result<LegacyHash, RowErr
     })
 }
 
-fn parse_argon2(variant: &str, parts: &[&str]) -> Result<LegacyHash, RowError> {
+fn parse_argon2(
+    variant: &str,
+    parts: &[&str],
+    options: &HashOptions,
+) -> Result<LegacyHash, RowError> {
     let (version, costs, salt, digest) = match *parts {
         ["v=19", costs, salt, digest] => (19, costs, salt, digest),
         ["v=16", costs, salt, digest] => (16, costs, salt, digest),
@@ -95,7 +111,7 @@ fn parse_argon2(variant: &str, parts: &[&str]) -> Result<LegacyHash, RowError> {
     let iterations = parse_number("Argon2 iteration count t", iterations, 1..=max_iterations)?;
     let (salt, digest) = (decode_base64("salt", salt)?, decode_base64("digest", digest)?);
     check_range("salt length", salt.len() as u64, 8..=MAX_SALT_BYTES)?;
-    check_range("digest length", digest.len() as u64, DIGEST_BYTES)?;
+    options.check_length(&digest, &[32, 64])?;
     let (variant, length) = (variant.to_owned(), digest.len());
     let parameters =
         Parameters::Argon2 { variant, version, memory_kib, iterations, parallelism, salt, length };
@@ -103,24 +119,34 @@ fn parse_argon2(variant: &str, parts: &[&str]) -> Result<LegacyHash, RowError> {
 }
 
 /// Parses `$pbkdf2-sha256$i=1000,l=32$SALT$DIGEST`, and passlib's `$pbkdf2-sha256$1000$SALT$DIGEST`.
-fn parse_phc_pbkdf2(name: &str, parts: &[&str]) -> Result<LegacyHash, RowError> {
+fn parse_phc_pbkdf2(
+    name: &str,
+    parts: &[&str],
+    options: &HashOptions,
+) -> Result<LegacyHash, RowError> {
     let function = if name == "pbkdf2" { "sha1" } else { name.trim_start_matches("pbkdf2-") };
     let function = parse_function(function)?;
     let [costs, salt, digest] = *parts else { return Err(MalformedHash("salt or digest")) };
-    let (iterations, length) = match parse_values(costs, ["i", "l"]) {
-        Ok([Some(iterations), Some(length)]) => {
-            (iterations, Some(parse_number("digest length l", length, DIGEST_BYTES)? as usize))
-        }
-        Ok([Some(iterations), None]) => (iterations, None),
-        _ => (costs, Some(function.get_output_length())),
-    };
     let (salt, digest) = (decode_base64("salt", salt)?, decode_base64("digest", digest)?);
-    build_pbkdf2(function, iterations, salt, digest, length)
+    let iterations = match parse_values(costs, ["i", "l"]) {
+        Ok([Some(_), Some(length)]) if length.parse() != Ok(digest.len()) => {
+            return Err(MalformedHash("digest"));
+        }
+        // A prefix of a PBKDF2 digest is the shorter digest of the same password.
+        Ok([Some(iterations), _]) => iterations,
+        // Keycloak's digests have 64 bytes with every function.
+        _ => options.check_length(&digest, &[function.get_output_length(), 64]).map(|()| costs)?,
+    };
+    build_pbkdf2(function, iterations, salt, digest)
 }
 
 /// Parses Django's `pbkdf2_sha256$1000$SALT$BASE64` and Werkzeug's `pbkdf2:sha256:1000$SALT$HEX`.
 /// Both use the text of the salt as it is.
-fn parse_python_pbkdf2(name: &str, parts: &[&str]) -> Result<LegacyHash, RowError> {
+fn parse_python_pbkdf2(
+    name: &str,
+    parts: &[&str],
+    options: &HashOptions,
+) -> Result<LegacyHash, RowError> {
     let (function, iterations, salt, digest) =
         match (&name.split(':').collect::<Vec<_>>()[..], parts) {
             (&["pbkdf2", function, iterations], &[salt, digest]) => (
@@ -138,7 +164,28 @@ fn parse_python_pbkdf2(name: &str, parts: &[&str]) -> Result<LegacyHash, RowErro
             _ => return Err(MalformedHash("iteration count, salt or digest")),
         };
     let function = parse_function(function)?;
-    build_pbkdf2(function, iterations, salt.into(), digest, Some(function.get_output_length()))
+    options.check_length(&digest, &[function.get_output_length()])?;
+    build_pbkdf2(function, iterations, salt.into(), digest)
+}
+
+/// Parses the base64 of ASP.NET Identity's version 2, `0x00 SALT DIGEST`, and of its version 3,
+/// `0x01 FUNCTION ITERATIONS SALT_LENGTH SALT DIGEST`, whose numbers have 32 bits.
+fn parse_asp_net(text: &str, options: &HashOptions) -> Result<LegacyHash, RowError> {
+    let bytes = Zeroizing::new(BASE64.decode(text).map_err(|_| UnknownAlgorithm)?);
+    let ([function, iterations, salt_length], rest) = match &bytes[..] {
+        // Version 2 has no other mark, so only its length tells it from a digest of another kind.
+        [0, rest @ ..] if rest.len() == 48 => ([0, 1000, 16], rest),
+        [1, rest @ ..] if rest.len() > 12 && rest.starts_with(&[0; 3]) => {
+            let numbers = rest.as_chunks().0;
+            ([0, 1, 2].map(|index| u32::from_be_bytes(numbers[index])), &rest[12..])
+        }
+        _ => return Err(UnknownAlgorithm),
+    };
+    let function = ["sha1", "sha256", "sha512"].get(function as usize).unwrap_or(&"");
+    let (salt, digest) =
+        rest.split_at_checked(salt_length as usize).ok_or(MalformedHash("salt"))?;
+    options.check_length(digest, &[32])?;
+    build_pbkdf2(parse_function(function)?, &iterations.to_string(), salt.into(), digest.into())
 }
 
 fn build_pbkdf2(
@@ -146,12 +193,8 @@ fn build_pbkdf2(
     iterations: &str,
     salt: Vec<u8>,
     digest: Vec<u8>,
-    expected_length: Option<usize>,
 ) -> Result<LegacyHash, RowError> {
     let (length, digest) = (digest.len(), Zeroizing::new(digest));
-    if expected_length.is_some_and(|expected| expected != length) {
-        return Err(MalformedHash("digest"));
-    }
     check_range("salt length", salt.len() as u64, 0..=MAX_SALT_BYTES)?;
     check_range("digest length", length as u64, DIGEST_BYTES)?;
     let max_iterations = MAX_PBKDF2_WORK / length.div_ceil(function.get_output_length()) as u64;
@@ -195,13 +238,15 @@ fn parse_values<'a, const N: usize>(
     Ok(values)
 }
 
-/// passlib writes `.` for `+`.
-fn decode_base64(name: &'static str, text: &str) -> Result<Vec<u8>, RowError> {
-    BASE64.decode(Zeroizing::new(text.replace('.', "+"))).map_err(|_| MalformedHash(name))
+/// passlib writes `.` for `+`, and Firebase's API uses the alphabet for URLs.
+pub(super) fn decode_base64(name: &'static str, text: &str) -> Result<Vec<u8>, RowError> {
+    BASE64
+        .decode(Zeroizing::new(text.replace(['.', '-'], "+").replace('_', "/")))
+        .map_err(|_| MalformedHash(name))
 }
 
 /// The end of `range` must fit in 32 bits.
-fn parse_number(
+pub(super) fn parse_number(
     name: &'static str,
     text: &str,
     range: RangeInclusive<u64>,

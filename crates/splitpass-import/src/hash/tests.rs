@@ -18,8 +18,13 @@ fn list_vectors() -> Vec<Vector> {
     VECTORS.lines().map(|line| serde_json::from_str(line).expect("valid JSON")).collect()
 }
 
+fn parse_hash(hash: &str) -> Result<LegacyHash, RowError> {
+    LegacyHash::parse(hash, "", &HashOptions::default())
+}
+
 fn is_match(hash: &str, password: &[u8]) -> bool {
-    let LegacyHash { parameters, digest } = LegacyHash::parse(hash).expect(hash);
+    let options = HashOptions { digest_lengths: vec![16], firebase: None };
+    let LegacyHash { parameters, digest } = LegacyHash::parse(hash, "", &options).expect(hash);
     let stored = serde_json::to_string(&parameters).expect("encodes");
     let parameters: Parameters = serde_json::from_str(&stored).expect("decodes");
     parameters.compute_digest(password).expect("computes") == digest
@@ -60,7 +65,7 @@ fn stored_parameters_are_unchanged() {
             r#"{"algorithm":"pbkdf2","function":"sha256","iterations":9,"salt":"73616c7473616c74","length":32}"#,
         ),
     ] {
-        let parameters = LegacyHash::parse(&hash).expect("parses").parameters;
+        let parameters = parse_hash(&hash).expect("parses").parameters;
         assert_eq!(serde_json::to_string(&parameters).expect("encodes"), expected);
     }
 }
@@ -81,8 +86,8 @@ fn costs_are_bounded() {
         (pbkdf2("5000000"), pbkdf2("5000001")),
         (pbkdf2("1"), pbkdf2("0")),
     ] {
-        assert!(LegacyHash::parse(&accepted).is_ok(), "{accepted}");
-        let error = LegacyHash::parse(&rejected).err();
+        assert!(parse_hash(&accepted).is_ok(), "{accepted}");
+        let error = parse_hash(&rejected).err();
         assert!(matches!(error, Some(RowError::OutOfRange { .. })), "{rejected}: {error:?}");
     }
 }
@@ -100,7 +105,39 @@ fn unsupported_and_truncated_hashes_are_rejected() {
         &format!("$pbkdf2-sha512$9${SALT_AND_DIGEST}"),
         &format!("pbkdf2_sha256$9${}", &SALT_AND_DIGEST[..44]),
     ] {
-        assert!(LegacyHash::parse(hash).is_err(), "{hash}");
+        assert!(parse_hash(hash).is_err(), "{hash}");
+    }
+}
+
+#[test]
+fn a_truncated_hash_is_rejected_or_still_accepts_its_password() {
+    for Vector { id, password, hash } in list_vectors() {
+        for length in (0..hash.len()).filter(|length| parse_hash(&hash[..*length]).is_ok()) {
+            assert!(is_match(&hash[..length], password.as_bytes()), "{id}, cut to {length}");
+        }
+    }
+}
+
+#[test]
+fn an_unusual_argon2_digest_length_must_be_stated() {
+    let hash = format!("$argon2id$v=19$m=65536,t=3,p=4${}${}", "A".repeat(22), "A".repeat(43));
+    for (cut_length, digest_length) in [(76, 16), (78, 18), (86, 24), (90, 27), (94, 30)] {
+        let text = &hash[..cut_length];
+        assert_eq!(parse_hash(text).err(), Some(RowError::DigestLength(digest_length)));
+        let options = HashOptions { digest_lengths: vec![digest_length], firebase: None };
+        assert!(LegacyHash::parse(text, "", &options).is_ok());
+    }
+}
+
+#[test]
+fn a_wrong_firebase_config_is_named() {
+    let text = include_str!("../../tests/data/firebase-hash-config.txt");
+    assert!(text.parse::<FirebaseConfig>().is_ok());
+    for (old, new, name) in
+        [("14", "15", "mem_cost"), ("rounds", "round", "rounds"), ("jxs", "!", "base64_signer_key")]
+    {
+        let error = text.replace(old, new).parse::<FirebaseConfig>().expect_err(name);
+        assert!(error.contains(name), "{error}");
     }
 }
 
@@ -115,6 +152,6 @@ proptest! {
         let hash = vector.get(&list_vectors()).hash.clone();
         let start = offset.index(hash.len());
         let rest = hash.get(start + removed_count..).unwrap_or_default();
-        drop(LegacyHash::parse(&format!("{}{inserted}{rest}", &hash[..start])));
+        drop(parse_hash(&format!("{}{inserted}{rest}", &hash[..start])));
     }
 }

@@ -111,7 +111,8 @@ fn build_summary([imported, existing, moved, rejected]: [usize; 4]) -> Value {
 fn every_format_and_every_refused_name_or_password_has_a_way_in() {
     let provider = Provider::start();
     provider.cluster.kill_operator(2);
-    let output = provider.import_text(VECTORS).assert_success();
+    let mut command = provider.build_import_command(&provider.write_input(VECTORS));
+    let output = run_command(command.arg("--digest-length=16"), "").assert_success();
     assert_eq!(output.parse_json(), build_summary([VECTORS.lines().count(), 0, 0, 0]));
     provider.cluster.start_operators(&[2]);
     for line in VECTORS.lines() {
@@ -125,6 +126,31 @@ fn every_format_and_every_refused_name_or_password_has_a_way_in() {
     // The bytes are hashed as typed, without Splitpass's normalization.
     let id = "pyca/bcrypt, combining accent";
     provider.check_password(id, "Zoë", &[]).assert_result("invalid_credentials");
+}
+
+/// The hashes of Firebase and of ASP.NET Identity are those projects' published test vectors.
+/// Python's `hashlib` and `argon2-cffi` computed the ones in Keycloak's format.
+#[test]
+fn exports_of_other_systems_are_imported_as_they_are() {
+    let provider = Provider::start();
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../splitpass-import/tests/data");
+    let mut command = provider.build_import_command(&format!("{directory}/firebase.json"));
+    run_command(&mut command, "").assert_error("line 2 to line 9: `hash` names no algorithm");
+    for (name, ids, password) in [
+        ("firebase.json", &["firebase-1"][..], "user1password"),
+        ("firebase.csv", &["firebase-2"], "user1password"),
+        ("asp-net.csv", &["asp-2", "asp-3"], "my password"),
+        ("keycloak.json", &["keycloak-1", "keycloak-2", "keycloak-3"], PASSWORD),
+    ] {
+        let mut command = provider.build_import_command(&format!("{directory}/{name}"));
+        command.arg(format!("--firebase-hash-config={directory}/firebase-hash-config.txt"));
+        let output = run_command(&mut command, "").assert_success();
+        assert_eq!(output.parse_json(), build_summary([ids.len(), 0, 0, 0]));
+        for id in ids {
+            provider.check_password(id, password, &[]).assert_result("ok");
+            provider.check_password(id, "other", &[]).assert_result("invalid_credentials");
+        }
+    }
 }
 
 #[test]

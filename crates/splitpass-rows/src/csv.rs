@@ -4,15 +4,18 @@ use std::io::{self, BufRead};
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use super::{Fields, MAX_ROW_BYTES, Row, Source, build_fields, has_name};
-use crate::hash::LegacyHash;
-use crate::{Error, RowError};
+use crate::column::has_hash;
+use crate::source::Source;
+use crate::{Column, Fields, FormatError, MAX_ROW_BYTES, Row};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header and the titles or comments above it.
 const MAX_HEADER_RECORD_COUNT: usize = 20;
+/// `firebase auth:export` writes these columns, then at least 20 others, and no header.
+const FIREBASE_NAMES: [&str; 5] = ["localId", "email", "emailVerified", "passwordHash", "salt"];
+const MIN_FIREBASE_FIELD_COUNT: usize = 25;
 
-pub(super) struct CsvReader {
+pub(crate) struct CsvReader {
     parser: Reader,
     delimiter: u8,
     header: Header,
@@ -21,8 +24,9 @@ pub(super) struct CsvReader {
 struct Header {
     line: u64,
     names: Vec<String>,
-    id_index: usize,
-    hash_index: usize,
+    /// The requested columns, with the index of each that is present.
+    columns: Vec<(Column, Option<usize>)>,
+    hash_index: Option<usize>,
 }
 
 struct Record {
@@ -33,13 +37,13 @@ struct Record {
 
 impl CsvReader {
     /// Finds the header, and with it the delimiter, in the `start` of the input.
-    pub fn from_header(start: &[u8]) -> Result<Option<Self>, Error> {
+    pub fn from_header(start: &[u8], columns: &[Column]) -> io::Result<Option<Self>> {
         let mut readers = Vec::new();
         for delimiter in DELIMITERS {
             let (mut parser, mut source) = (create_parser(delimiter), Source::new(start));
             for _ in 0..MAX_HEADER_RECORD_COUNT {
                 let Some(record) = read_record(&mut parser, &mut source)? else { break };
-                if let Some(header) = Header::parse(record)? {
+                if let Some(header) = Header::parse(record, columns)? {
                     readers.push(Self { parser: create_parser(delimiter), delimiter, header });
                     break;
                 }
@@ -51,7 +55,7 @@ impl CsvReader {
     pub fn read_row(&mut self, source: &mut Source<impl BufRead>) -> io::Result<Option<Row>> {
         while let Some(Record { lines, fields }) = read_record(&mut self.parser, source)? {
             let fields = match fields {
-                None => Err(RowError::TooLong),
+                None => Err(FormatError::TooLong),
                 Some(fields) if self.is_ignored(lines, &fields) => continue,
                 Some(fields) => self.select_fields(fields),
             };
@@ -65,50 +69,66 @@ impl CsvReader {
         let names = fields.iter().map(|field| field.trim_start_matches('\u{feff}'));
         fields.iter().all(|field| field.trim().is_empty())
             || names.eq(&self.header.names)
-            || (lines[0] < self.header.line && !fields.iter().any(|it| LegacyHash::is_named_in(it)))
+            || (lines[0] < self.header.line && !fields.iter().any(|it| has_hash(it)))
     }
 
     fn select_fields(&self, mut fields: Vec<String>) -> Fields {
-        let Header { ref names, id_index, hash_index, .. } = self.header;
+        let Header { ref names, ref columns, hash_index, .. } = self.header;
         // Such a field has probably absorbed the following rows. Reading them as rows instead would
         // let a user's own text, such as a name, add a row.
-        let has_hash_line =
-            |text: &String| text.trim().contains(['\n', '\r']) && LegacyHash::is_named_in(text);
+        let has_hash_line = |text: &String| text.trim().contains(['\n', '\r']) && has_hash(text);
         if fields.iter().any(has_hash_line) {
-            return Err(RowError::UnclosedQuote);
+            return Err(FormatError::UnclosedQuote);
         }
         // Scripts often do not quote the commas in `m=65536,t=3,p=4` and `i=1000,l=32`.
         let is_parameter =
             |text: &String| ["m=", "t=", "p=", "l="].iter().any(|it| text.starts_with(it));
-        while self.delimiter == b','
+        while let Some(hash_index) = hash_index
+            && self.delimiter == b','
             && fields.len() > names.len()
             && is_parameter(&fields[hash_index + 1])
         {
             let parameter = fields.remove(hash_index + 1);
             fields[hash_index].extend([",", &parameter]);
         }
-        // With another count, the field at `id_index` may be part of another column.
+        // With another count, the id may be part of another column.
         if fields.len() < names.len()
             || fields[names.len()..].iter().any(|it| !it.trim().is_empty())
         {
-            return Err(RowError::FieldCount { expected: names.len(), actual: fields.len() });
+            return Err(FormatError::FieldCount { expected: names.len(), actual: fields.len() });
         }
-        let (id, hash) = build_fields(unquote(&fields[id_index]), unquote(&fields[hash_index]))?;
-        if is_converted_integer(&id) { Err(RowError::FloatingPointId) } else { Ok((id, hash)) }
+        let get_text = |&(column, index): &(Column, Option<usize>)| {
+            let text = column.check_text(index.map_or("", |index| unquote(&fields[index])))?;
+            match column == Column::Id && is_converted_integer(&text) {
+                true => Err(FormatError::FloatingPointId),
+                false => Ok(text),
+            }
+        };
+        columns.iter().map(get_text).collect()
     }
 }
 
 impl Header {
-    fn parse(Record { lines, fields }: Record) -> Result<Option<Self>, Error> {
-        let (line, names) = (lines[0], fields.unwrap_or_default());
-        let [id_indices, hash_indices] = ["id", "hash"].map(|expected| -> Vec<_> {
-            (0..names.len()).filter(|index| has_name(unquote(&names[*index]), expected)).collect()
-        });
-        match (&id_indices[..], &hash_indices[..]) {
-            ([], _) | (_, []) => Ok(None),
-            (&[id_index], &[hash_index]) => Ok(Some(Self { line, names, id_index, hash_index })),
-            _ => Err(Error::Input(format!("line {line} has two columns called `id` or `hash`"))),
+    /// Returns `None` if a required column is missing.
+    fn parse(Record { lines, fields }: Record, columns: &[Column]) -> io::Result<Option<Self>> {
+        let (mut line, mut names) = (lines[0], fields.unwrap_or_default());
+        if line == 1
+            && names.len() >= MIN_FIREBASE_FIELD_COUNT
+            && matches!(&*names[2], "true" | "false")
+        {
+            let field_count = names.len();
+            (line, names) = (0, FIREBASE_NAMES.map(String::from).into());
+            names.resize(field_count, String::new());
         }
+        let find_index = |column: Column| column.find_index(names.iter().map(|name| unquote(name)));
+        if columns.iter().any(|column| column.is_required() && find_index(*column) == Ok(None)) {
+            return Ok(None);
+        }
+        let columns = (columns.iter().map(|column| Ok((*column, find_index(*column)?))))
+            .collect::<Result<_, FormatError>>()
+            .map_err(|error| io::Error::other(format!("line {line}: {error}")))?;
+        let hash_index = find_index(Column::Hash).unwrap_or_default();
+        Ok(Some(Self { line, names, columns, hash_index }))
     }
 }
 
@@ -125,7 +145,7 @@ fn read_record(
     let mut output = [0; 256];
     loop {
         let (result, input_count, output_count) =
-            parser.read_field(source.input.fill_buf()?, &mut output);
+            parser.read_field(source.fill_buffer()?, &mut output);
         source.consume(input_count)?;
         byte_count += input_count;
         let is_within_limit = byte_count <= MAX_ROW_BYTES;

@@ -1,10 +1,12 @@
-//! The migration key and all that derives from it. `sdk/src/node/legacy.ts` derives the same values.
+//! The import's migration key and all that derives from it, for `splitpass-import` and the npm package.
 
-use rand::CryptoRng;
+use rand_core::CryptoRng;
 use splitpass_crypto::{SymmetricKey, Zeroizing};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::cluster::{ClusterError, encode_migration_key, parse_migration_key};
-use unicode_normalization::UnicodeNormalization;
+
+use super::InputError;
+use super::unicode::normalize_nfc;
 
 /// The provider's secret, from which the names and passwords of legacy accounts derive.
 #[derive(Clone, Debug)]
@@ -18,7 +20,8 @@ pub struct MigrationKey(SymmetricKey);
 pub struct DeletionKey(SymmetricKey);
 
 /// The primary key of a user's row in the table.
-pub(crate) type RowKey = [u8; 16];
+#[doc(hidden)]
+pub type RowKey = [u8; 16];
 
 impl MigrationKey {
     /// Draws a new key.
@@ -37,28 +40,33 @@ impl MigrationKey {
     }
 
     /// Returns the value that binds a table to this key and to a cluster.
-    pub(crate) fn compute_fingerprint(&self, cluster_id: &ClusterId) -> [u8; 32] {
+    #[doc(hidden)]
+    pub fn compute_fingerprint(&self, cluster_id: &ClusterId) -> [u8; 32] {
         self.0.compute_mac("splitpass/1/legacy-table", &[&cluster_id.0]).0
     }
 
     /// An export may pad `id`, or decompose its accents.
-    pub(crate) fn derive_row_key(&self, id: &str) -> RowKey {
-        let id: String = id.trim().nfc().collect();
+    #[doc(hidden)]
+    pub fn derive_row_key(&self, id: &str) -> Result<RowKey, InputError> {
+        let id = normalize_nfc(id.trim()).ok_or(InputError::OutdatedUnicode)?;
         let mac = self.0.compute_mac("splitpass/1/legacy-row", &[id.as_bytes()]);
-        std::array::from_fn(|offset| mac.0[offset])
+        Ok(std::array::from_fn(|offset| mac.0[offset]))
     }
 
-    pub(crate) fn derive_username(&self, row_key: &RowKey) -> String {
+    #[doc(hidden)]
+    pub fn derive_username(&self, row_key: &RowKey) -> String {
         self.0.compute_mac("splitpass/1/legacy-username", &[row_key]).to_string()
     }
 
-    pub(crate) fn derive_password(&self, row_key: &RowKey, digest: &[u8]) -> DeletionKey {
+    #[doc(hidden)]
+    pub fn derive_password(&self, row_key: &RowKey, digest: &[u8]) -> DeletionKey {
         let mac = self.0.compute_mac("splitpass/1/legacy-password", &[row_key, digest]);
         DeletionKey(SymmetricKey::from_bytes(&Zeroizing::new(mac.0)))
     }
 
     /// Returns a stable pseudorandom number in `[0, 1)`.
-    pub(crate) fn derive_fraction(&self, row_key: &RowKey) -> f64 {
+    #[doc(hidden)]
+    pub fn derive_fraction(&self, row_key: &RowKey) -> f64 {
         let mac = self.0.compute_mac("splitpass/1/legacy-decoy", &[row_key]);
         f64::from(u16::from_be_bytes([mac.0[0], mac.0[1]])) / 65_536.0
     }
@@ -86,7 +94,7 @@ mod tests {
     #[test]
     fn derivations_are_unchanged() {
         let key = MigrationKey(SymmetricKey::from_bytes(&[7; 32]));
-        let row_key = key.derive_row_key(" Zoe\u{308} 1\t");
+        let row_key = key.derive_row_key(" Zoe\u{308} 1\t").unwrap();
         assert_eq!(hex::encode(row_key), "5836c595b677c43629f24edda2c57ec1");
         assert_eq!(
             key.derive_username(&row_key),

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 
+const COLUMNS: &[Column] = &[Column::Id, Column::Hash];
 const HASH: &str = "$argon2id$v=19$m=8,t=1,p=1$salt$digest";
 
 /// `#` in `text` stands for [`HASH`].
@@ -9,14 +10,14 @@ fn read_rows(text: &str) -> Vec<([u64; 2], Fields)> {
     read_bytes(text.replace('#', HASH).as_bytes()).expect("the format is known")
 }
 
-fn read_bytes(bytes: &[u8]) -> Result<Vec<([u64; 2], Fields)>, Error> {
-    let mut reader = RowReader::new(bytes)?;
-    let rows = std::iter::from_fn(|| reader.read_row().expect("a slice is readable"));
-    Ok(rows.map(|row| (row.lines, row.fields)).collect())
+fn read_bytes(bytes: &[u8]) -> io::Result<Vec<([u64; 2], Fields)>> {
+    let mut reader = RowReader::new(bytes, COLUMNS)?;
+    let rows = std::iter::from_fn(|| reader.read_row().transpose());
+    rows.map(|row| row.map(|row| (row.lines, row.fields))).collect()
 }
 
 fn build_row(line: u64, id: &str) -> ([u64; 2], Fields) {
-    ([line; 2], Ok((id.to_owned(), HASH.to_owned())))
+    ([line; 2], Ok(vec![id.to_owned(), HASH.to_owned()]))
 }
 
 #[test]
@@ -30,6 +31,9 @@ fn exported_files_give_the_same_rows() {
         " id | hash \n 007 | # \n Zoë B | # \n",
         "\"hash\", \"id\"\n#, \"007\"\n\"#\", \"Zoë B\",\n",
         "{\"id\":\"007\",\"hash\":\"#\",\"x\":[{}]}\r\n\n\u{feff}{\"HASH\":\"#\",\"Id\":\"Zo\\u00eb B\"}",
+        "[{\"id\":\"007\",\"hash\":\"#\"},\n{\"id\":\"Zoë B\",\"hash\":\"#\"}]\n",
+        "{\"n\":2,\"users\": [{\"localId\":\"007\",\"passwordHash\":\"#\"},{\"id\":\"Zoë B\",\"hash\":\"#\"}],\"x\":null}",
+        "Id,UserName,PasswordHash\n007,a|b;c,#\nZoë B,,#\n",
     ] {
         let fields: Vec<_> = read_rows(text).into_iter().map(|row| row.1).collect();
         assert_eq!(fields, expected, "{text:?}");
@@ -46,29 +50,29 @@ fn each_bad_csv_row_is_named_and_the_next_is_read() {
         "id,hash,name\r\n\r\n,#,\r\n1,,\r\n2,#\r\n1.2E+11,#,\r\n3,#,{long}\r\n4,#,a,b\r\n5,#,\"a\r\nb\"\r\n6,#,"
     );
     let expected = [
-        ([3, 3], Err(RowError::Missing("id"))),
-        ([4, 4], Err(RowError::Missing("hash"))),
+        ([3, 3], Err(FormatError::Missing("id"))),
+        ([4, 4], Err(FormatError::Missing("hash"))),
         // The hash's own commas are counted, so it is cut short, and its parser rejects it.
-        ([5, 5], Ok(("2".to_owned(), "$argon2id$v=19$m=8,t=1".to_owned()))),
-        ([6, 6], Err(RowError::FloatingPointId)),
-        ([7, 7], Err(RowError::TooLong)),
-        ([8, 8], Err(RowError::FieldCount { expected: 3, actual: 4 })),
+        ([5, 5], Ok(vec!["2".to_owned(), "$argon2id$v=19$m=8,t=1".to_owned()])),
+        ([6, 6], Err(FormatError::FloatingPointId)),
+        ([7, 7], Err(FormatError::TooLong)),
+        ([8, 8], Err(FormatError::FieldCount { expected: 3, actual: 4 })),
         ([9, 10], build_row(0, "5").1),
         build_row(11, "6"),
     ];
     assert_eq!(read_rows(&text), expected);
     let rows = read_bytes(b"id,hash,name\nZo\xeb,x,\n1,x,Zo\xeb\n").expect("reads");
-    assert_eq!(rows[0].1, Err(RowError::Encoding("id")));
+    assert_eq!(rows[0].1, Err(FormatError::Encoding("id")));
     assert!(rows[1].1.is_ok());
     let rows = read_rows("id,hash\n1001.0,#\n7\0,#\nv1.0,#\n");
-    assert_eq!(rows[0].1, Err(RowError::FloatingPointId));
-    assert_eq!(rows[1..], [([3, 3], Err(RowError::Encoding("id"))), build_row(4, "v1.0")]);
+    assert_eq!(rows[0].1, Err(FormatError::FloatingPointId));
+    assert_eq!(rows[1..], [([3, 3], Err(FormatError::Encoding("id"))), build_row(4, "v1.0")]);
 }
 
 #[test]
 fn a_quotation_mark_neither_hides_nor_adds_rows() {
     let rows = read_rows("id;hash;name\n1;#;\"Al\n2;#;Bo\"\n3;#;Cy\n4;#;\"Di\n5;#;Ed\n");
-    let error = Err(RowError::UnclosedQuote);
+    let error = Err(FormatError::UnclosedQuote);
     assert_eq!(rows, [([2, 3], error.clone()), build_row(4, "3"), ([5, 6], error)]);
 }
 
@@ -80,12 +84,12 @@ fn each_bad_json_row_is_named_and_the_next_is_read() {
          {{\"id\":1,\"id\":2,\"hash\":\"#\"}}\n{long}\n{{\"id\":\"8\",\"hash\":\"#\"}}\n"
     );
     let expected = [
-        ([1, 1], Err(RowError::Json(2))),
+        ([1, 1], Err(FormatError::Json(2))),
         build_row(2, "7"),
-        ([3, 3], Err(RowError::NotString("id"))),
-        ([4, 4], Err(RowError::Missing("hash"))),
-        ([5, 5], Err(RowError::Json(14))),
-        ([6, 6], Err(RowError::TooLong)),
+        ([3, 3], Err(FormatError::NotString("id"))),
+        ([4, 4], Err(FormatError::Missing("hash"))),
+        ([5, 5], Err(FormatError::Repeated("id"))),
+        ([6, 6], Err(FormatError::TooLong)),
         build_row(7, "8"),
     ];
     assert_eq!(read_rows(&text), expected);
@@ -96,7 +100,10 @@ fn an_unknown_format_is_refused_as_a_whole() {
     for (text, expected) in [
         ("\n", "empty"),
         ("user,password\n1,x\n", "`id` and `hash`"),
-        ("[{\"id\":1,\"hash\":\"x\"}]", "one object per line"),
+        ("{\n\"id\":1,\n\"hash\":\"x\"}", "one object per line"),
+        ("{\"users\":[\n{\"id\":1,\"hash\":\"x\"},\n{\"id\":2", "truncated or malformed at line 3"),
+        ("{\"users\":[\n{\"id\":1,\"hash\":\"x\"}", "truncated or malformed at line 2"),
+        ("{\"users\":[],\"a\":1}\n{\"users\":[]}", "line 2 follows the end"),
         ("id,hash,ID\n", "two columns"),
     ] {
         let message = read_bytes(text.as_bytes()).expect_err(text).to_string();
@@ -105,9 +112,25 @@ fn an_unknown_format_is_refused_as_a_whole() {
 }
 
 #[test]
+fn users_of_a_document_are_found_after_a_long_member_and_named_by_line() {
+    let long = "x".repeat(MAX_ROW_BYTES);
+    let text = format!(
+        "{{\r\n\"keys\": [\"{long}\"],\r\n\"users\": [{{\r\n\"id\": 1\r\n}}, {{\"x\": \"{long}\"}},\r\n\
+         {{\"id\": 2, \"hash\": \"#\"}}]}}"
+    );
+    let expected = [
+        ([3, 5], Err(FormatError::Missing("hash"))),
+        ([5, 5], Err(FormatError::TooLong)),
+        build_row(6, "2"),
+    ];
+    assert_eq!(read_rows(&text), expected);
+}
+
+#[test]
 fn an_endless_input_yields_rows() {
     let input = b"id,hash\n1,x\n".chain(io::repeat(b'\n'));
-    let row = RowReader::new(input).expect("opens").read_row().expect("reads").expect("a row");
+    let row =
+        RowReader::new(input, COLUMNS).expect("opens").read_row().expect("reads").expect("a row");
     assert_eq!(row.lines, [2, 2]);
 }
 

@@ -1,0 +1,80 @@
+//! The columns that a caller can ask for, and their names in other systems' exports.
+
+use crate::FormatError;
+
+/// A column of CSV, or a member of a JSON object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Column {
+    /// The user's identifier in the old system.
+    Id,
+    /// The password hash. Keycloak's `credentials` become a PHC string.
+    Hash,
+    /// The salt, where the hash does not contain it. It may be absent.
+    Salt,
+    /// The e-mail address.
+    Email,
+    /// Whether the user has confirmed the address. It may be absent.
+    EmailVerified,
+}
+
+/// The text of each requested column without the white space around it, or why the row has none.
+/// An absent column is empty.
+pub type Fields = Result<Vec<String>, FormatError>;
+
+impl Column {
+    /// Returns the name in the guides.
+    pub fn get_name(self) -> &'static str {
+        self.list_names()[0]
+    }
+
+    pub(crate) fn is_required(self) -> bool {
+        !matches!(self, Self::Salt | Self::EmailVerified)
+    }
+
+    /// Returns the index of the first of the column's names that `names` has, in any case.
+    pub(crate) fn find_index<'a>(
+        self,
+        names: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<Option<usize>, FormatError> {
+        for expected in self.list_names() {
+            let is_match = |(_, name): &(_, &str)| name.trim().eq_ignore_ascii_case(expected);
+            let mut matches = names.clone().enumerate().filter(is_match);
+            match (matches.next(), matches.next()) {
+                (Some((index, _)), None) => return Ok(Some(index)),
+                (Some(_), Some(_)) => return Err(FormatError::Repeated(expected)),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn check_text(self, text: &str) -> Result<String, FormatError> {
+        match text.trim() {
+            "" if self.is_required() => Err(FormatError::Missing(self.get_name())),
+            // A decoder, this one or an earlier one, has lost a character or kept padding.
+            text if text.contains([char::REPLACEMENT_CHARACTER, '\0']) && self.is_required() => {
+                Err(FormatError::Encoding(self.get_name()))
+            }
+            text => Ok(text.to_owned()),
+        }
+    }
+
+    /// The names after the first are those of Firebase, Keycloak and ASP.NET Identity.
+    fn list_names(self) -> &'static [&'static str] {
+        match self {
+            Self::Id => &["id", "localId"],
+            Self::Hash => &["hash", "passwordHash"],
+            Self::Salt => &["salt"],
+            Self::Email => &["email"],
+            Self::EmailVerified => &["email_verified", "emailVerified", "emailConfirmed"],
+        }
+    }
+}
+
+/// Returns whether `text` contains the name of an algorithm as it stands in a hash, or the start of
+/// a hash of ASP.NET Identity.
+pub(crate) fn has_hash(text: &str) -> bool {
+    ["$2a$", "$2b$", "$2y$", "$argon2", "$pbkdf2", "pbkdf2_sha", "pbkdf2:sha", "AQAAAA"]
+        .iter()
+        .any(|name| text.contains(name))
+}

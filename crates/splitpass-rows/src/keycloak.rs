@@ -1,0 +1,33 @@
+//! The `credentials` of a user in Keycloak's export of a realm.
+
+use serde_json::Value;
+
+/// Returns the password's hash as a PHC string.
+pub(crate) fn format_hash(credentials: &Value) -> Option<String> {
+    let credential = credentials.as_array()?.iter().find(|it| it["type"] == "password")?;
+    // Since version 8, two members hold the values as JSON text.
+    let parse_member = |name: &str| match credential[name].as_str() {
+        Some(text) => serde_json::from_str(text).ok(),
+        None => Some(credential.clone()),
+    };
+    let (secret, costs): (Value, Value) =
+        (parse_member("secretData")?, parse_member("credentialData")?);
+    let digest = secret["value"].as_str().or(secret["hashedSaltedValue"].as_str())?;
+    let (salt, iterations) = (secret["salt"].as_str()?, costs["hashIterations"].as_u64()?);
+    let prefix = match costs["algorithm"].as_str()? {
+        name @ ("pbkdf2" | "pbkdf2-sha256" | "pbkdf2-sha512") => format!("${name}$i={iterations}"),
+        "argon2" => {
+            let get_value = |name: &str| costs["additionalParameters"][name][0].as_str();
+            let version = match get_value("version")? {
+                "1.3" => 19,
+                "1.0" => 16,
+                _ => return None,
+            };
+            let (variant, memory, lanes) =
+                (get_value("type")?, get_value("memory")?, get_value("parallelism")?);
+            format!("$argon2{variant}$v={version}$m={memory},t={iterations},p={lanes}")
+        }
+        _ => return None,
+    };
+    Some(format!("{prefix}${salt}${digest}"))
+}

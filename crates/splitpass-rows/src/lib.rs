@@ -1,0 +1,133 @@
+//! Reads an exported list of users in bounded memory, for `splitpass import` and, as WebAssembly, for
+//! the login service's `import-users`. `docs/guide/import.md` describes the formats.
+
+mod column;
+mod csv;
+mod document;
+mod json;
+mod keycloak;
+mod source;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "wasm32")]
+mod wasm;
+
+use std::io::{self, BufReader, Chain, Cursor, Read};
+
+pub use column::{Column, Fields};
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use self::csv::CsvReader;
+use self::source::Source;
+
+/// The longest row, with its ignored fields. The header must also end within as many bytes.
+pub const MAX_ROW_BYTES: usize = 1 << 20;
+
+/// The start that the format was determined from, and the rest.
+type DecodedInput<R> = Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>;
+
+/// One user's entry.
+pub struct Row {
+    /// The first and the last line, counted from 1.
+    pub lines: [u64; 2],
+    /// The requested columns, in their order.
+    pub fields: Fields,
+}
+
+/// Yields the rows of one input. A bad row does not stop it.
+pub struct RowReader<R> {
+    source: Source<BufReader<DecodedInput<R>>>,
+    columns: &'static [Column],
+    format: Format,
+}
+
+/// Why a row has no fields. No variant quotes a field, because any field may be a hash.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message describes its variant")]
+pub enum FormatError {
+    #[error("the row has more than {MAX_ROW_BYTES} bytes; a quotation mark may be unclosed")]
+    TooLong,
+    #[error("the row has {actual} fields, but the header has {expected}")]
+    FieldCount { expected: usize, actual: usize },
+    #[error("a field spans several lines and contains a hash; a quotation mark may be unclosed")]
+    UnclosedQuote,
+    #[error("the row is not one JSON object; the error is at column {0}")]
+    Json(usize),
+    #[error("there are two columns called `{0}`")]
+    Repeated(&'static str),
+    #[error("`{0}` is missing or empty")]
+    Missing(&'static str),
+    #[error("`{0}` is not a string")]
+    NotString(&'static str),
+    #[error("`{0}` has a NUL or is not valid Unicode; save the file as UTF-8")]
+    Encoding(&'static str),
+    #[error("`id` is a floating-point number, like 1.0 or 1.2E+11; export the column as text")]
+    FloatingPointId,
+    #[error("`credentials` has no password with a PBKDF2 or Argon2 hash, as Keycloak exports it")]
+    Credentials,
+}
+
+enum Format {
+    Csv(Box<CsvReader>),
+    JsonLines,
+    /// The source is inside the array of users.
+    Document,
+    /// The array has ended.
+    Finished,
+}
+
+impl<R: Read> RowReader<R> {
+    /// Determines the format from the start of `input`, which is UTF-8 unless a byte-order mark
+    /// names UTF-16.
+    pub fn new(input: R, columns: &'static [Column]) -> io::Result<Self> {
+        let mut input =
+            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+        let mut start = Vec::new();
+        input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut start)?;
+        let format = detect_format(&start, columns)?;
+        let mut source = Source::new(BufReader::new(Cursor::new(start).chain(input)));
+        if matches!(format, Format::Document) {
+            document::enter_users(&mut source)?;
+        }
+        Ok(Self { source, columns, format })
+    }
+
+    /// Returns the next row, or `None` at the end. After an error, the remaining rows are unknown.
+    pub fn read_row(&mut self) -> io::Result<Option<Row>> {
+        let Self { source, columns, format } = self;
+        match format {
+            Format::Csv(reader) => reader.read_row(source),
+            Format::JsonLines => json::read_row(source, columns),
+            Format::Document => {
+                let row = document::read_row(source, columns)?;
+                if row.is_none() {
+                    *format = Format::Finished;
+                }
+                Ok(row)
+            }
+            Format::Finished => Ok(None),
+        }
+    }
+}
+
+fn detect_format(start: &[u8], columns: &'static [Column]) -> io::Result<Format> {
+    match start.trim_ascii_start().first() {
+        None => return Err(io::Error::other("it is empty")),
+        Some(b'{' | b'[') if document::is_document(start, columns)? => return Ok(Format::Document),
+        Some(b'{') => return Ok(Format::JsonLines),
+        Some(_) => {}
+    }
+    if let Some(reader) = CsvReader::from_header(start, columns)? {
+        return Ok(Format::Csv(Box::new(reader)));
+    }
+    if json::has_row(start, columns)? {
+        return Ok(Format::JsonLines);
+    }
+    let names = columns.iter().filter(|column| column.is_required());
+    let names: Vec<_> = names.map(|column| format!("`{}`", column.get_name())).collect();
+    Err(io::Error::other(format!(
+        "it is neither CSV whose header has the columns {}, nor JSON with one object per user",
+        names.join(" and ")
+    )))
+}

@@ -1,0 +1,44 @@
+//! The interface of `apps/login/src/server/import-users.ts`.
+
+use std::io::{self, Read};
+
+use js_sys::{Function, Uint8Array};
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+
+use crate::{Column, Row, RowReader};
+
+/// Reads the columns `id`, `email` and `email_verified`.
+#[wasm_bindgen]
+pub struct UserReader(RowReader<CallbackInput>);
+
+struct CallbackInput(Function);
+
+#[wasm_bindgen]
+impl UserReader {
+    /// `read(maxByteCount)` returns the input's next bytes, and none at its end.
+    #[wasm_bindgen(constructor)]
+    pub fn new(read: Function) -> Result<Self, JsError> {
+        let columns = &[Column::Id, Column::Email, Column::EmailVerified];
+        Ok(Self(RowReader::new(CallbackInput(read), columns)?))
+    }
+
+    /// Returns the JSON of `{line, fields}` or of `{line, error}`, and nothing at the end.
+    #[wasm_bindgen(js_name = readRow)]
+    pub fn read_row(&mut self) -> Result<Option<String>, JsError> {
+        Ok(self.0.read_row()?.map(|Row { lines: [line, _], fields }| match fields {
+            Ok(fields) => json!({ "line": line, "fields": fields }).to_string(),
+            Err(error) => json!({ "line": line, "error": error.to_string() }).to_string(),
+        }))
+    }
+}
+
+impl Read for CallbackInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let result = self.0.call1(&JsValue::UNDEFINED, &buffer.len().into());
+        let bytes: Uint8Array = result
+            .map_err(|error| io::Error::other(String::from(js_sys::Error::from(error).message())))?
+            .unchecked_into();
+        bytes.to_vec().as_slice().read(buffer)
+    }
+}
