@@ -25,6 +25,8 @@ added code between the rows.
 | `wasm-opt --flatten --rereloop` | 2.2 KB | Yes |
 | Functions ordered by shared 6-byte substrings; 8 bytes gave 7.7 KB | 8.5 KB | Yes |
 | Dead panic locations and their paths zeroed, which paid for ticket retries, subcodes and device cookies (4 KB) | 3.7 KB | Yes |
+| One parser for all files of a single key; front-coded common passwords (1.7 KB of it) | 3.4 KB | Yes |
+| `wasm-opt`: `--gufa` (0.5 KB), a second `--flatten --rereloop` (0.7 KB), no `code-folding` (0.8 KB), no `code-pushing` or `rse` (0.2 KB) | Each measured alone | Yes |
 | The most often called functions first, for one-byte indices | 1.9 KB larger | No |
 | No SIMD in the main module; no bulk memory | 6.8 KB larger; 2.5 KB larger | No |
 | v0 symbols and no vectorizers; `--gufa --converge` | 0.4 KB larger; none | No |
@@ -32,8 +34,8 @@ added code between the rows.
 
 The expectation that these would suffice was wrong by 11 KB. A separate module for browsers, without the verifier, would shorten their
 download and enlarge the archive. The largest parts are now Serde's derived parsers (27 KB), the common passwords (14 KB), Unicode tables
-(about 13 KB), the Argon2 kernel (9 KB), and JavaScript, types and licences (28 KB). Three estimated gains were not built, because together
-they would still miss the limit: front-coded passwords (2.2 KB), no `parking_lot` (1.8 KB) and a smaller
+(about 13 KB), the Argon2 kernel (9 KB), and JavaScript, types and licences (28 KB). Two estimated gains were not built, because together
+they would still miss the limit: no `parking_lot` (1.8 KB) and a smaller
 BLAKE2b (1.5 KB). The standard library's B-tree (3.5 KB), sorts (3.3 KB) and `Debug` code (2.6 KB) are also still linked. LLVM's options,
 described below, would probably reach it.
 

@@ -233,7 +233,7 @@ class BindingsTest(unittest.TestCase):
         self.assertRegex(output, r"\n[0-9a-f]{32} True\n$")
 
     def test_argon2_does_not_count_towards_the_timeout(self) -> None:
-        start_cluster("--dir=slow", "--argon2=65536,160,1")
+        start_cluster("--dir=slow", "--argon2=262144,32,1")
         options = ClientOptions(state_directory=tempfile.mkdtemp(dir="."), timeout_ms=2000)
         client = Client(Path("slow/cluster.json").read_text(), options)
         client.register("grace", PASSWORD)

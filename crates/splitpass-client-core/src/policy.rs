@@ -7,7 +7,8 @@ use zeroize::Zeroizing;
 use super::input::is_invisible;
 use super::{InputError, Password, PlatformFuture, ThreadSafe, Username};
 
-/// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`.
+/// One lowercase password per line, from zxcvbn: see `data/update-common-passwords`. A line's first
+/// digit is the length of the prefix that it shares with the previous password, and omits.
 const COMMON_PASSWORDS: &str = include_str!("../data/common-passwords.txt");
 /// Rows and columns of the common keyboard layouts.
 const KEYBOARD_PATHS: [&str; 5] = [
@@ -120,7 +121,16 @@ fn check_predictability(password: &str, username: &Username) -> Result<(), Input
 }
 
 fn is_common(characters: &[char]) -> bool {
-    COMMON_PASSWORDS.lines().any(|line| line.chars().eq(characters.iter().copied()))
+    has_common_password(|password| password.chars().eq(characters.iter().copied()))
+}
+
+fn has_common_password(mut is_match: impl FnMut(&str) -> bool) -> bool {
+    let mut password = String::new();
+    COMMON_PASSWORDS.lines().any(|line| {
+        password.truncate(usize::from(line.as_bytes()[0] - b'0'));
+        password.push_str(&line[1..]);
+        is_match(&password)
+    })
 }
 
 fn is_based_on(text: &str, name: &str) -> bool {
@@ -170,7 +180,13 @@ mod tests {
 
     #[test]
     fn listed_passwords_are_refused_in_any_case() {
-        let listed = COMMON_PASSWORDS.lines().filter(|line| line.len() >= 8);
+        let mut passwords = Vec::new();
+        has_common_password(|password| {
+            passwords.push(password.to_owned());
+            false
+        });
+        assert!(passwords.len() == 3200 && passwords.is_sorted());
+        let listed = passwords.iter().map(String::as_str).filter(|it| it.len() >= 8);
         for text in listed.chain(["Password1", "QWERTYUIOP", "password "]) {
             assert_eq!(check(text), Some(InputError::CommonPassword), "{text}");
         }

@@ -200,7 +200,8 @@ impl Write<'_> {
         operation: &mut Operation,
         mut device: Option<&mut DeviceState>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
-        if self.value.get_credential().is_some() {
+        // An import's connections are open, and each check would cost five requests per row.
+        if self.value.get_credential().is_some() && !operation.client.is_legacy {
             Driver::preconnect(operation);
         }
         let mut commit_count = 0;

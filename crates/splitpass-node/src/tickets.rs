@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use splitpass_crypto::{Digest, PublicSigningKey, Signature, VerifyingKey};
+use splitpass_crypto::{
+    Digest, PublicSigningKey, Signature, VerifyJob, VerifyingKey, verify_batch,
+};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_ticket_proof_input;
@@ -26,6 +28,11 @@ pub(crate) struct Caps {
     pub(crate) accepted_count: AtomicU64,
     pub(crate) refused_count: AtomicU64,
 }
+
+/// The parsed key of each listed registrar that has signed a ticket. A key that is kept has a
+/// table, with which a verification is faster.
+#[derive(Default)]
+pub(crate) struct RegistrarKeys(Mutex<BTreeMap<[u8; 32], Option<VerifyingKey>>>);
 
 /// One registrar's tickets. A retry or a replay of one counts once.
 #[derive(Default)]
@@ -84,7 +91,8 @@ pub(crate) fn verify_ticket(
         return Err(Refusal::ClockSkew);
     }
     let ticket_input = claims.build_signing_input(cluster.get_id(), account);
-    let is_signed = is_signed_by(&claims.registrar, &ticket_input, &proof.registrar_signature)
+    let signature = &proof.registrar_signature;
+    let is_signed = node.registrar_keys.is_signed_by(&claims.registrar, &ticket_input, signature)
         && is_signed_by(&claims.holder, input, &proof.holder_signature);
     is_signed.then_some(()).ok_or(TicketError::InvalidSignature.into())
 }
@@ -97,6 +105,15 @@ pub(crate) fn check_unused(claims: &TicketClaims, record: &LoginRecord) -> Resul
 
 pub(crate) fn is_signed_by(key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {
     VerifyingKey::parse(key).and_then(|key| key.verify(message, signature)).is_ok()
+}
+
+impl RegistrarKeys {
+    /// `cluster.json` must list `key`, which bounds the map.
+    fn is_signed_by(&self, key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {
+        let parse = || VerifyingKey::parse(key).ok();
+        let key = self.0.lock().entry(key.0).or_insert_with(parse).clone();
+        key.is_some_and(|key| verify_batch(&[VerifyJob { key: &key, message, signature }])[0])
+    }
 }
 
 impl WriteTerms {

@@ -46,8 +46,11 @@ impl ForkedKeys {
 
     /// Returns a value that is equal at two nodes once they have nothing to learn from each other.
     pub(super) fn summarize(&self) -> Option<Vec<PublicSigningKey>> {
-        let mut keys: Vec<_> = self.keys.iter().map(VerifyingKey::get_public_key).collect();
-        keys.sort_unstable();
+        // The standard library's sort would add 2 KB to the npm package.
+        let mut keys = Vec::new();
+        for key in self.keys.iter().map(VerifyingKey::get_public_key) {
+            keys.insert(keys.partition_point(|other| *other < key), key);
+        }
         (!self.is_full()).then_some(keys)
     }
 

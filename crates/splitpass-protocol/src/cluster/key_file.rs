@@ -32,76 +32,79 @@ struct EpochSeeds {
     sealing_key: Seed,
 }
 
+/// A file of one key. All kinds share this type, because each parser adds 1 KB to the npm package.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ApplicationKeyFile {
+struct SingleKeyFile {
     format_version: u32,
-    application_key: Seed,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    application_key: Option<Seed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    registrar_key: Option<Seed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    migration_key: Option<Seed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relay_key: Option<Seed>,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RegistrarKeyFile {
-    format_version: u32,
-    registrar_key: Seed,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct MigrationKeyFile {
-    format_version: u32,
-    migration_key: Seed,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RelayKeyFile {
-    format_version: u32,
-    relay_key: Seed,
-}
+const EMPTY_FILE: SingleKeyFile = SingleKeyFile {
+    format_version: FORMAT_VERSION,
+    application_key: None,
+    registrar_key: None,
+    migration_key: None,
+    relay_key: None,
+};
 
 /// Returns the text of a relay's private key file.
 pub fn encode_relay_key(key: &SealingKey) -> Zeroizing<String> {
-    let relay_key = Seed::new(key.expose_seed());
-    encode_file(&RelayKeyFile { format_version: FORMAT_VERSION, relay_key })
+    encode_file(&SingleKeyFile { relay_key: Some(Seed::new(key.expose_seed())), ..EMPTY_FILE })
 }
 
 /// Reverses [`encode_relay_key`].
 pub fn parse_relay_key(text: &str) -> Result<SealingKey, ClusterError> {
-    Ok(SealingKey::from_seed(&parse_file::<RelayKeyFile>(text)?.relay_key.0))
+    Ok(SealingKey::from_seed(&parse_single_key(text, "relay_key", |file| file.relay_key)?.0))
 }
 
 /// Returns the text of an application's private key file.
 pub fn encode_application_key(key: &ExchangeKey) -> Zeroizing<String> {
-    let application_key = Seed::new(key.expose_seed());
-    encode_file(&ApplicationKeyFile { format_version: FORMAT_VERSION, application_key })
+    encode_file(&SingleKeyFile {
+        application_key: Some(Seed::new(key.expose_seed())),
+        ..EMPTY_FILE
+    })
 }
 
 /// Reverses [`encode_application_key`].
 pub fn parse_application_key(text: &str) -> Result<ExchangeKey, ClusterError> {
-    Ok(ExchangeKey::from_seed(&parse_file::<ApplicationKeyFile>(text)?.application_key.0))
+    Ok(ExchangeKey::from_seed(
+        &parse_single_key(text, "application_key", |file| file.application_key)?.0,
+    ))
 }
 
 /// Returns the text of a registrar's private key file.
 pub fn encode_registrar_key(key: &SigningKey) -> Zeroizing<String> {
-    let registrar_key = Seed::new(key.expose_seed());
-    encode_file(&RegistrarKeyFile { format_version: FORMAT_VERSION, registrar_key })
+    encode_file(&SingleKeyFile { registrar_key: Some(Seed::new(key.expose_seed())), ..EMPTY_FILE })
 }
 
 /// Reverses [`encode_registrar_key`].
 pub fn parse_registrar_key(text: &str) -> Result<SigningKey, ClusterError> {
-    Ok(SigningKey::from_seed(&parse_file::<RegistrarKeyFile>(text)?.registrar_key.0))
+    Ok(SigningKey::from_seed(
+        &parse_single_key(text, "registrar_key", |file| file.registrar_key)?.0,
+    ))
 }
 
 /// Returns the text of a provider's migration key file.
 pub fn encode_migration_key(key: &SymmetricKey) -> Zeroizing<String> {
-    let migration_key = Seed::new(key.expose_secret());
-    encode_file(&MigrationKeyFile { format_version: FORMAT_VERSION, migration_key })
+    encode_file(&SingleKeyFile {
+        migration_key: Some(Seed::new(key.expose_secret())),
+        ..EMPTY_FILE
+    })
 }
 
 /// Reverses [`encode_migration_key`].
 pub fn parse_migration_key(text: &str) -> Result<SymmetricKey, ClusterError> {
-    Ok(SymmetricKey::from_bytes(&parse_file::<MigrationKeyFile>(text)?.migration_key.0))
+    Ok(SymmetricKey::from_bytes(
+        &parse_single_key(text, "migration_key", |file| file.migration_key)?.0,
+    ))
 }
 
 impl OperatorKeys {
@@ -179,6 +182,14 @@ fn encode_file(file: &impl Serialize) -> Zeroizing<String> {
     serde_json::to_writer_pretty(&mut bytes, file).expect("all map keys are integers");
     bytes.push(b'\n');
     Zeroizing::new(String::from_utf8(bytes).expect("JSON is UTF-8"))
+}
+
+fn parse_single_key(
+    text: &str,
+    name: &str,
+    select: fn(SingleKeyFile) -> Option<Seed>,
+) -> Result<Seed, ClusterError> {
+    select(parse_file(text)?).ok_or_else(|| ClusterError::Syntax(format!("missing field `{name}`")))
 }
 
 /// Serde quotes a string that stands where it expects another type, and that may be a key.
