@@ -69,6 +69,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node lacks its share of some accounts, so they tolerate one failed operator fewer. See `splitpass operator status`."
+      - alert: SplitpassShareDisputed
+        expr: increase(splitpass_share_disputes_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The other operators contradict each other about a share that this node lacks. One of them lies, or the account's client dealt inconsistent shares. The log names an account."
       - alert: SplitpassRegistrarAtCap
         expr: increase(splitpass_ticket_cap_refusals_total[1h]) > 0
         labels: { severity: critical }

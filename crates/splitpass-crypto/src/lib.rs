@@ -6,6 +6,7 @@
 //! - Setting a password: [`Dealer`], [`stretch`], [`seal_shares`].
 //! - Logging in, client: [`ClientLogin`], [`stretch`].
 //! - Logging in, operator: [`evaluate_batch`], [`ServerHandshake`], [`sign_batch`].
+//! - Giving an operator the shares that it has lost: [`ShareRecovery`].
 //! - Sealing requests: [`encapsulate_batch`], [`decapsulate_batch`].
 
 mod aead;
@@ -20,6 +21,7 @@ mod hash;
 mod opaque;
 mod operator;
 mod oprf;
+mod recovery;
 mod sealing;
 mod secret;
 mod server;
@@ -46,6 +48,7 @@ pub use fake::FakeCredential;
 pub use hash::compute_digest;
 pub use operator::{InvalidOperatorIndex, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use oprf::{MAX_OPRF_INPUT_LENGTH, OprfOutput};
+pub use recovery::{PairKey, ShareProof, ShareRecovery, TermWriter};
 pub use sealing::{SealingKey, seal, seal_shares, validate_sealing_key};
 pub use server::{ServerHandshake, StartJob, StartOutput, evaluate_batch};
 pub use share::Share;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, ready, select};
+use futures::future::{BoxFuture, Either, FutureExt, RemoteHandle, ready, select};
 use splitpass_crypto::{
     ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
     decapsulate_batch, evaluate_batch, sign_batch,
@@ -110,6 +110,17 @@ impl dyn Environment {
         let mut bytes = [0; N];
         self.fill_random(&mut bytes);
         bytes
+    }
+
+    /// Runs `future` on a task of its own, so that several use several cores. Dropping the result
+    /// cancels it.
+    pub(crate) fn run_in_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = future.remote_handle();
+        self.spawn(Box::pin(task));
+        handle
     }
 
     /// Returns the output of `future`, or drops it and returns `None` after `timeout`.

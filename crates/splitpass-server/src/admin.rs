@@ -58,6 +58,9 @@ pub enum AdminRequest {
     GetAttempts(AccountId),
     /// Asks any node through this one. Answered by [`AdminResponse::ShareCounts`].
     CountShares(OperatorIndex, NodeId),
+    /// Consents to helping that operator recover its shares from only three operators. Answered by
+    /// [`AdminResponse::Done`].
+    AllowRecovery(OperatorIndex),
 }
 
 /// The response to an [`AdminRequest`].
@@ -182,6 +185,10 @@ async fn serve_request(
             let partition_count = server.node.accept_data_loss();
             tracing::warn!(target: "audit", partition_count, "data loss accepted");
         }
+        AdminRequest::AllowRecovery(requester) => {
+            server.node.allow_unverified_recovery(requester);
+            tracing::warn!(target: "audit", %requester, "unverified recovery of shares allowed");
+        }
         AdminRequest::Backup { destination } => {
             if !Path::new(&destination).is_absolute() {
                 return Err(format!("destination {destination:?} is not an absolute path").into());
@@ -238,6 +245,7 @@ impl AdminRequest {
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),
             Self::AcceptDataLoss => Some("accept_data_loss"),
+            Self::AllowRecovery(_) => Some("allow_recovery"),
         }
     }
 }

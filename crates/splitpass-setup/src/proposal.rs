@@ -122,7 +122,8 @@ impl Proposal {
                     )
                 });
                 let summary = format!(
-                    "operator {} is replaced by the entry with fingerprint {}",
+                    "operator {} is replaced by the entry with fingerprint {}, which will get that \
+                     operator's share of every account",
                     update.operator,
                     crate::ceremony::compute_fingerprint(&entry.keys, &entry.nodes)
                 );

@@ -75,7 +75,7 @@ pub enum SetupCommand {
         cluster: PathBuf,
         /// The replacement that three operators signed
         proposal: PathBuf,
-        /// The previous operator.key, if it still exists. Its HPKE keys open dormant accounts' shares
+        /// The previous operator.key, if it still exists. Its HPKE keys spare the recovery of shares
         #[arg(long, value_name = "FILE")]
         old_keys: Option<PathBuf>,
         #[command(flatten)]
@@ -213,7 +213,8 @@ impl PassphraseSource {
     }
 }
 
-fn parse_operator(text: &str) -> Result<OperatorIndex> {
+/// Parses an operator's index.
+pub fn parse_operator(text: &str) -> Result<OperatorIndex> {
     Ok(text.parse::<u8>()?.try_into()?)
 }
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use splitpass_client_core::{Client, ClientConfig, PasswordPolicy};
-use splitpass_crypto::{Argon2Profile, ExchangeKey};
+use splitpass_crypto::{Argon2Profile, ExchangeKey, SymmetricKey};
 use splitpass_node::ownership::initialize_store;
 use splitpass_node::{Node, NodeParameters, StoreOrigin};
 use splitpass_protocol::cluster::{
-    Cluster, EpochKeys, GeneratedCluster, OperatorChange, OperatorKeys, Settings, SignUp,
-    generate_cluster,
+    Cluster, EpochKeys, GeneratedCluster, OperatorChange, OperatorEntry, OperatorKeys, Settings,
+    SignUp, SignedUpdate, generate_cluster,
 };
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::{Clock, Disk, DiskImage, Driver, Host, Network, NodeName, ProcessId, Scheduler, Udp};
 
@@ -178,6 +178,43 @@ impl Simulation {
         let activated = apply(&added, OperatorChange::ActivateKeys(1));
         let retired = apply(&activated, OperatorChange::RetireKeysBefore(1));
         [added, activated, retired]
+    }
+
+    /// Deletes the private keys of the retired epochs of `operator`, its HPKE keys included.
+    pub fn erase_retired_keys(&self, operator: OperatorIndex) {
+        let keys = self.get_keys(operator).without_retired_keys(&self.get_cluster());
+        let mut keys = keys.expect("the operator has its current keys");
+        keys.erase_retired_sealing_keys();
+        self.set_keys(&Arc::new(keys));
+    }
+
+    /// Destroys the keys and disks of `operator`, and starts its nodes again under a new entry.
+    pub fn replace_operator(&self, operator: OperatorIndex) {
+        let names: Vec<_> =
+            self.list_nodes().into_iter().filter(|it| it.operator == operator).collect();
+        names.iter().for_each(|name| self.wipe(*name));
+        let (cluster, epoch_keys) =
+            (self.get_cluster(), self.scheduler.sample(EpochKeys::generate));
+        let entry = cluster.get_operator(operator);
+        let change = OperatorChange::Replace(OperatorEntry {
+            keys: epoch_keys.build_public_keys(vec![operator.get()]),
+            nodes: entry.iter_nodes().cloned().collect(),
+            shard_map: entry.get_shard_map().clone(),
+        });
+        let update = cluster.propose_operator_change(operator, change);
+        let signers = operator.iter_peers().take(THRESHOLD);
+        let signatures = signers.map(|it| self.get_keys(it).sign(&cluster, &update)).collect();
+        let cluster = cluster.append_operator_update(SignedUpdate { update, signatures });
+        let cluster = cluster.expect("three operators have signed");
+        let keys = OperatorKeys::new(
+            operator,
+            BTreeMap::from([(cluster.get_operator(operator).get_key_epoch(), epoch_keys)]),
+            self.scheduler.sample(SymmetricKey::generate),
+            self.get_keys(operator).get_enumeration_key().clone(),
+        );
+        self.set_keys(&Arc::new(keys.expect("there is an epoch")));
+        self.publish_cluster(cluster);
+        names.into_iter().for_each(|name| self.start(name));
     }
 
     /// Returns the private keys of `operator`.

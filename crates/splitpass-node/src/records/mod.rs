@@ -23,6 +23,7 @@ pub use self::feed::{FeedCursor, FeedPage};
 pub use self::history::{History, ProviderWrites};
 pub use self::login_record::{LoginCredential, LoginRecord};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
+pub use self::shares::StateId;
 pub(crate) use self::signatures::SignatureChecks;
 pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
 pub(crate) use self::storage::{is_committed, read_record, read_write_kind, rewrite_feed_end};

@@ -23,11 +23,14 @@ pub struct StateId {
     pub digest: Digest,
 }
 
-/// Returns both rows of the record, if it has the state `id`. The caller holds the account's lock.
-pub(crate) fn read_rows(
-    node: &Node,
-    id: &StateId,
-) -> Result<Option<(RecordRow, LoginRecord)>, StoreError> {
+/// Returns both rows of the record, if it has the state `id` and neither is corrupt.
+pub(crate) fn find_rows(node: &Node, id: &StateId) -> Option<(RecordRow, LoginRecord)> {
+    let _guard = node.lock_account(&id.account);
+    read_rows(node, id).ok()?
+}
+
+/// The caller holds the account's lock.
+fn read_rows(node: &Node, id: &StateId) -> Result<Option<(RecordRow, LoginRecord)>, StoreError> {
     match RecordRow::read(node, &id.account)? {
         Some(row) if row.get_version().digest == id.digest => {
             Ok(node.store.read(Table::Logins, &id.account.0)?.map(|login| (row, login)))

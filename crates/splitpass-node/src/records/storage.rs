@@ -264,6 +264,14 @@ impl Index {
         self.missing_share_count.load(Ordering::Relaxed) > 0
     }
 
+    /// Returns the buckets in `range` in which a share is missing.
+    pub(crate) fn list_incomplete_buckets(&self, range: BucketRange) -> Vec<u16> {
+        let buckets = self.buckets.lock();
+        let mut numbers = buckets.list_numbers(range);
+        numbers.retain(|number| buckets.get_bucket(*number).count_missing_shares() > 0);
+        numbers
+    }
+
     /// See [`BucketTree::find_group`].
     pub(crate) fn find_group(&self, account: &AccountId, min_account_count: u64) -> Bucket {
         self.buckets.lock().find_group(get_bucket(account), min_account_count)

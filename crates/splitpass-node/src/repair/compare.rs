@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::encoding::DecodeError;
@@ -213,10 +212,8 @@ impl Peer {
         }
         let node = Arc::clone(&self.node);
         node.repair.counters.fetched_count.fetch_add(records.len() as u64, Ordering::Relaxed);
-        let (task, result) =
-            async move { adopt_in_chunks(&node, &records, source).await }.remote_handle();
-        self.node.environment.spawn(Box::pin(task));
-        Ok(result.await.map(drop)?)
+        let adoption = async move { adopt_in_chunks(&node, &records, source).await };
+        Ok(self.node.environment.run_in_task(adoption).await.map(drop)?)
     }
 }
 

@@ -1,27 +1,52 @@
-//! The shares that this operator lacks. See `docs/internals/recovery.md`.
+//! Recovering the shares that this node cannot open. See `docs/internals/recovery.md`.
+
+mod handover;
+mod helper;
+mod messages;
+mod pass;
+mod requester;
+mod session;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_protocol::OperatorIndex;
+use parking_lot::Mutex;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+pub(crate) use self::handover::{copy_shares, hand_over_shares};
+pub use self::messages::{Batch, Holding, MAX_BATCH_SIZE, PeerRequest, PeerResponse, SignedProof};
+pub(crate) use self::pass::recover_shares;
+pub use self::session::Session;
+use crate::ownership::LOSS_CONSENT_LIFETIME;
+use crate::peer::build_variant_error;
 use crate::{Node, PeerError};
 
-/// A request about shares. Release 0.2.0 refuses all of them as invalid.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum PeerRequest {
-    /// Answered by [`PeerResponse::Counts`].
-    CountShares,
+/// The timeout of a request about one [`Batch`], whose rows a peer may have to read from disk.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct State {
+    /// By requester: the monotonic time until which this node helps it as one of only three.
+    consent_expiries: Mutex<[Duration; OPERATOR_COUNT]>,
+    recovered_count: AtomicU64,
+    contributed_count: AtomicU64,
+    dispute_count: AtomicU64,
 }
 
-/// The answer to a [`PeerRequest`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum PeerResponse {
-    /// See [`Node::count_shares`].
-    Counts(ShareCounts),
+/// A node's counters of share recovery since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShareStatistics {
+    /// Own shares that it recovered from peers, or copied from another node of its operator.
+    pub recovered_count: u64,
+    /// Other operators' shares for which it sent its terms.
+    pub contributed_count: u64,
+    /// Times that the helpers contradicted each other about one of its shares. A helper lied, or
+    /// the account's client dealt inconsistent shares.
+    pub dispute_count: u64,
 }
 
 /// The shares of the partitions that one node serves.
@@ -60,18 +85,55 @@ impl Node {
         timeout: Duration,
     ) -> Result<ShareCounts, PeerError> {
         let request = crate::PeerRequest::Shares(PeerRequest::CountShares);
-        let PeerResponse::Counts(counts) =
-            self.call_node(operator, address, &request, timeout).await?;
-        Ok(counts)
+        match self.call_node(operator, address, &request, timeout).await? {
+            PeerResponse::Counts(counts) => Ok(counts),
+            _ => Err(build_variant_error()),
+        }
+    }
+
+    /// Returns the counters of share recovery.
+    pub fn get_share_statistics(&self) -> ShareStatistics {
+        ShareStatistics {
+            recovered_count: self.shares.recovered_count.load(Ordering::Relaxed),
+            contributed_count: self.shares.contributed_count.load(Ordering::Relaxed),
+            dispute_count: self.shares.dispute_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Consents to helping `requester` as one of only three helpers, which cannot check each other.
+    ///
+    /// The consent ends after [`LOSS_CONSENT_LIFETIME`] or at a restart.
+    pub fn allow_unverified_recovery(&self, requester: OperatorIndex) {
+        let expiry = self.environment.get_monotonic_time() + LOSS_CONSENT_LIFETIME;
+        self.shares.consent_expiries.lock()[requester.to_offset()] = expiry;
     }
 }
 
 pub(super) async fn handle_peer_request(
     node: &Arc<Node>,
-    _sender: OperatorIndex,
+    sender: OperatorIndex,
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
     match request {
-        PeerRequest::CountShares => Ok(PeerResponse::Counts(node.count_shares())),
+        PeerRequest::CountShares => {
+            // The sender may destroy a share because of this answer.
+            let counts = node.count_shares();
+            node.store.flush().await?;
+            Ok(PeerResponse::Counts(counts))
+        }
+        PeerRequest::Prove(batch) => helper::prove_shares(node, sender, &batch).await,
+        PeerRequest::Contribute(batch, proofs) => {
+            helper::contribute_terms(node, sender, &batch, &proofs).await
+        }
+        PeerRequest::GetEncryptedShares(_) | PeerRequest::TakeShares { .. }
+            if sender != node.operator =>
+        {
+            let reason = format!("operator {sender} is not operator {}", node.operator);
+            Err(Refusal::InvalidRequest(reason))
+        }
+        PeerRequest::GetEncryptedShares(states) => handover::read_ciphertexts(node, &states).await,
+        PeerRequest::TakeShares { partition, source } => {
+            handover::take_shares(node, partition, source).await
+        }
     }
 }

@@ -27,6 +27,7 @@ pub use self::new_cluster::declare_new_cluster;
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
 use super::{Node, NodeParameters, PeerError, StoreOrigin};
 use crate::ownership::{heartbeat, position};
+use crate::shares;
 
 pub(super) struct State {
     takeovers: pass::Takeovers,
@@ -36,6 +37,7 @@ pub(super) struct State {
     is_storing: AtomicBool,
     /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
+    is_recovering_shares: AtomicBool,
 }
 
 impl State {
@@ -49,6 +51,7 @@ impl State {
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
+            is_recovering_shares: AtomicBool::new(false),
         })
     }
 }
@@ -100,6 +103,9 @@ async fn run_maintenance(node: Arc<Node>) {
             node.store.confirm_complete();
             // The next round repeats a deletion that the store refuses.
             new_cluster::delete_declaration(&*node.store).ok();
+        }
+        if node.records.index.has_missing_shares() {
+            spawn_exclusive(&node, |state| &state.is_recovering_shares, shares::recover_shares);
         }
         node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
     }

@@ -117,7 +117,8 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     let (sender, receiver) = mpsc::channel(2 * window);
     let copies = stream::iter(partitions)
         .map(|partition| {
-            let copy = run_in_task(&node, precopy::copy_partition(Arc::clone(&node), partition));
+            let copy =
+                node.environment.run_in_task(precopy::copy_partition(Arc::clone(&node), partition));
             copy.map(move |result| Ok((partition, result)))
         })
         .buffer_unordered(window)
@@ -261,16 +262,6 @@ async fn prepare_claim(
     // A claim that a restart forgot could later fence this node.
     node.store.flush().await?;
     Ok((signed, sources.into_iter().map(|sources| sources.rule).collect()))
-}
-
-/// Runs `future` as a task of its own, so that copies use several threads.
-fn run_in_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-    node: &Node,
-    future: F,
-) -> impl Future<Output = T> + use<T, F> {
-    let (task, handle) = future.remote_handle();
-    node.environment.spawn(Box::pin(task));
-    handle
 }
 
 /// Returns the peer operators whose holder of `partition` answered the last heartbeat.

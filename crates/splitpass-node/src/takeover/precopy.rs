@@ -15,7 +15,7 @@ use super::{PeerRequest, PeerResponse};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::DataState;
 use crate::peer::{build_response_error, build_variant_error};
-use crate::{Node, PeerError, repair};
+use crate::{Node, PeerError, repair, shares};
 
 /// How long one peer is the only source of a partition.
 const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -62,7 +62,19 @@ pub(super) async fn copy_partition(
     let source_count = rule.get_source_count();
     let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= source_count);
     let result = node.environment.run_with_timeout(COPY_TIMEOUT, copies).await;
-    result.ok_or(TakeoverError::Timeout("copy"))?.map(drop)
+    result.ok_or(TakeoverError::Timeout("copy"))??;
+
+    // The previous owner offers its shares again before it deletes them, so a failure only leaves
+    // this operator absent for some accounts until then.
+    let cluster = node.get_cluster();
+    let holder = node.get_holder(&cluster, node.operator, partition);
+    if holder.id != node.id
+        && node.is_reachable(node.operator, holder.id)
+        && let Err(error) = shares::copy_shares(node, partition, holder).await
+    {
+        tracing::debug!(partition = partition.0, %error, "cannot copy the previous owner's shares");
+    }
+    Ok(())
 }
 
 /// Returns the peers that would grant a claim, and records the claims that they hold.

@@ -163,10 +163,9 @@ impl OperatorKeys {
         key_count
     }
 
-    /// Erases the sealing key of each retired epoch for which `is_unused` holds. Returns those epochs.
-    pub fn erase_retired_sealing_keys(&mut self, is_unused: impl Fn(u32) -> bool) -> Vec<u32> {
-        let erased = self.retired_sealing_keys.extract_if(.., |&key_epoch, _| is_unused(key_epoch));
-        erased.map(|(key_epoch, _)| key_epoch).collect()
+    /// Erases the sealing keys of the retired epochs. Returns those epochs.
+    pub fn erase_retired_sealing_keys(&mut self) -> Vec<u32> {
+        std::mem::take(&mut self.retired_sealing_keys).into_keys().collect()
     }
 
     /// Returns the owner of the keys.

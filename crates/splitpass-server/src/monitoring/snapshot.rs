@@ -20,6 +20,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     let write = server.node.get_write_statistics();
     let repair = server.node.get_repair_statistics();
     let recovery = server.node.get_recovery_statistics();
+    let shares = server.node.get_share_statistics();
     let store = server.store.get_statistics();
     let is_expiring = server.tls.borrow().verify_own_chain(CERTIFICATE_WARNING_PERIOD).is_err();
     let counts = server.admission.get_load().counts;
@@ -41,6 +42,9 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("retired_key_writes", "New writes with a signature under a retired key", write.retired_key_write_count),
         ("account_syncs", "Pulls of one account from the peers", repair.sync_count),
         ("limited_account_syncs", "Pulls refused by their rate limit", repair.limited_sync_count),
+        ("recovered_shares", "Own shares recovered from peers or copied from another node", shares.recovered_count),
+        ("contributed_shares", "Other operators' shares that this node helped to recover", shares.contributed_count),
+        ("share_disputes", "Recoveries of a share in which the helpers contradicted each other", shares.dispute_count),
         ("takeovers", "Partitions taken over", recovery.takeover_count),
         ("failed_takeovers", "Takeovers that failed and will be repeated", recovery.failed_takeover_count),
         ("fenced_partitions", "Partitions given up to another node", recovery.fenced_partition_count),

@@ -20,7 +20,8 @@ pub(super) async fn accept_data_loss(session: AdminSession, is_confirmed: bool) 
     }
     println!(
         "The operator lacks {missing_count} partitions. Where three operators lack one, writes and \
-         guess counts that no running node holds will be lost: an old password may work again."
+         guess counts that no running node holds will be lost: an old password may work again. So will the shares that these operators kept after \
+         erasing a key, and with them those accounts' passwords."
     );
     println!("First restore every backup, and make sure that no lost node can return.");
     ensure!(is_confirmed, "not accepted; to accept the loss, repeat the command with --yes");

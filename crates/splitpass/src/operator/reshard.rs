@@ -13,6 +13,7 @@ use splitpass_protocol::cluster::{NodeAddress, OperatorChange, ShardMap};
 use splitpass_setup::{OperatorDirectory, parse_node_address};
 
 use super::session::{AdminSession, POLL_INTERVAL};
+use super::shares::{ShareLossOption, wait_for_recovery};
 
 /// The interval of progress lines where standard error is not a terminal.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,6 +27,8 @@ pub struct ReshardArguments {
     /// Move exactly the partitions of OLD to NEW, then remove OLD. It may be down
     #[arg(long, value_name = "OLD=NEW", value_delimiter = ',', value_parser = parse_replacement)]
     replace: Vec<(u16, u16)>,
+    #[command(flatten)]
+    share_loss: ShareLossOption,
 }
 
 pub(super) async fn add_nodes(mut session: AdminSession, addresses: &[String]) -> Result<()> {
@@ -91,6 +94,14 @@ pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArgumen
     wait_for_takeovers(&session, &owners, moved_count as u64).await?;
     println!("{} nodes serve all partitions.", owners.len());
 
+    if !leaving_ids.is_empty() {
+        let operator = session.directory.get_operator();
+        wait_for_recovery(&session.directory, &owners).await;
+        arguments
+            .share_loss
+            .check_operators(&session.directory, [operator], "removing a node")
+            .await?;
+    }
     for id in leaving_ids {
         if session.directory.get_entry().get_node(id).is_some() {
             session.directory.change_entry(OperatorChange::RemoveNode(id))?;

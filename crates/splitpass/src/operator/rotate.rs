@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::OperatorChange;
 use splitpass_server::{AdminError, AdminRequest, NodeStatus};
 use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
@@ -149,43 +150,33 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
     Ok(())
 }
 
+/// The nodes keep each share under the storage key. One that loses its disk then depends on the other
+/// four operators, so all five must have their shares, and a release that recovers them.
 async fn erase_sealing_keys(
     session: &mut AdminSession,
     share_loss: &ShareLossOption,
 ) -> Result<()> {
-    let statuses = fetch_all_statuses(session).await?;
-    let served_count: u64 = statuses.iter().map(|status| status.served_partition_count).sum();
-    let partition_count = session.directory.get_cluster().get_settings().partition_count;
-    ensure!(
-        served_count == u64::from(partition_count) && statuses.iter().all(|status| status.is_ready),
-        Unavailable(format!(
-            "the nodes serve {served_count} of {partition_count} partitions; all must be ready"
-        ))
-    );
-    let count_accounts = |key_epoch: u32| -> u64 {
-        statuses
-            .iter()
-            .filter_map(|status| status.account_counts_by_key_epoch.get(&key_epoch))
-            .sum()
-    };
-    // A key may open a missing share, which the counts by epoch omit.
-    let operator = session.directory.get_operator();
-    share_loss.check_operators(&session.directory, [operator], "erasing the keys").await?;
-    let mut erased_epochs = Vec::new();
+    let erased_epochs = session.directory.get_keys().clone().erase_retired_sealing_keys();
+    if erased_epochs.is_empty() {
+        println!("No retired HPKE key is left to erase.");
+    } else {
+        share_loss
+            .check_operators(&session.directory, OperatorIndex::ALL, "erasing the keys")
+            .await?;
+    }
     session.directory.update_keys(|keys, _| {
         let mut keys = keys.clone();
-        erased_epochs = keys.erase_retired_sealing_keys(|key_epoch| count_accounts(key_epoch) == 0);
+        keys.erase_retired_sealing_keys();
         Ok(keys)
     })?;
     report_failures(session.broadcast_request(&session.list_nodes(), &AdminRequest::Reload).await);
-    for key_epoch in 0..session.directory.get_entry().get_key_epoch() {
-        if erased_epochs.contains(&key_epoch) {
-            println!("Erased the HPKE key of epoch {key_epoch}.");
-        } else if session.directory.get_keys().get_sealing_key(key_epoch).is_some() {
-            println!("Kept epoch {key_epoch}: {} accounts use it.", count_accounts(key_epoch));
-        }
+    for key_epoch in erased_epochs {
+        println!("Erased the HPKE key of epoch {key_epoch}.");
     }
     super::print_copy_instructions(&session.directory);
+    println!(
+        "Run `splitpass node backup` on each node: the key backup no longer opens older shares."
+    );
     Ok(())
 }
 

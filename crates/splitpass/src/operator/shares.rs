@@ -1,13 +1,22 @@
-//! The check that keeps a command from removing a share that an account cannot spare.
+//! The check that keeps a command from removing a share that an account cannot spare, and the consent
+//! to a recovery from only three operators.
+
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
 use splitpass_node::shares::ShareCounts;
 use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_server::{AdminRequest, AdminResponse};
 use splitpass_setup::OperatorDirectory;
 
-use super::session::select_source;
+use super::session::{AdminSession, select_source};
 use crate::probe::{DocumentSource, Target, Unavailable, list_targets, query_targets};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Exceeds a node's longest delay between two tries.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The option that overrides [`Self::check_operators`].
 #[derive(clap::Args)]
@@ -73,6 +82,52 @@ impl ShareLossOption {
         );
         ensure!(has_missing_shares, Unavailable(message));
         bail!(message)
+    }
+}
+
+pub(super) async fn allow_recovery(
+    session: AdminSession,
+    requester: OperatorIndex,
+    is_confirmed: bool,
+) -> Result<()> {
+    ensure!(
+        requester != session.directory.get_operator(),
+        "operator {requester} is this operator; the three that have their shares run this command"
+    );
+    println!(
+        "Four helpers check each other, and three cannot. A dishonest helper could give operator \
+         {requester} wrong shares unnoticed. If operator {requester} is dishonest, it could search \
+         offline for an earlier password of an account that it has written."
+    );
+    println!("If the fourth operator is only down, wait for it instead.");
+    ensure!(is_confirmed, "not allowed; to allow the recovery, repeat the command with --yes");
+    let request = AdminRequest::AllowRecovery(requester);
+    for response in session.broadcast_request(&session.list_nodes(), &request).await {
+        response?;
+    }
+    println!(
+        "Allowed for {} minutes, or until a node restarts. The recovery begins once all three helpers \
+         allow it. Watch `splitpass status`.",
+        LOSS_CONSENT_LIFETIME.as_secs() / 60
+    );
+    Ok(())
+}
+
+/// Waits while the operator's own `nodes` lack shares and make progress in recovering them.
+pub(super) async fn wait_for_recovery(directory: &OperatorDirectory, nodes: &[NodeAddress]) {
+    let targets: Vec<_> = nodes.iter().map(|node| (directory.get_operator(), node)).collect();
+    let (mut lowest_count, mut progress_time) = (u64::MAX, Instant::now());
+    while progress_time.elapsed() < PROGRESS_TIMEOUT {
+        let counts = fetch_share_counts(directory, &targets).await;
+        match counts.iter().flatten().map(|counts| counts.missing_count).sum() {
+            0 => return,
+            missing_count if missing_count < lowest_count => {
+                eprintln!("Recovering {missing_count} shares.");
+                (lowest_count, progress_time) = (missing_count, Instant::now());
+            }
+            _ => {}
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

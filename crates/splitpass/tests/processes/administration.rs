@@ -6,6 +6,7 @@ use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, 
 
 use crate::operations::{
     NEW_PASSWORD, PASSWORD, administer, fetch_node_status, run_with_crashes, sign_and_apply,
+    wait_for_shares,
 };
 use crate::raw_http::read_metric;
 
@@ -131,12 +132,6 @@ fn three_approvals_reset_a_password_once_and_two_do_not() {
 #[test]
 fn three_operators_replace_the_keys_that_one_has_lost() {
     let cluster = replace_fifth_operator(false, |_| {});
-    for username in ["alice", "nobody"] {
-        let arguments = ["login", username, "--operators", "3,4,5", "--timeout", "3"];
-        cluster.run_client(&arguments, &[PASSWORD]).assert_result("unavailable");
-    }
-    // This login deals a share to the new keys.
-    cluster.login("alice", PASSWORD).assert_result("ok");
     cluster.login_through("3,4,5", "alice", PASSWORD).assert_result("ok");
 }
 
@@ -233,9 +228,8 @@ fn replace_fifth_operator(has_old_keys: bool, prepare: impl FnOnce(&TestCluster)
     cluster.run_node_command(5, 1, &["init"]).assert_error("has run before");
     cluster.start_operators(&[4, 5]);
 
-    if has_old_keys {
-        cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
-    }
+    wait_for_shares(&cluster, 5);
+    cluster.login_through("3,4,5", "nobody", PASSWORD).assert_result("invalid_credentials");
     let mut old_command = build_command(&["operator", "--dir", &old_path, "rotate", "prepare"]);
     run_command(&mut old_command, "").assert_error("certificate is unusable");
     cluster

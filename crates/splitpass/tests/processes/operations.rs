@@ -31,6 +31,14 @@ pub fn wait_for_records(cluster: &TestCluster, operator: u8, expected_count: u64
     });
 }
 
+/// Waits until the only node of `operator` lacks no share.
+pub fn wait_for_shares(cluster: &TestCluster, operator: u8) {
+    wait_until("the operator has all shares", || {
+        let output = cluster.run_operator(operator, &["status", "--json"]).assert_success();
+        output.parse_json()["nodes"][0]["missing_share_count"] == 0
+    });
+}
+
 /// Kills `splitpass operator ARGUMENTS` after ever longer delays, until one run completes.
 ///
 /// Returns the number of runs that were killed. A run that fails by itself fails the test.

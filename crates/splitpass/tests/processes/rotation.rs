@@ -9,6 +9,7 @@ use splitpass_testkit::{TestCluster, wait_until};
 use crate::background_load::BackgroundLoad;
 use crate::operations::{
     PASSWORD, ROTATION_STEPS, administer, fetch_node_status, run_with_crashes, wait_for_records,
+    wait_for_shares,
 };
 
 fn rotate_keys(cluster: &TestCluster, operator: u8) {
@@ -120,24 +121,23 @@ fn retirement_waits_until_the_old_keys_tokens_have_expired() {
 }
 
 #[test]
-fn a_sealing_key_is_kept_until_the_last_dormant_account_has_logged_in() {
+fn a_sealing_key_is_erased_although_an_account_is_dormant() {
     let cluster = TestCluster::start();
     cluster.register("dormant", PASSWORD).assert_result("ok");
     wait_for_records(&cluster, 1, 1);
     rotate_keys(&cluster, 1);
-    assert!(administer(&cluster, 1, &["rotate", "erase"]).contains("Kept epoch 0: 1 accounts"));
+    cluster.kill_operator(5);
+    let erase = || cluster.run_operator(1, &["rotate", "erase", "--timeout=0"]);
+    erase().assert_error("operator 5 may lack its share");
+    assert!(cluster.open_operator(1).get_keys().get_sealing_key(0).is_some());
 
-    // The rebuilt node opens the share with the retired key.
+    cluster.start_node(5, 1);
+    wait_until("operator 5 answers", || erase().stdout.contains("Erased the HPKE key of epoch 0"));
+    assert!(cluster.open_operator(1).get_keys().get_sealing_key(0).is_none());
     cluster.wipe_node(1, 1);
     cluster.start_node(1, 1);
-    cluster.login_through("1,2,3", "dormant", PASSWORD).assert_result("ok");
-    wait_until("the login has refreshed the credential", || {
-        fetch_node_status(&cluster, 1)["account_counts_by_key_epoch"]["1"] == 1
-    });
-    assert!(
-        administer(&cluster, 1, &["rotate", "erase"]).contains("Erased the HPKE key of epoch 0")
-    );
-    assert!(cluster.open_operator(1).get_keys().get_sealing_key(0).is_none());
+    wait_for_shares(&cluster, 1);
+    assert_eq!(fetch_node_status(&cluster, 1)["account_counts_by_key_epoch"]["0"], 1);
     cluster.login_through("1,2,3", "dormant", PASSWORD).assert_result("ok");
 }
 

@@ -2,7 +2,11 @@
 
 use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command};
 
-use crate::operations::{PASSWORD, administer, sign_and_apply, wait_for_records};
+use crate::accounts::verify_login;
+use crate::operations::{
+    NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, sign_and_apply, wait_for_records,
+    wait_for_shares,
+};
 
 const USERNAMES: [&str; 3] = ["alice", "bob", "carol"];
 
@@ -24,8 +28,52 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     assert!(metrics.contains("splitpass_missing_shares 3\n"), "{metrics}");
     let refusal = "operator 5 lacks its share of 3 accounts";
     propose_replacement(&cluster, 4, &[]).assert_error(refusal);
+    ROTATION_STEPS.iter().for_each(|step| _ = administer(&cluster, 5, step));
     cluster.run_operator(5, &["rotate", "erase"]).assert_error(refusal);
     propose_replacement(&cluster, 4, &["--accept-share-loss"]).assert_success();
+
+    cluster.run_operator(1, &["allow-recovery", "5"]).assert_error("--yes");
+    (1..=3).for_each(|helper| _ = administer(&cluster, helper, &["allow-recovery", "5", "--yes"]));
+    wait_for_shares(&cluster, 5);
+    check_status(&cluster).assert_success();
+    cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn all_five_operators_are_replaced_in_turn_without_a_login_in_between() {
+    let cluster = TestCluster::start();
+    let [_, _, registration] = register_accounts(&cluster);
+    let read_subject = |login: CommandOutput| {
+        verify_login(&cluster, &login.assert_result("ok"), &[]).get_string("subject")
+    };
+    let subject = read_subject(cluster.login("alice", PASSWORD));
+    for operator in [5, 4, 2, 1, 3] {
+        replace_operator(&cluster, operator);
+        cluster.start_node(operator, 1);
+        wait_for_shares(&cluster, operator);
+        run_command(&mut cluster.build_command(&["update-cluster"]), "").assert_success();
+    }
+    assert!(check_status(&cluster).assert_success().stdout.contains("5 of 5 operators are ready"));
+    // A login refreshes its account, so only each account's first one needs recovered shares.
+    assert_eq!(read_subject(cluster.login_through("1,2,3", "alice", PASSWORD)), subject);
+    cluster.login_through("3,4,5", "bob", PASSWORD).assert_result("ok");
+    let code = registration.get_string("recovery_code");
+    cluster.run_client(&["reset", "carol"], &[&code, NEW_PASSWORD]).assert_result("ok");
+}
+
+#[test]
+fn a_node_is_not_removed_before_its_successor_has_the_shares() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    for step in ROTATION_STEPS.into_iter().chain([&["rotate", "erase"][..]]) {
+        administer(&cluster, 1, step);
+    }
+    administer(&cluster, 1, &["add-node", &cluster.reserve_address()]);
+    cluster.start_node(1, 2);
+    cluster.kill_node(1, 1);
+    administer(&cluster, 1, &["reshard", "--replace", "1=2"]);
+    assert!(administer(&cluster, 1, &["status"]).contains("{0: 3}, 0 shares missing"));
+    cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
 }
 
 /// Returns the results of the registrations, once all operators have the records.

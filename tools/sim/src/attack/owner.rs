@@ -35,7 +35,7 @@ impl Attacker {
             let keys =
                 simulation.get_keys(*operator).without_retired_keys(&simulation.get_cluster());
             let mut keys = keys.expect("the keys are the operator's");
-            keys.erase_retired_sealing_keys(|_| true);
+            keys.erase_retired_sealing_keys();
             simulation.set_keys(&Arc::new(keys));
         }
         simulation.sleep(PAUSE).await;

@@ -10,7 +10,7 @@ fn erase_first_epoch(fixture: &Fixture) {
     for operator in &OperatorIndex::ALL[..3] {
         let mut keys =
             fixture.get_keys(*operator).without_retired_keys(&fixture.get_cluster()).unwrap();
-        keys.erase_retired_sealing_keys(|_| true);
+        keys.erase_retired_sealing_keys();
         fixture.set_keys(&Arc::new(keys));
     }
 }

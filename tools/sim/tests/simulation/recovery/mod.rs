@@ -9,6 +9,7 @@ mod outdated_clients;
 mod peers;
 mod rebuild;
 mod resharding;
+mod shares;
 mod window;
 
 use std::sync::Arc;

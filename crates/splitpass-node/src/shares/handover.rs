@@ -1,0 +1,120 @@
+//! Moving shares between two nodes of one operator, which have the same storage key.
+//!
+//! The new owner of a partition copies its records from peers, and may lack the keys that open them.
+//! If it had to recover those shares, three operators that reshard at once would lose them.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::{NodeId, Partition};
+
+use super::pass::list_missing_states;
+use super::requester::store_in_chunks;
+use super::session::check_states;
+use super::{BATCH_TIMEOUT, PeerRequest, PeerResponse};
+use crate::pacer::{Pacer, ROW_COST};
+use crate::peer::build_variant_error;
+use crate::records::login_record::LocalShare;
+use crate::records::shares::find_rows;
+use crate::records::{LoginCredential, StateId};
+use crate::{Node, PeerError};
+
+/// The timeout for a whole partition. What was copied before it passes is kept.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Copies the shares that this node lacks in `partition` from `source`, a node of its operator.
+pub(crate) async fn copy_shares(
+    node: &Node,
+    partition: Partition,
+    source: &NodeAddress,
+) -> Result<(), PeerError> {
+    let (keys, mut after) = (node.get_keys(), None);
+    while let states = list_missing_states(node, partition, after).await.map_err(Refusal::from)?
+        && let Some(last) = states.last()
+    {
+        after = Some(last.account);
+        let request = PeerRequest::GetEncryptedShares(states.clone());
+        let ciphertexts = match call_own_node(node, source, request, BATCH_TIMEOUT).await? {
+            Some(PeerResponse::EncryptedShares(list)) if list.len() == states.len() => list,
+            Some(_) => return Err(build_variant_error()),
+            None => break,
+        };
+        let shares = std::iter::zip(states, ciphertexts).filter_map(|(id, it)| Some((id, it?)));
+        let shares: Vec<_> = shares.collect();
+        let stored_count = store_in_chunks(node, &shares, |account, credential, ciphertext| {
+            let encrypted_share = Some(ciphertext.clone());
+            match (LoginCredential { encrypted_share, ..credential.clone() })
+                .decrypt_share(&keys, account)
+            {
+                Some(_) => LocalShare::Encrypted(ciphertext.clone()),
+                None => LocalShare::Missing,
+            }
+        });
+        let stored_count = stored_count.await.map_err(Refusal::from)?;
+        node.shares.recovered_count.fetch_add(stored_count as u64, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+/// Returns once `owner` durably has each share of `partition` that this node could give it.
+pub(crate) async fn hand_over_shares(
+    node: &Node,
+    partition: Partition,
+    owner: &NodeAddress,
+) -> Result<(), PeerError> {
+    let request = PeerRequest::TakeShares { partition, source: node.id };
+    match call_own_node(node, owner, request, HANDOVER_TIMEOUT).await? {
+        Some(PeerResponse::Done) | None => Ok(()),
+        Some(_) => Err(build_variant_error()),
+    }
+}
+
+pub(super) async fn take_shares(
+    node: &Node,
+    partition: Partition,
+    source: NodeId,
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    if partition.0 >= cluster.get_settings().partition_count || !node.is_serving(partition) {
+        return Err(Refusal::NotReady(format!("partition {} is not served", partition.0)));
+    }
+    // A removed node has no address, and its administrator was told whether it may be deleted.
+    if let Some(address) = cluster.get_operator(node.operator).get_node(source) {
+        let result = copy_shares(node, partition, address).await;
+        result.map_err(|error| Refusal::NotReady(error.to_string()))?;
+    }
+    node.store.flush().await?;
+    Ok(PeerResponse::Done)
+}
+
+pub(super) async fn read_ciphertexts(
+    node: &Node,
+    states: &[StateId],
+) -> Result<PeerResponse, Refusal> {
+    check_states(states)?;
+    let (mut ciphertexts, mut pacer) = (Vec::new(), Pacer::new(&*node.environment));
+    for id in states {
+        let rows = find_rows(node, id);
+        ciphertexts.push(rows.and_then(|(_, login)| login.account?.encrypted_share));
+        pacer.add_cost(2 * ROW_COST).await;
+    }
+    Ok(PeerResponse::EncryptedShares(ciphertexts))
+}
+
+/// Returns `None` if the node runs release 0.2.0, whose keys open every share that it has.
+async fn call_own_node(
+    node: &Node,
+    address: &NodeAddress,
+    request: PeerRequest,
+    timeout: Duration,
+) -> Result<Option<PeerResponse>, PeerError> {
+    match node
+        .call_node(node.operator, address, &crate::PeerRequest::Shares(request), timeout)
+        .await
+    {
+        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Ok(None),
+        result => result.map(Some),
+    }
+}

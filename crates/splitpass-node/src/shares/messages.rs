@@ -1,0 +1,81 @@
+//! The requests and responses of share recovery.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::ShareProof;
+use splitpass_protocol::statement::OperatorSignature;
+use splitpass_protocol::{NodeId, OperatorIndex, Partition};
+
+use super::ShareCounts;
+use crate::records::StateId;
+
+/// The most accounts in one request. The largest response to it has 400 kB.
+pub const MAX_BATCH_SIZE: usize = 2048;
+
+/// A request about shares. Release 0.2.0 refuses all of them as invalid.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerRequest {
+    /// Answered by [`PeerResponse::Counts`].
+    CountShares,
+    /// The first round of a recovery. Answered by [`PeerResponse::Proof`] if the helper has all
+    /// the shares, and otherwise by [`PeerResponse::Holdings`].
+    Prove(Batch),
+    /// The second round, with every helper's proof in ascending order. Answered by
+    /// [`PeerResponse::Terms`].
+    Contribute(Batch, Vec<SignedProof>),
+    /// From a node of the same operator. Answered by [`PeerResponse::EncryptedShares`].
+    GetEncryptedShares(Vec<StateId>),
+    /// From a node of the same operator that is about to delete `partition`. Answered by
+    /// [`PeerResponse::Done`] once the receiver durably has the sender's shares.
+    TakeShares {
+        /// A partition that the receiver serves.
+        partition: Partition,
+        /// The sender.
+        source: NodeId,
+    },
+}
+
+/// The answer to a [`PeerRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerResponse {
+    /// See [`crate::Node::count_shares`].
+    Counts(ShareCounts),
+    /// See [`PeerRequest::Prove`].
+    Proof(SignedProof),
+    /// One element per state in the batch.
+    Holdings(Vec<Holding>),
+    /// The helper's terms for all states in the batch, sealed to the requester's transport key.
+    Terms(Vec<u8>),
+    /// For each state, the share under the operator's storage key if the node has it.
+    EncryptedShares(Vec<Option<Vec<u8>>>),
+    /// The request has taken effect.
+    Done,
+}
+
+/// The shares that the sender asks for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The operator that does not help, if only three do. Each of those must have consented.
+    pub absent: Option<OperatorIndex>,
+    /// From 1 to [`MAX_BATCH_SIZE`] states, ascending by account.
+    pub states: Vec<StateId>,
+}
+
+/// A helper's proof, which the requester passes to the other helpers.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SignedProof {
+    /// The proof.
+    pub proof: ShareProof,
+    /// The helper's signature over the proof and the [`super::Session`]'s context.
+    pub signature: OperatorSignature,
+}
+
+/// What a helper has of one state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Holding {
+    /// Its share.
+    Share,
+    /// Another state of the account, or this one without its share.
+    Nothing,
+    /// This state, whose client dealt it no valid share.
+    InvalidShare,
+}

@@ -1,0 +1,220 @@
+//! Recovery under crashes, network faults, resharding, concurrent writes, liars and old peers.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::{join, ready};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use splitpass_crypto::{SealedShare, seal};
+use splitpass_sim::NetworkConditions;
+
+use super::*;
+
+#[test]
+fn recovery_resumes_after_a_power_loss_at_any_point_of_either_side() {
+    let fixture = Fixture::new(0, 200);
+    let mut partial_count = 0;
+    for (victim, delay_ms) in itertools::iproduct!([5, 2], (0..24).step_by(2)) {
+        fixture.replace_operator(get_operator(5));
+        let has_begun = Arc::new(AtomicBool::new(false));
+        let flag = Arc::clone(&has_begun);
+        drop_peer_requests(&fixture, move |_, _, request| {
+            flag.fetch_or(matches!(request, PeerRequest::Shares(_)), Ordering::Relaxed);
+            false
+        });
+        fixture.block_on(async {
+            while !has_begun.load(Ordering::Relaxed) {
+                fixture.sleep(Duration::from_millis(1)).await;
+            }
+            fixture.sleep(Duration::from_millis(delay_ms)).await;
+        });
+        fixture.restart(get_name(victim));
+        partial_count += usize::from((1..200).contains(&fixture.read_shares(5).len()));
+        fixture.wait_for_recovery();
+        assert!(fixture.has_dealt_shares(5), "operator {victim} after {delay_ms} ms");
+    }
+    assert!(partial_count > 0, "no power loss came between two stored shares");
+}
+
+#[test]
+fn recovery_holds_under_partitions_resharding_and_concurrent_changes() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed, 60);
+        fixture.rotate_and_erase_keys();
+        let conditions = NetworkConditions {
+            maximum_delay: Duration::from_millis(40),
+            loss_probability: 0.02,
+            duplication_probability: 0.05,
+            ..NetworkConditions::default()
+        };
+        fixture.network.set_conditions(conditions);
+        fixture.replace_operator(get_operator(5));
+        let sample_delay =
+            || Duration::from_millis(fixture.scheduler.sample(|rng| rng.random_range(0..1500)));
+        let faults = async {
+            for (helper, operator) in [(1, 2), (3, 5), (4, 1)] {
+                fixture.sleep(sample_delay()).await;
+                add_node(&fixture, NodeName::new(operator, 2), &[1, 2]);
+                fixture.partition(&[get_name(helper)]);
+                fixture.sleep(2 * sample_delay()).await;
+                fixture.network.heal();
+            }
+        };
+        let changes = async {
+            for index in 0..6 {
+                fixture.sleep(sample_delay()).await;
+                let (client, username) = (fixture.create_client(), format!("user-{index}"));
+                // Either outcome leaves one of the two passwords, which is checked below.
+                drop(
+                    client
+                        .change_password(&username, OLD_PASSWORD, NEW_PASSWORD, Default::default())
+                        .await,
+                );
+            }
+        };
+        fixture.block_on(join(faults, changes));
+        fixture.network.set_conditions(NetworkConditions::default());
+        fixture.advance_time(MINUTE);
+        fixture.wait_for_recovery();
+
+        for index in 0..6 {
+            let (client, username) = (create_client(&fixture, &[1, 2, 5]), format!("user-{index}"));
+            let request = SessionRequest::default();
+            let is_valid = |password| {
+                fixture
+                    .block_on(client.login(&username, password, &request, Default::default()))
+                    .is_ok()
+            };
+            assert!(is_valid(NEW_PASSWORD) || is_valid(OLD_PASSWORD), "{username}");
+            let account = fixture.registrations[index].account;
+            fixture.records.retain(|record| record.account != account);
+            fixture.dealt_shares.iter_mut().for_each(|shares| _ = shares.remove(&account));
+        }
+        assert!((1..=5).all(|operator| fixture.has_dealt_shares(operator)));
+        assert_eq!(fixture.count_disputes(5), 0);
+    }
+}
+
+#[test]
+fn all_operators_reshard_at_once_and_never_serve_without_their_shares() {
+    let fixture = Fixture::new(0, 40);
+    fixture.rotate_and_erase_keys();
+    block_recoveries(&fixture);
+    let names = [1, 2, 3, 4, 5].map(|operator| NodeName::new(operator, 2));
+    names.into_iter().for_each(|name| add_node(&fixture, name, &[2]));
+    let is_complete = fixture.wait_until(3 * MINUTE, || {
+        let counts = names.map(|name| fixture.get_node(name).count_shares());
+        assert!(counts.iter().all(|counts| counts.missing_count == 0), "{counts:?}");
+        counts.iter().all(|counts| counts.is_complete)
+    });
+    assert!(fixture.block_on(is_complete));
+    fixture.advance_time(MINUTE);
+    for operator in 1..=5 {
+        assert!(fixture.has_dealt_shares(operator));
+        assert_eq!(count_rows(&fixture, get_name(operator), Table::Logins), 0);
+    }
+}
+
+#[test]
+fn a_previous_owner_that_missed_the_takeover_hands_its_shares_over_before_it_deletes_them() {
+    let fixture = Fixture::new(0, 40);
+    fixture.rotate_and_erase_keys();
+    block_recoveries(&fixture);
+    fixture.crash(get_name(1));
+    add_node(&fixture, NodeName::new(1, 2), &[2]);
+    fixture.advance_time(MINUTE);
+    assert_eq!(fixture.get_node(NodeName::new(1, 2)).count_shares().missing_count, 40);
+    fixture.start(get_name(1));
+    fixture.advance_time(MINUTE);
+    assert!(fixture.has_dealt_shares(1));
+    assert_eq!(count_rows(&fixture, get_name(1), Table::Logins), 0);
+}
+
+#[test]
+fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() {
+    for liar in 1..=4 {
+        let fixture = Fixture::with_partitions(liar.into(), 20, 1);
+        fixture.replace_operator(get_operator(5));
+        let (cluster, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
+        fixture.network.set_interceptor(move |network, call| {
+            let Some((_, PeerRequest::Shares(shares::PeerRequest::Contribute(batch, _)))) =
+                decode_peer_call(&call).filter(|_| call.destination == get_name(liar))
+            else {
+                return network.transmit(call);
+            };
+            let session =
+                shares::Session::new(Arc::clone(&cluster), get_operator(5), &batch).unwrap();
+            let transport_key = Arc::clone(&keys.get_current(&cluster).1.transport_key);
+            let response = network.transmit(call);
+            async move {
+                let response: Result<_, Refusal> = decode(&response.await?).unwrap();
+                let Ok(shares::PeerResponse::Terms(sealed)) = response else {
+                    panic!("{response:?}")
+                };
+                let associated_data = session.build_associated_data(get_operator(liar));
+                let mut terms = transport_key.open(&associated_data, &sealed).unwrap();
+                // The same wrong share of the first account results from three of the four sets.
+                for term in terms.as_chunks_mut::<{ Share::LENGTH }>().0.iter_mut().take(3) {
+                    let key = term.first_chunk_mut().unwrap();
+                    *key = (Scalar::from_bytes_mod_order(*key) + Scalar::ONE).to_bytes();
+                }
+                let rng = &mut ChaCha8Rng::seed_from_u64(0);
+                let sealed = seal(&session.recipient, &associated_data, &terms, rng).unwrap();
+                Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms(sealed))))
+            }
+            .boxed()
+        });
+        fixture.advance_time(MINUTE);
+        let mut expected = fixture.dealt_shares[4].clone();
+        expected.pop_first();
+        assert!(fixture.read_shares(5) == expected);
+        assert!(fixture.count_missing_shares(5) == 1 && fixture.count_disputes(5) > 0);
+
+        fixture.network.clear_interceptor();
+        fixture.wait_for_recovery();
+        assert!(fixture.has_dealt_shares(5));
+    }
+}
+
+#[test]
+fn badly_dealt_credentials_do_not_delay_the_others() {
+    let fixture = Fixture::with_partitions(0, 60, 1);
+    // The first 40 have one share off the polynomial. Of the others, no share opens.
+    let certify = |index| {
+        let Registration { account, mut value, .. } = fixture.deal(&format!("bad-{index}"));
+        let credential = get_credential(&mut value);
+        match index {
+            0..40 => {
+                let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).unwrap());
+                fixture.reseal_shares(&account, credential, &shares, &[2]);
+            }
+            40..45 => credential.sealed_shares = [SealedShare([1; _]); 5],
+            _ => credential.header.key_epochs = [u32::MAX; 5],
+        }
+        fixture.certify(&Record::new(account), Some(&value))
+    };
+    let mut records: Vec<_> = (0..50).map(certify).collect();
+    records.sort_by_key(|record| record.account);
+    fixture.offer_records(&records);
+    assert!((1..=5).all(|operator| fixture.count_missing_shares(operator) == 0));
+
+    fixture.replace_and_wait(5);
+    assert!(fixture.has_dealt_shares(5));
+    assert!(fixture.count_missing_shares(5) == 40 && fixture.count_disputes(5) >= 40);
+}
+
+#[test]
+fn recovery_waits_for_a_peer_that_does_not_know_its_requests() {
+    let fixture = Fixture::new(0, 20);
+    fixture.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Shares(_))) if call.destination == get_name(2) => {
+            ready(Ok(encode(&Err::<(), _>(Refusal::InvalidRequest(String::new()))))).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    fixture.replace_and_wait(5);
+    assert_eq!((fixture.count_missing_shares(5), fixture.count_disputes(5)), (20, 0));
+    fixture.network.clear_interceptor();
+    fixture.wait_for_recovery();
+    assert!(fixture.has_dealt_shares(5));
+}
