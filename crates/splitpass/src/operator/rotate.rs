@@ -151,7 +151,7 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
 }
 
 /// The nodes keep each share under the storage key. One that loses its disk then depends on the other
-/// four operators, so all five must have their shares, and a release that recovers them.
+/// four operators, so if an account uses a key, all five must have their shares.
 async fn erase_sealing_keys(
     session: &mut AdminSession,
     share_loss: &ShareLossOption,
@@ -160,9 +160,14 @@ async fn erase_sealing_keys(
     if erased_epochs.is_empty() {
         println!("No retired HPKE key is left to erase.");
     } else {
-        share_loss
-            .check_operators(&session.directory, OperatorIndex::ALL, "erasing the keys")
-            .await?;
+        // The counts of a node that is not ready omit some accounts.
+        let statuses = fetch_all_statuses(session).await?;
+        let mut used_epochs = statuses.iter().flat_map(|it| it.account_counts_by_key_epoch.keys());
+        let is_used = statuses.iter().any(|status| !status.is_ready)
+            || used_epochs.any(|key_epoch| erased_epochs.contains(key_epoch));
+        let own_operator = session.directory.get_operator();
+        let operators = OperatorIndex::ALL.into_iter().filter(|it| is_used || *it == own_operator);
+        share_loss.check_operators(&session.directory, operators, "erasing the keys").await?;
     }
     session.directory.update_keys(|keys, _| {
         let mut keys = keys.clone();
