@@ -1,5 +1,6 @@
 //! Keeps background work from delaying the logins that share its thread.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
@@ -21,12 +22,19 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(20);
 /// Counts a task's work. It does not read a clock, so that simulations stay deterministic.
 pub(crate) struct Pacer<'a> {
     environment: &'a dyn Environment,
+    /// The node's flag, if the task is bulk work.
+    is_backlogged: Option<&'a AtomicBool>,
     cost: usize,
 }
 
 impl<'a> Pacer<'a> {
     pub(crate) fn new(environment: &'a dyn Environment) -> Self {
-        Self { environment, cost: 0 }
+        Self { environment, is_backlogged: None, cost: 0 }
+    }
+
+    /// Returns a pacer that also slows its task down while clients' requests wait.
+    pub(crate) fn for_bulk_work(node: &'a Node) -> Self {
+        Self { is_backlogged: Some(&node.is_backlogged), ..Self::new(&*node.environment) }
     }
 
     /// Adds `cost`, and pauses the task if its slice is used up.
@@ -34,7 +42,8 @@ impl<'a> Pacer<'a> {
         self.cost += cost;
         if self.cost >= SLICE_COST {
             self.cost = 0;
-            self.environment.sleep(PAUSE).await;
+            let is_backlogged = self.is_backlogged.is_some_and(|flag| flag.load(Relaxed));
+            self.environment.sleep(if is_backlogged { BACKLOG_PAUSE } else { PAUSE }).await;
         }
     }
 }

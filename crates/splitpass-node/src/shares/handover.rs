@@ -94,7 +94,7 @@ pub(super) async fn read_ciphertexts(
     states: &[StateId],
 ) -> Result<PeerResponse, Refusal> {
     check_states(states)?;
-    let (mut ciphertexts, mut pacer) = (Vec::new(), Pacer::new(&*node.environment));
+    let (mut ciphertexts, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
     for id in states {
         let rows = find_rows(node, id);
         ciphertexts.push(rows.and_then(|(_, login)| login.account?.encrypted_share));

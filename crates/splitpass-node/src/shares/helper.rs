@@ -54,7 +54,7 @@ pub(super) async fn contribute_terms(
     let convert_error = |error: CryptoError| Refusal::InvalidRequest(error.to_string());
     let pair_keys = session.derive_pair_keys(&keys).map_err(convert_error)?;
     let mut writer = session.recovery.create_term_writer(node.operator, &pair_keys);
-    let mut pacer = Pacer::new(&*node.environment);
+    let mut pacer = Pacer::for_bulk_work(node);
     let mut terms =
         Zeroizing::new(Vec::with_capacity(shares.len() * session.recovery.get_terms_length()));
     pacer.add_cost(4 * QUORUM_COST).await;
@@ -101,7 +101,7 @@ async fn read_shares(
 ) -> (Vec<Share>, Vec<Holding>) {
     let (mut shares, mut holdings) =
         (Vec::with_capacity(states.len()), Vec::with_capacity(states.len()));
-    let mut pacer = Pacer::new(&*node.environment);
+    let mut pacer = Pacer::for_bulk_work(node);
     for id in states {
         let rows = find_rows(node, id);
         let status = rows.as_ref().and_then(|(row, _)| row.get_share_status());

@@ -64,7 +64,7 @@ pub(super) async fn list_missing_states(
     partition: Partition,
     mut after: Option<AccountId>,
 ) -> Result<Vec<StateId>, StoreError> {
-    let (mut states, mut pacer) = (Vec::new(), Pacer::new(&*node.environment));
+    let (mut states, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
     for bucket in node.records.index.list_incomplete_buckets(get_range(node, partition)) {
         let (first, last) = BucketRange { first: bucket, last: bucket }.get_accounts().into_inner();
         let mut row_count = SCAN_CHUNK_SIZE;
@@ -132,7 +132,7 @@ async fn recover_next_states(
 ) -> Result<Outcome, StoreError> {
     let listed = list_missing_states(node, partition, cursor.take()).await?;
     *cursor = listed.get(MAX_BATCH_SIZE - 1).map(|id| id.account);
-    let (mut states, mut pacer) = (Vec::new(), Pacer::new(&*node.environment));
+    let (mut states, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
     for id in &listed {
         let is_reopened = reopen_share(node, &id.account)?;
         states.extend((!is_reopened).then_some(*id));

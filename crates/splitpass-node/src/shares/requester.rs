@@ -63,7 +63,7 @@ pub(super) async fn store_in_chunks<T>(
     shares: &[(StateId, T)],
     build_share: impl Fn(&AccountId, &LoginCredential, &T) -> LocalShare,
 ) -> Result<usize, StoreError> {
-    let (mut pacer, mut stored_count) = (Pacer::new(&*node.environment), 0);
+    let (mut pacer, mut stored_count) = (Pacer::for_bulk_work(node), 0);
     for chunk in shares.chunks(STORE_CHUNK_SIZE) {
         node.store.wait_for_capacity().await;
         stored_count += store_shares(node, chunk, &build_share)?;
@@ -175,7 +175,7 @@ impl Requester<'_> {
 
         let (mut shares, mut disputed_accounts) =
             (Vec::with_capacity(batch.states.len()), Vec::new());
-        let mut pacer = Pacer::new(&*node.environment);
+        let mut pacer = Pacer::for_bulk_work(node);
         for (index, id) in batch.states.iter().enumerate() {
             let select = |terms| &<[u8]>::split_at(terms, index * terms_length).1[..terms_length];
             match session.recovery.combine_terms(&Vec::from_iter(terms.iter().map(|it| select(it))))

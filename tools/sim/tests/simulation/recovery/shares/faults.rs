@@ -10,24 +10,29 @@ use splitpass_sim::NetworkConditions;
 
 use super::*;
 
+/// Runs until a millisecond after a node has sent a request about shares.
+fn wait_for_first_request(simulation: &Simulation) {
+    let has_begun = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&has_begun);
+    drop_peer_requests(simulation, move |_, _, request| {
+        flag.fetch_or(matches!(request, PeerRequest::Shares(_)), Ordering::Relaxed);
+        false
+    });
+    let deadline = simulation.scheduler.get_elapsed_time() + MINUTE;
+    while !has_begun.load(Ordering::Relaxed) {
+        assert!(simulation.scheduler.get_elapsed_time() < deadline, "no recovery has begun");
+        simulation.advance_time(Duration::from_millis(1));
+    }
+}
+
 #[test]
 fn recovery_resumes_after_a_power_loss_at_any_point_of_either_side() {
     let fixture = Fixture::new(0, 200);
     let mut partial_count = 0;
     for (victim, delay_ms) in itertools::iproduct!([5, 2], (0..24).step_by(2)) {
         fixture.replace_operator(get_operator(5));
-        let has_begun = Arc::new(AtomicBool::new(false));
-        let flag = Arc::clone(&has_begun);
-        drop_peer_requests(&fixture, move |_, _, request| {
-            flag.fetch_or(matches!(request, PeerRequest::Shares(_)), Ordering::Relaxed);
-            false
-        });
-        fixture.block_on(async {
-            while !has_begun.load(Ordering::Relaxed) {
-                fixture.sleep(Duration::from_millis(1)).await;
-            }
-            fixture.sleep(Duration::from_millis(delay_ms)).await;
-        });
+        wait_for_first_request(&fixture);
+        fixture.advance_time(Duration::from_millis(delay_ms));
         fixture.restart(get_name(victim));
         partial_count += usize::from((1..200).contains(&fixture.read_shares(5).len()));
         fixture.wait_for_recovery();
@@ -217,4 +222,22 @@ fn recovery_waits_for_a_peer_that_does_not_know_its_requests() {
     fixture.network.clear_interceptor();
     fixture.wait_for_recovery();
     assert!(fixture.has_dealt_shares(5));
+}
+
+#[test]
+fn recovery_slows_down_for_a_backlog_at_either_side_and_still_finishes() {
+    let fixture = Fixture::with_partitions(0, 500, 1);
+    let [unloaded, at_helper, at_requester] = [None, Some(2), Some(5)].map(|backlogged| {
+        fixture.replace_operator(get_operator(5));
+        (1..=5)
+            .for_each(|it| fixture.get_node(get_name(it)).set_backlogged(backlogged == Some(it)));
+        wait_for_first_request(&fixture);
+        let start_time = fixture.scheduler.get_elapsed_time();
+        fixture.wait_for_recovery();
+        fixture.scheduler.get_elapsed_time() - start_time
+    });
+    assert!(
+        at_helper.min(at_requester) > 3 * unloaded,
+        "{unloaded:?} {at_helper:?} {at_requester:?}"
+    );
 }

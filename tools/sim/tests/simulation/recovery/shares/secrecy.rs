@@ -1,4 +1,5 @@
 //! What operators learn from recoveries, whatever they ask for.
+#![allow(clippy::unwrap_used)]
 
 use itertools::Itertools;
 use parking_lot::Mutex;
