@@ -22,6 +22,9 @@ PAGE = """<!doctype html><html lang="en"><title>Example application</title>
 {% else %}
   <p>{{ error }} <a href="/login">Log in</a>
 {% endif %}"""
+UNAVAILABLE_PAGE = """<!doctype html><html lang="en"><title>Example application</title>
+<h1>Temporarily unavailable</h1>
+<p>The login service has a problem. <a href="/">Try again</a> <a href="/logout">Log out</a>"""
 
 
 def create_application(issuer: str, client_id: str, client_secret: str) -> Flask:
@@ -38,11 +41,13 @@ def create_application(issuer: str, client_id: str, client_secret: str) -> Flask
 
     @application.get("/")
     def show_user() -> str:
-        # The request fails once the user's session at the login service has ended.
+        # Only the status 401 means that the user's session at the login service has ended.
         claims: dict[str, Any] | None = None
         if "token" in session:
             endpoint = client.load_server_metadata()["userinfo_endpoint"]
             response = client.get(endpoint, token=session["token"])
+            if response.status_code not in (200, 401):
+                raise OAuthError("temporarily_unavailable")
             claims = response.json() if response.ok else None
         return render_template_string(PAGE, claims=claims)
 
@@ -69,6 +74,8 @@ def create_application(issuer: str, client_id: str, client_secret: str) -> Flask
 
     @application.errorhandler(OAuthError)
     def show_error(error: OAuthError) -> tuple[str, int]:
+        if error.error == "temporarily_unavailable":
+            return UNAVAILABLE_PAGE, 503
         return render_template_string(PAGE, error=error.error), 401
 
     return application

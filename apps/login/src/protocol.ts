@@ -13,14 +13,41 @@ export interface AccountSummary {
   /** Counts the account's recovery codes. A confirmation names the one that the user saw. */
   codeSerial: number;
   isCodeSaved: boolean;
+  /** An AES key of this session, under which a tab keeps a new recovery code across a reload. */
+  codeKey: string;
+}
+
+export interface Application {
+  name: string;
+  url: string;
 }
 
 export type Page =
-  | { name: "login" | "sign-up" | "forgot-password" | "recover"; returnPath: string }
-  | { name: "link" }
-  | { name: "account"; account: AccountSummary; action?: AccountAction; needsLink: boolean }
-  | { name: "logout"; form: string }
-  | { name: "message"; title: string; text: string };
+  | {
+      name: "login" | "sign-up" | "forgot-password" | "recover" | "request-reset";
+      returnPath: string;
+    }
+  | { name: "link" | "logged-out" }
+  | {
+      name: "account";
+      account: AccountSummary;
+      action?: AccountAction;
+      needsLink: boolean;
+      application?: Application;
+    }
+  | { name: "save-code"; account: AccountSummary; returnPath: string }
+  | { name: "logout"; returnUrl?: string }
+  | { name: "message"; title: string; text: string; canLogOut?: boolean };
+
+export const UNAVAILABLE_PAGE = {
+  title: "Temporarily unavailable",
+  text: "The service has a problem. Reload this page in a minute.",
+};
+
+export function getPagePath(name: string, returnPath: string): string {
+  if (returnPath === "/account") return `/${name}`;
+  return `/${name}?${new URLSearchParams({ return: returnPath })}`;
+}
 
 export interface PageData {
   serviceName: string;
@@ -41,15 +68,19 @@ export interface LoginContext {
   link?: string;
   /** From `legacy/check`. The server must not store it. */
   deletionKey?: string;
-  /** Whether a new password came from a change, which keeps the recovery code. */
-  keepsRecoveryCode?: boolean;
 }
 
+export const FAILURE_REPORTS = ["wrong_password", "throttled", "unavailable"] as const;
+
 type Empty = Record<string, never>;
+/** The account that the page shows. The request fails if the browser's session is another's. */
+type Owner = { username?: string };
 
 /** Each path under `/api/`, with its request and its response. */
 export interface Api {
-  lookup: [{ email: string }, { username: string; isLegacy: boolean; canRecover: boolean }];
+  lookup: [{ email: string }, { username: string; isLegacy: boolean }];
+  "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
+  report: [{ email: string; failure: (typeof FAILURE_REPORTS)[number] }, Empty];
   challenge: [Empty, Challenge];
   login: [LoginProof & LoginContext, AccountSummary];
   mail: [{ kind: MailKind; email: string; returnPath: string }, Empty];
@@ -65,12 +96,12 @@ export interface Api {
   ];
   "link/claim": [{ link: string }, { username: string; tickets: Tickets }];
   "legacy/check": [{ email: string; password: string }, { ticket: string; deletionKey: string }];
-  "account/change-ticket": [Empty, { ticket?: string }];
-  "account/code-ticket": [Empty, { ticket: string; codeSerial: number }];
-  "account/confirm-code": [{ codeSerial: number }, Empty];
+  "account/change-ticket": [Owner, { ticket?: string }];
+  "account/code-ticket": [Owner, { ticket: string; codeSerial: number }];
+  "account/confirm-code": [Owner & { codeSerial: number }, Empty];
   "account/address": [LoginProof & { email: string }, Empty];
   "account/delete": [LoginProof, { ticket?: string }];
-  "account/logout": [{ isEverywhere: boolean }, Empty];
+  "account/logout": [Owner & { isEverywhere: boolean }, Empty];
 }
 
 export const ERROR_STATUSES = {
@@ -82,6 +113,7 @@ export const ERROR_STATUSES = {
   cookies_required: 403,
   link_required: 403,
   not_granted: 403,
+  suspended: 403,
   invalid_link: 410,
   address_taken: 409,
   code_replaced: 409,
@@ -92,7 +124,11 @@ export const ERROR_STATUSES = {
 } as const;
 
 export class ApiError extends Error {
-  constructor(readonly code: keyof typeof ERROR_STATUSES) {
+  /** `detail` is a sentence for the user, which replaces that of `code`. */
+  constructor(
+    readonly code: keyof typeof ERROR_STATUSES,
+    readonly detail?: string,
+  ) {
     super(code);
   }
 }

@@ -63,6 +63,7 @@ it("has accessible views, and a login that needs only the keyboard", async () =>
     "/account/delete": "Delete your account",
     "/forgot-password": "Forgot your password?",
     "/recover": "Use your recovery code",
+    "/request-reset": "Ask support for a reset",
     "/link#unknown": "This link did not work",
     "/oidc/authorize": "This request failed",
     "/unknown": "Page not found",

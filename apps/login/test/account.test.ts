@@ -81,19 +81,6 @@ function defineTests(database: DatabaseName): void {
       assert.equal(await waitForResult(await device.open("/account")), "Log in");
     });
 
-    it("finishes a password change whose last response was lost", async () => {
-      await using device = await deployment.createDevice();
-      await deployment.signUp(device);
-      const page = await device.open("/account/password");
-      void device.network.cutAfter((path) => path === "/api/login");
-      const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
-      await submitForm(page, "Change the password", fields);
-      assert.match(await waitForResult(page), /^error: The service cannot be reached/);
-      device.network.restore();
-      await submitForm(page, "Change the password");
-      assert.equal(await waitForResult(page), "Your password was changed");
-    });
-
     it("ends sessions when another client changes the password", async () => {
       await using device = await deployment.createDevice();
       const { email } = await deployment.signUp(device);

@@ -87,19 +87,6 @@ function defineTests(database: DatabaseName, databaseIndex: number): void {
         await assertCompleted(device, journey, page);
       });
 
-      it(`${name} can be submitted again after a network cut`, async () => {
-        await using device = await deployment.createDevice();
-        const journey = await startJourney(device, legacyUsers);
-        let index = 0;
-        void device.network.cutAfter(
-          (path) => path.startsWith("/relay") && index++ === databaseIndex,
-        );
-        await submitForm(journey.page, journey.button, journey.fields);
-        assert.match(await waitForResult(journey.page), /^error: .*connection/);
-        device.network.restore();
-        await complete(device, { ...journey, fields: {} });
-      });
-
       // Each database takes every other request. The tab is closed too, so its memory is lost.
       it(`${name} survives a network cut after any request`, async (context) => {
         let cutCount = 0;

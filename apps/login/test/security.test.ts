@@ -447,6 +447,7 @@ describe("a malicious relay", () => {
     assert.deepEqual(response.headers.getSetCookie(), []);
     const seen = requests.map(({ headers }) => [headers.cookie, headers["x-forwarded-for"]]);
     assert.deepEqual(seen, [[undefined, "127.0.0.1"]]);
+    assert.ok(deployment.readLog().some(({ message }) => /trustedProxies/.test(String(message))));
   });
 });
 
@@ -455,7 +456,6 @@ describe("with the default limits, behind HTTPS", () => {
     await deployment.stopInstances();
     Object.assign(deployment.config, {
       origin: "https://login.example",
-      trustedProxies: ["loopback"],
       rateLimits: {},
     });
     await deployment.startInstances();

@@ -13,6 +13,7 @@ import {
   PASSWORD,
 } from "./support/deployment.js";
 import { submitForm, waitForResult } from "./support/device.js";
+import { runProgram } from "./support/programs.js";
 
 const deployment = new Deployment();
 before(() => {
@@ -61,6 +62,31 @@ it("changes the password and deletes the account after a link", async () => {
   await submitForm(page, "Delete the account", { Password: NEW_PASSWORD });
   assert.equal(await waitForResult(page), "Your account was deleted");
   await assert.rejects(deployment.prove(username, NEW_PASSWORD), { code: "invalid_credentials" });
+});
+
+it("resets a password on the approval of three operators", async () => {
+  await using device = await deployment.createDevice();
+  const { email } = await deployment.createUser();
+  const link = await deployment.requestLink("forgot-password", email);
+  const page = await device.open(link);
+  await page.getByRole("link", { name: "I have no recovery code" }).click();
+  await submitForm(page, "Create a reset key", { "E-mail address": email });
+  assert.equal(await waitForResult(page), "Send your reset key to support");
+  const [code = "", resetKey = ""] = await page.locator("code").allInnerTexts();
+
+  const { stdout } = await deployment.runCommand("show-account", email, "--json");
+  const { username } = JSON.parse(stdout) as { username: string };
+  for (const operator of [1, 3, 5]) {
+    const directory = join(deployment.cluster.directory, `operator-${operator}`);
+    const args = ["approve-reset", username, `--reset-key=${resetKey}`, `--dir=${directory}`];
+    await runProgram(BINARY, ["operator", ...args]);
+  }
+  await page.goto(link);
+  await submitForm(page, "Set the password", {
+    "Recovery code": code,
+    "New password": NEW_PASSWORD,
+  });
+  assert.equal(await device.continueFlow(page), "Your account");
 });
 
 it("resets a password with a link and the recovery code together", async () => {

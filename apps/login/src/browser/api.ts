@@ -3,6 +3,8 @@ import { SplitpassError } from "splitpass";
 import { type Api, ApiError } from "../protocol.js";
 
 const TIMEOUT_MS = 30_000;
+const PROBE_TIMEOUT_MS = 3000;
+const NETWORK_MESSAGE = "The service cannot be reached. Check your connection and try again.";
 
 const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   invalid_request: "The request was invalid. Check what you entered.",
@@ -14,19 +16,27 @@ const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   cookies_required: "Allow cookies for this site, and reload the page.",
   link_required: "This step needs a confirmation by e-mail. Reload the page to get one.",
   not_granted: "This service does not offer that.",
+  suspended: "This account is suspended. Contact support.",
   invalid_link: "This link has expired or was already used.",
   address_taken: "This address already has an account.",
   code_replaced: "A newer recovery code has replaced this one. Do not keep it.",
   throttled: "There were too many wrong passwords for this account. Try again later.",
   rate_limited: "There were too many requests from your network. Try again later.",
   internal_error: "The service failed. Try again.",
-  unavailable: "The service cannot be reached. Check your connection and try again.",
-  outcome_unknown: "The connection was lost midway. Submit the same entries again to finish.",
+  unavailable: "The service is temporarily unavailable. Try again in a minute.",
+  outcome_unknown: "The service did not confirm this step. Submit the same entries again.",
   conflict: "The account was changed at the same time elsewhere. Try again.",
 };
 
 /** An error whose message is for the user. */
 export class FormError extends Error {}
+
+/** No response arrived, so the request may or may not have been executed. */
+class NetworkError extends FormError {
+  constructor() {
+    super(NETWORK_MESSAGE);
+  }
+}
 
 export async function post<Path extends keyof Api>(
   path: Path,
@@ -39,9 +49,13 @@ export async function post<Path extends keyof Api>(
     signal: AbortSignal.timeout(TIMEOUT_MS),
   })
     .then(async (response) => ({ isOk: response.ok, body: (await response.json()) as unknown }))
-    .catch(() => ({ isOk: false, body: {} }));
+    .catch((error: unknown) => {
+      // A proxy's error page is no JSON.
+      throw error instanceof SyntaxError ? new ApiError("unavailable") : new NetworkError();
+    });
   if (reply.isOk) return reply.body as Api[Path][1];
-  throw new ApiError((reply.body as Partial<ApiError>).code ?? "unavailable");
+  const { code = "unavailable", detail } = reply.body as Partial<ApiError>;
+  throw new ApiError(code, detail);
 }
 
 export function hasCode(error: unknown, ...codes: (keyof typeof MESSAGES)[]): boolean {
@@ -57,12 +71,46 @@ export function explainWrongCredentials(message: string): (error: unknown) => ne
   };
 }
 
-export function describeError(error: unknown): string {
+/** Returns whether `error` is a failure of the network or the service, and not an answer. */
+export function isInterruption(error: unknown): boolean {
+  return (
+    error instanceof NetworkError ||
+    hasCode(error, "unavailable", "outcome_unknown", "internal_error", "rate_limited", "throttled")
+  );
+}
+
+/** Returns a rejection handler that tells the user the `state` in which an interruption left a flow. */
+export function explainInterruption(state: string): (error: unknown) => never {
+  return (error) => {
+    if (!isInterruption(error)) throw error;
+    const cause = hasCode(error, "rate_limited", "throttled")
+      ? "There were too many attempts, so wait a few minutes."
+      : "The connection or the service failed.";
+    throw new FormError(`${state} ${cause} Submit the form again to finish.`);
+  };
+}
+
+/** As `explainInterruption`, for a write to the cluster, whose other errors mean no change. */
+export function explainUnknownOutcome(state: string): (error: unknown) => never {
+  return (error) => {
+    if (hasCode(error, "outcome_unknown")) explainInterruption(state)(error);
+    throw error;
+  };
+}
+
+export async function describeError(error: unknown): Promise<string> {
   if (error instanceof FormError) return error.message;
-  if (error instanceof SplitpassError && error.code === "invalid_input") {
+  if (error instanceof ApiError) return error.detail ?? MESSAGES[error.code];
+  if (!(error instanceof SplitpassError)) console.error(error);
+  else if (error.code === "invalid_input") {
     return `${error.message.replace(/^./, (letter) => letter.toUpperCase())}.`;
-  }
-  if (error instanceof ApiError || error instanceof SplitpassError) return MESSAGES[error.code];
-  console.error(error);
-  return MESSAGES.unavailable;
+  } else if (error.code !== "unavailable") return MESSAGES[error.code];
+  // The library cannot tell an outage of the operators from one of the user's network.
+  return fetch("/healthz", {
+    cache: "no-store",
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+  }).then(
+    () => MESSAGES.unavailable,
+    () => NETWORK_MESSAGE,
+  );
 }

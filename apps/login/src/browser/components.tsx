@@ -69,8 +69,8 @@ export function Form({ button, variant = "primary", onSubmit, children }: FormPr
       if (typeof next === "string") location.replace(next);
       else showView(next);
     } catch (error) {
+      setState({ error: await describeError(error) });
       isSubmitting.current = false;
-      setState({ error: describeError(error) });
     }
   }
 
@@ -155,8 +155,4 @@ export function PasswordField({ label, isNew }: { label?: string; isNew?: boolea
 
 export function CodeField() {
   return <Field label="Recovery code" input={{ name: "code", autocomplete: "off" }} />;
-}
-
-export function getPagePath(name: string, returnPath: string): string {
-  return returnPath === "/account" ? `/${name}` : `/${name}?return=${returnPath}`;
 }

@@ -3,7 +3,15 @@
 import { Client } from "splitpass";
 
 import { type AccountSummary, ApiError, type LoginContext } from "../protocol.js";
-import { explainWrongCredentials, FormError, hasCode, post } from "./api.js";
+import {
+  explainInterruption,
+  explainUnknownOutcome,
+  explainWrongCredentials,
+  FormError,
+  hasCode,
+  post,
+} from "./api.js";
+import { announceSession } from "./tab.js";
 
 export interface LoginResult {
   account: AccountSummary;
@@ -22,6 +30,12 @@ interface Admission {
   recoveryCode?: string;
   ticket?: string;
 }
+
+const MAY_BE_SET = "Your password may have been set.";
+const explainFailedLogin = explainInterruption("Your password was set.");
+
+/** The username of each link that a login has presented, and so may have spent. */
+const presentedLinks = new Map<string, string>();
 
 let loadingClient: Promise<Client> | undefined;
 
@@ -55,7 +69,35 @@ export async function startSession(
   admission?: Admission,
 ): Promise<LoginResult> {
   const { proof, recoveryCode } = await provePassword(username, password, admission);
-  return { account: await post("login", { ...proof, ...context }), recoveryCode };
+  if (context?.link) presentedLinks.set(context.link, username);
+  const account = await post("login", { ...proof, ...context });
+  announceSession(username);
+  return { account, recoveryCode };
+}
+
+export async function logOut(isEverywhere = false, username?: string): Promise<void> {
+  await post("account/logout", { isEverywhere, username }).catch(
+    explainInterruption("You may still be logged in."),
+  );
+  announceSession(null);
+}
+
+/** Runs a link's flow. If only the response to its login was lost, a plain login finishes it. */
+export async function redeemLink(
+  link: string,
+  password: string,
+  runFlow: () => Promise<LoginResult>,
+) {
+  const username = presentedLinks.get(link);
+  return runFlow().catch((error: unknown) => {
+    if (!username || !hasCode(error, "invalid_link")) throw error;
+    return startSession(username, password);
+  });
+}
+
+export async function logInByLink(link: string, password: string) {
+  const { username, tickets } = await post("link/claim", { link });
+  return startSession(username, password, { link }, { ticket: tickets.admit });
 }
 
 /** Returns a `Migration` if the legacy password is correct, but Splitpass cannot accept it. */
@@ -96,22 +138,22 @@ export async function setPassword(link: string, password: string, oldCode?: stri
   const { username, tickets } = await post("link/claim", { link });
   let recoveryCode = await register(await loadClient(), username, password, tickets.register);
   if (oldCode) recoveryCode ??= await resetByCode(username, oldCode, password, tickets.change);
-  if (tickets.reset) recoveryCode ??= await resetByTicket(link, password);
-  const result = await startSession(username, password, { link }, { ticket: tickets.admit }).catch(
-    explainWrongCredentials("You have already chosen a password. Enter that one."),
-  );
+  if (tickets.reset) recoveryCode ??= await resetByTicket(link, username, password);
+  const result = await startSession(username, password, { link }, { ticket: tickets.admit })
+    .catch(explainWrongCredentials("You have already chosen a password. Enter that one."))
+    .catch(explainFailedLogin);
   return { ...result, recoveryCode: recoveryCode ?? result.recoveryCode };
 }
 
 export async function recover(email: string, oldCode: string, password: string) {
-  const { username, canRecover } = await post("lookup", { email });
+  const { username, canRecover } = await post("recovery/start", { email });
   if (!canRecover) throw new FormError("This service needs a confirmation by e-mail for that.");
   const recoveryCode = await resetByCode(username, oldCode, password);
-  return { ...(await startSession(username, password)), recoveryCode };
+  return { ...(await startSession(username, password).catch(explainFailedLogin)), recoveryCode };
 }
 
 export async function confirmRecoveryCode({ username, codeSerial }: AccountSummary) {
-  await post("account/confirm-code", { codeSerial });
+  await post("account/confirm-code", { codeSerial, username });
   await (await loadClient()).confirmRecoveryCode(username);
 }
 
@@ -120,7 +162,7 @@ async function register(client: Client, username: string, password: string, tick
   try {
     return (await client.register(username, password, { ticket })).recoveryCode;
   } catch (error) {
-    if (!hasCode(error, "conflict")) throw error;
+    if (!hasCode(error, "conflict")) explainUnknownOutcome(MAY_BE_SET)(error);
     return undefined;
   }
 }
@@ -131,19 +173,17 @@ async function resetByCode(username: string, oldCode: string, password: string, 
     await loadClient()
   )
     .reset(username, oldCode, password, { ticket })
-    .catch(explainWrongCredentials("The address or the recovery code is wrong."));
+    .catch(explainWrongCredentials("The address or the recovery code is wrong."))
+    .catch(explainUnknownOutcome(MAY_BE_SET));
   return receipt.recoveryCode;
 }
 
-/** Returns the new recovery code. Any other write voids a ticket, so a refused one is replaced. */
-async function resetByTicket(link: string, password: string, attemptCount = 3): Promise<string> {
-  const { username, tickets } = await post("link/claim", { link });
-  try {
-    const options = { ticket: tickets.reset };
-    return (await (await loadClient()).reset(username, undefined, password, options)).recoveryCode;
-  } catch (error) {
-    if (!hasCode(error, "invalid_credentials", "conflict")) throw error;
-    if (attemptCount === 1) throw new ApiError("unavailable");
-    return resetByTicket(link, password, attemptCount - 1);
-  }
+/** Returns the new recovery code. Any other write voids a ticket, and the client then asks again. */
+async function resetByTicket(link: string, username: string, password: string): Promise<string> {
+  const ticket = async () => (await post("link/claim", { link })).tickets.reset ?? "";
+  const client = await loadClient();
+  const receipt = await client
+    .reset(username, undefined, password, { ticket })
+    .catch(explainUnknownOutcome(MAY_BE_SET));
+  return receipt.recoveryCode;
 }

@@ -1,11 +1,22 @@
 import { render } from "preact";
 
 import type { Page, PageData } from "../protocol.js";
-import { Flow, ServiceName, View } from "./components.js";
-import { loadClient } from "./flows.js";
+import { Flow, Form, ServiceName, View } from "./components.js";
+import { loadClient, logOut } from "./flows.js";
 import { AccountPage } from "./pages/account.js";
+import { SaveCodePage } from "./pages/completion.js";
 import { LinkPage } from "./pages/link.js";
-import { ForgotPasswordPage, LoginPage, RecoverPage, SignUpPage } from "./pages/login.js";
+import {
+  ForgotPasswordPage,
+  LoginPage,
+  RecoverPage,
+  RequestResetPage,
+  SignUpPage,
+} from "./pages/login.js";
+
+function LogoutForm({ returnUrl = "/logged-out" }: { returnUrl?: string }) {
+  return <Form button="Log out" onSubmit={() => logOut().then(() => returnUrl)} />;
+}
 
 function renderPage(page: Page) {
   switch (page.name) {
@@ -17,25 +28,37 @@ function renderPage(page: Page) {
       return <ForgotPasswordPage {...page} />;
     case "recover":
       return <RecoverPage {...page} />;
+    case "request-reset":
+      return <RequestResetPage {...page} />;
+    case "save-code":
+      return <SaveCodePage {...page} />;
     case "link":
       return <LinkPage />;
     case "account":
       return <AccountPage {...page} />;
     case "logout":
-      // oidc-provider writes the form, with its token against forged requests.
       return (
         <View title="Log out?">
-          <div hidden dangerouslySetInnerHTML={{ __html: page.form }} />
-          <button class="primary" form="op.logoutForm" name="logout" value="yes">
-            Log out
-          </button>
-          <button form="op.logoutForm">Stay logged in</button>
+          <LogoutForm returnUrl={page.returnUrl} />
+          <Form
+            button="Stay logged in"
+            variant="secondary"
+            onSubmit={() => Promise.resolve(page.returnUrl ?? "/account")}
+          />
+        </View>
+      );
+    case "logged-out":
+      return (
+        <View title="You are logged out">
+          <p>You can close this page.</p>
+          <a href="/account">Log in</a>
         </View>
       );
     case "message":
       return (
         <View title={page.title}>
           <p>{page.text}</p>
+          {page.canLogOut && <LogoutForm />}
           <a href="/account">Go to your account</a>
         </View>
       );

@@ -3,8 +3,9 @@ import { domainToASCII } from "node:url";
 
 import { type Selectable, sql, type UpdateObject } from "kysely";
 
-import type { AccountSummary } from "../protocol.js";
-import type { AccountTable, Database } from "./database.js";
+import { ApiError } from "../protocol.js";
+import type { AccountTable, Database, GrantTable } from "./database.js";
+import { Store } from "./store.js";
 
 export type AccountRow = Selectable<AccountTable>;
 /** An account that has not been deleted. */
@@ -23,6 +24,27 @@ export function normalizeAddress(text: string): string | undefined {
   return asciiDomain && address.length <= 254 ? address : undefined;
 }
 
+/**
+ * Returns why no mail can reach a normalized address, if so. A login needs no mail, so an imported
+ * user with such an address keeps the account.
+ */
+export function findAddressProblem(address: string): string | undefined {
+  const [localPart = "", domain = ""] = address.split("@");
+  if (address.includes("..")) return "An address cannot have two dots in a row.";
+  if (/^\.|\.$|\.@|@\./.test(address)) {
+    return "An address cannot have a dot at its start, at its end or next to the @.";
+  }
+  if (Buffer.byteLength(localPart) > 64) return "The part before the @ is too long.";
+  if (!/^([a-z\d]([a-z\d-]{0,61}[a-z\d])?\.)+[a-z][a-z\d-]{0,61}[a-z\d]$/.test(domain)) {
+    return "The part after the @ must be a domain, such as example.com.";
+  }
+  return undefined;
+}
+
+export function refuseSuspended(account: AccountRow | undefined): void {
+  if (account?.is_suspended) throw new ApiError("suspended");
+}
+
 export function isLive(row: AccountRow | undefined): row is Account {
   return Boolean(row?.email);
 }
@@ -31,12 +53,11 @@ export function isUnmoved(account: Account): boolean {
   return account.has_legacy_account === 1 && account.subject === null;
 }
 
-export function summarizeAccount(account: Account): AccountSummary {
-  const { email, username, code_serial: codeSerial } = account;
-  return { email, username, codeSerial, isCodeSaved: account.saved_code_serial === codeSerial };
+export function isCodeSaved(account: Account): boolean {
+  return account.saved_code_serial === account.code_serial;
 }
 
-export function incrementColumn(name: keyof AccountTable) {
+export function incrementColumn(name: keyof AccountTable | keyof GrantTable) {
   return sql<number>`${sql.ref(name)} + 1`;
 }
 
@@ -101,19 +122,51 @@ export class Accounts {
     }
   }
 
-  /** Changes the account if it is live and has the `expected` values, and returns the result. */
+  /**
+   * Changes the account if it is live and has the `expected` values, and returns the result. The same
+   * transaction deletes the sessions, links and events that the change ends.
+   */
   async update(
     id: string,
     changes: Changes,
     expected: Partial<Pick<Account, "generation" | "code_serial" | "link_epoch">> = {},
   ): Promise<AccountRow | undefined> {
-    return this.database
+    const updateRow = (database: Database, values: Changes) =>
+      database
+        .updateTable("accounts")
+        .set(values)
+        .where((where) => where.and({ id, ...expected }))
+        .where("email", "is not", null)
+        .returningAll()
+        .executeTakeFirst();
+    const { email, ...otherChanges } = changes;
+    if (email === undefined && !changes.session_epoch) return updateRow(this.database, changes);
+
+    return this.database.transaction().execute(async (transaction) => {
+      // The first statement writes, which locks the row, and returns the previous address.
+      const row = await updateRow(transaction, otherChanges);
+      if (!isLive(row)) return undefined;
+      await transaction.deleteFrom("sessions").where("account_id", "=", id).execute();
+      if (email === undefined) return row;
+      // A sign-up link names no account, so no epoch can end it.
+      for (const kind of ["link", "quota"]) {
+        await new Store(transaction, kind).deleteByTags([row.email]);
+      }
+      if (email === null) {
+        await transaction.deleteFrom("events").where("account_id", "=", id).execute();
+      }
+      const query = transaction.updateTable("accounts").set({ email }).where("id", "=", id);
+      return query.returningAll().executeTakeFirst();
+    });
+  }
+
+  /** A reset replaces the recovery code, so the next new password may come with a new one. */
+  async expectReset(username: string): Promise<void> {
+    await this.database
       .updateTable("accounts")
-      .set(changes)
-      .where((where) => where.and({ id, ...expected }))
-      .where("email", "is not", null)
-      .returningAll()
-      .executeTakeFirst();
+      .set({ is_change_pending: 0 })
+      .where((where) => where.and({ username, is_change_pending: 1 }))
+      .execute();
   }
 
   deriveUsername(email: string, index: number): string {

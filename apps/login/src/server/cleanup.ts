@@ -1,25 +1,69 @@
-// The steps that follow a migration or a deletion. Each is repeated until it has succeeded.
+// The service's background jobs. Each step is repeated until it has succeeded.
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type Provider from "oidc-provider";
 import type { Token } from "splitpass";
 
 import type { AccountRow } from "./accounts.js";
+import { finishGrants } from "./grants.js";
 import { logError } from "./log.js";
+import { createCounter } from "./metrics.js";
 import type { Service } from "./service.js";
-import { deleteExpiredItems } from "./store.js";
 
-const INTERVAL_MS = 5000;
 const RETRY_DELAY_MS = 600_000;
 const BATCH_SIZE = 100;
+/** Keeps each deletion well within the statement timeout. */
+const DELETION_BATCH_SIZE = 5000;
 
-export async function runCleanup(service: Service, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted) {
-    await deleteExpiredItems(service.database)
-      .then(() => cleanUpAccounts(service))
-      .catch((error) => logError("the cleanup failed", error));
-    await sleep(INTERVAL_MS, undefined, { signal }).catch(() => undefined);
+const countFailure = createCounter("job_failures", "Failed runs of background jobs", "task", [
+  "expiry",
+  "accounts",
+  "grants",
+]);
+
+export async function runCleanup(service: Service, provider: Provider, signal: AbortSignal) {
+  /** `run` returns `true` if it has left work that is due. */
+  async function repeatJob(
+    name: Parameters<typeof countFailure>[0],
+    intervalMs: number,
+    run: () => Promise<boolean | void>,
+  ): Promise<void> {
+    while (!signal.aborted) {
+      const hasMore = await run().catch((error) => {
+        countFailure(name);
+        logError(`the job ${name} failed`, error);
+      });
+      await sleep(hasMore ? 0 : intervalMs, undefined, { signal }).catch(() => undefined);
+    }
   }
+  await Promise.all([
+    repeatJob("expiry", 5000, () => deleteExpiredRows(service)),
+    repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
+    repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
+  ]);
+}
+
+async function deleteExpiredRows({ config, database }: Service): Promise<boolean> {
+  let hasMore = false;
+  for (const [table, column, time] of [
+    ["items", "expiry_time", Date.now()],
+    ["sessions", "expiry_time", Date.now()],
+    ["events", "time", Date.now() - config.eventRetentionDays * 86_400_000],
+  ] as const) {
+    const query = database.selectFrom(table).select(`${column} as time`).where(column, "<=", time);
+    const last = await query
+      .orderBy(column)
+      .limit(1)
+      .offset(DELETION_BATCH_SIZE)
+      .executeTakeFirst();
+    await database
+      .deleteFrom(table)
+      .where(column, "<=", last?.time ?? time)
+      .execute();
+    hasMore ||= last !== undefined;
+  }
+  return hasMore;
 }
 
 export async function finishMigration(service: Service, id: string, deletionKey?: string) {

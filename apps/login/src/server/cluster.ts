@@ -6,12 +6,15 @@ import { Store } from "./store.js";
 
 /** The page asks for a ticket when its form is submitted, and uses it at once. */
 const TICKET_OPTIONS = { lifetimeSeconds: 300 };
+/** How long a user waits before an outage is reported. A check takes one round trip. */
+const OPERATOR_TIMEOUT_MS = 4000;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
   const registrarKey = readTextFile(config.registrarKeyFile);
   const store = new Store<string>(database, "verifier");
-  const verifier = await Verifier.create({ cluster, audience: config.origin, store });
+  const options = { cluster, audience: config.origin, store, timeoutMs: OPERATOR_TIMEOUT_MS };
+  const verifier = await Verifier.create(options);
   const issuer = await TicketIssuer.create({ cluster, registrarKey });
   const isGranted = (action: TicketAction) => issuer.actions.includes(action);
 

@@ -28,7 +28,9 @@ function createConfigSchema(directory: string) {
     name: z.string().default("Splitpass"),
     host: z.string().default("127.0.0.1"),
     port: count.max(65535).default(3000),
-    trustedProxies: z.array(z.string()).default([]),
+    metricsHost: z.string().default("127.0.0.1"),
+    metricsPort: count.max(65535).optional(),
+    trustedProxies: z.array(z.string()).optional(),
     database: z
       .string()
       .transform((text) => (isPostgresUrl(text) ? text : resolve(directory, text)))
@@ -38,11 +40,19 @@ function createConfigSchema(directory: string) {
     registrarKeyFile: path.prefault("registrar.key"),
     relay: z.url({ protocol: /^https?$/ }),
     mail: z.strictObject({ url: z.url({ protocol: /^smtps?$/ }), from: z.string() }),
-    clients: z.array(z.looseObject({ client_id: z.string() })),
+    clients: z.array(
+      z.looseObject({
+        client_id: z.string(),
+        client_name: z.string().optional(),
+        client_uri: z.string().optional(),
+        redirect_uris: z.array(z.string()).default([]),
+      }),
+    ),
     legacy: z
       .strictObject({ migrationKeyFile: path, table: path, decoyFraction: z.number().optional() })
       .optional(),
     sessionLifetimeHours: count.default(14 * 24),
+    eventRetentionDays: count.default(90),
     rateLimits: z
       .strictObject({
         requestsPerMinute: count.default(600),

@@ -1,17 +1,18 @@
+import { Socket } from "node:net";
+
 import Sqlite from "better-sqlite3";
-import {
-  type Dialect,
-  type Generated,
-  Kysely,
-  type Migration,
-  Migrator,
-  PostgresDialect,
-  SqliteDialect,
-} from "kysely";
+import { type Generated, Kysely, PostgresDialect, SqliteDialect } from "kysely";
 import pg from "pg";
 
 import { isPostgresUrl } from "./config.js";
+import type { EventType } from "./events.js";
 import { logError } from "./log.js";
+import { migrateDatabase } from "./migrations.js";
+
+/** The longest wait for a PostgreSQL connection, and for the execution of a statement. */
+const STATEMENT_TIMEOUT_MS = 5000;
+/** Closes a connection whose server has not even reported the statement's timeout. */
+const SOCKET_TIMEOUT_MS = 2 * STATEMENT_TIMEOUT_MS;
 
 /** SQLite has no Boolean type. */
 type Flag = 0 | 1;
@@ -30,6 +31,9 @@ export interface AccountTable {
   generation: Generated<number>;
   /** Whether the cluster may still hold a legacy account for `id`. */
   has_legacy_account: Flag;
+  is_suspended: Generated<Flag>;
+  /** Whether the next new password is expected from a change, which keeps the recovery code. */
+  is_change_pending: Generated<Flag>;
   /** An increment ends all sessions. */
   session_epoch: Generated<number>;
   /** An increment invalidates all e-mailed links. */
@@ -51,70 +55,98 @@ export interface ItemTable {
   expiry_time: number;
 }
 
-export type Database = Kysely<{ accounts: AccountTable; items: ItemTable }>;
+export interface SessionTable {
+  /** The hash of the id in the cookie, and the `sid` of OpenID Connect. */
+  id: string;
+  account_id: string;
+  /** The account's `session_epoch` at the login. */
+  epoch: number;
+  secret_hash: string;
+  /** The JSON of the cluster's token. */
+  token: string;
+  login_time: number;
+  expiry_time: number;
+  /** The IP address of the login. */
+  source: string | null;
+}
 
-const MIGRATIONS: Record<string, Migration> = {
-  "001-create-tables": {
-    async up({ schema }) {
-      let accounts = schema
-        .createTable("accounts")
-        .addColumn("id", "text", (column) => column.primaryKey())
-        .addColumn("email", "text", (column) => column.unique())
-        .addColumn("username", "text", (column) => column.unique())
-        .addColumn("subject", "text")
-        .addColumn("deletion_token", "text")
-        .addColumn("cleanup_time", "double precision");
-      const integerColumns: string[] = [
-        "is_email_verified",
-        "has_legacy_account",
-        "generation",
-        "session_epoch",
-        "link_epoch",
-        "code_serial",
-        "saved_code_serial",
-      ];
-      for (const name of integerColumns) {
-        accounts = accounts.addColumn(name, "integer", (column) => column.notNull().defaultTo(0));
-      }
-      await accounts.execute();
-      await schema
-        .createIndex("accounts_by_cleanup_time")
-        .on("accounts")
-        .column("cleanup_time")
-        .where("cleanup_time", "is not", null)
-        .execute();
-      await schema
-        .createTable("items")
-        .addColumn("key", "text", (column) => column.primaryKey())
-        .addColumn("value", "text", (column) => column.notNull())
-        .addColumn("tag", "text")
-        .addColumn("counter", "integer", (column) => column.notNull().defaultTo(0))
-        .addColumn("expiry_time", "double precision", (column) => column.notNull())
-        .execute();
-      for (const name of ["tag", "expiry_time"]) {
-        await schema.createIndex(`items_by_${name}`).on("items").column(name).execute();
-      }
-    },
-  },
-};
+/** An application's use of a session. It outlasts the session until the application is notified. */
+export interface GrantTable {
+  id: string;
+  /** The database sets it to null when the session is deleted. */
+  session_id: string | null;
+  /** A copy of `session_id` for the logout notice. */
+  sid: string;
+  account_id: string;
+  client_id: string;
+  is_revoked: Generated<Flag>;
+  notice_count: Generated<number>;
+  /** The earliest time of the next attempt to send the logout notice. */
+  notice_time: Generated<number>;
+}
+
+export interface EventTable {
+  account_id: string;
+  time: number;
+  type: EventType;
+  /** An IP address, or `support`. */
+  source: string;
+}
+
+export interface Tables {
+  accounts: AccountTable;
+  items: ItemTable;
+  sessions: SessionTable;
+  grants: GrantTable;
+  events: EventTable;
+}
+
+export type Database = Kysely<Tables>;
 
 /** Opens a PostgreSQL URL or a SQLite file, and applies missing migrations. */
 export async function openDatabase(location: string): Promise<Database> {
-  const database: Database = new Kysely({ dialect: createDialect(location) });
-  const provider = { getMigrations: () => Promise.resolve(MIGRATIONS) };
-  const { error } = await new Migrator({ db: database, provider }).migrateToLatest();
-  if (error) throw error as Error;
-  return database;
+  if (!isPostgresUrl(location)) {
+    const database = connectToSqlite(location);
+    await migrateDatabase(database);
+    return database;
+  }
+  // A migration can take longer than any request may.
+  const migrating = connectToPostgresql(location, false);
+  await migrateDatabase(migrating).finally(() => migrating.destroy());
+  return connectToPostgresql(location, true);
 }
 
-function createDialect(location: string): Dialect {
-  if (isPostgresUrl(location)) {
-    const pool = new pg.Pool({ connectionString: location, connectionTimeoutMillis: 10_000 });
-    pool.on("error", (error) => logError("an idle database connection failed", error));
-    return new PostgresDialect({ pool });
-  }
-  const database = new Sqlite(location);
+export function connectToSqlite(path: string): Database {
+  const database = new Sqlite(path);
   database.pragma("journal_mode = WAL");
   database.pragma("synchronous = FULL");
-  return new SqliteDialect({ database });
+  database.pragma("foreign_keys = ON");
+  database.pragma("secure_delete = ON");
+  return new Kysely({ dialect: new SqliteDialect({ database }) });
+}
+
+export function connectToPostgresql(url: string, hasTimeouts: boolean): Database {
+  const pool = new pg.Pool({
+    connectionString: url,
+    connectionTimeoutMillis: STATEMENT_TIMEOUT_MS,
+    idleTimeoutMillis: STATEMENT_TIMEOUT_MS,
+    ...(hasTimeouts && {
+      stream: createSocket,
+      // PgBouncer refuses this setting as a startup parameter.
+      // eslint-disable-next-line @typescript-eslint/no-misused-promises -- the pool awaits it
+      onConnect: (client) => client.query(`SET statement_timeout = ${STATEMENT_TIMEOUT_MS}`),
+    }),
+  });
+  pool.on("error", (error) => logError("an idle database connection failed", error));
+  // The pool listens only while a connection is idle. A busy one also rejects its query.
+  pool.on("connect", (client) => client.on("error", () => undefined));
+  return new Kysely({ dialect: new PostgresDialect({ pool }) });
+}
+
+/** pg's own `query_timeout` would return the silent connection to the pool. */
+function createSocket(): Socket {
+  const socket = new Socket();
+  return socket.setTimeout(SOCKET_TIMEOUT_MS, () =>
+    socket.destroy(new Error(`PostgreSQL sent nothing for ${SOCKET_TIMEOUT_MS} ms`)),
+  );
 }

@@ -1,7 +1,7 @@
 import type { Request, Response } from "express";
 
 import { ApiError, type LinkPurpose } from "../protocol.js";
-import type { Account, Accounts } from "./accounts.js";
+import { type Account, type Accounts, refuseSuspended } from "./accounts.js";
 import { createSecret } from "./config.js";
 import { Cookie } from "./cookies.js";
 import type { Database } from "./database.js";
@@ -53,15 +53,18 @@ export class Links {
   /**
    * Returns the URL of a new link, or `undefined` if the address has had its quota. A quota lasts
    * no longer than its links, so whoever exhausts it leaves valid links in the owner's mailbox.
+   *
+   * The URL ends with `retryPath`, the page that gives a new link, because the service forgets
+   * an expired one.
    */
-  async create(link: Link): Promise<string | undefined> {
+  async create(link: Link, retryPath: string): Promise<string | undefined> {
     const quotaKey = getQuotaKey(link);
-    await this.#quotas.add(quotaKey, null, LINK_LIFETIME_MS);
+    await this.#quotas.add(quotaKey, null, LINK_LIFETIME_MS, link.email);
     if (((await this.#quotas.incrementCounter(quotaKey)) ?? 0) > MAILS_PER_ADDRESS) return;
     const token = createSecret();
-    await this.#links.set(token, link, LINK_LIFETIME_MS);
+    await this.#links.set(token, link, LINK_LIFETIME_MS, link.email);
     // A fragment reaches no server log and no Referer header.
-    return `${this.origin}/link#${token}`;
+    return `${this.origin}/link#${token}${retryPath}`;
   }
 
   async inspect(request: Request, token: string): Promise<{ link: Link; account?: Account }> {
@@ -75,6 +78,7 @@ export class Links {
       : (await this.accounts.lookUp(link.email)).account;
     const isCurrent = account ? account.link_epoch === link.epoch : !link.accountId;
     if (!isCurrent) throw new ApiError("invalid_link");
+    refuseSuspended(account);
     return { link, account };
   }
 

@@ -1,5 +1,10 @@
-/** Prints only the stack, because an error's other members can hold a request or a row. */
-export function logError(context: string, error: unknown): void {
-  const details = error instanceof Error ? error.stack : String(error);
-  console.error(`${new Date().toISOString()} error: ${context}: ${details}`);
+/** Writes one line of JSON to standard error. No field may hold an e-mail address or a secret. */
+export function writeLog(level: "info" | "warn" | "error", message: string, fields?: object): void {
+  const line = JSON.stringify({ time: new Date().toISOString(), level, message, ...fields });
+  process.stderr.write(`${line}\n`);
+}
+
+/** Logs only the stack, because an error's other members can hold a request or a row. */
+export function logError(message: string, error: unknown): void {
+  writeLog("error", message, { error: error instanceof Error ? error.stack : String(error) });
 }

@@ -5,6 +5,7 @@ import { createTransport } from "nodemailer";
 import { ApiError } from "../protocol.js";
 import { type Config, isLoopback } from "./config.js";
 import { logError } from "./log.js";
+import { createCounter } from "./metrics.js";
 
 const MAX_QUEUE_LENGTH = 1000;
 const RETRY_DELAYS_MS = [1000, 5000, 30_000, 120_000];
@@ -39,6 +40,12 @@ const TEMPLATES = {
   deleted: ["Your account was deleted", "If you did not delete it, contact us now."],
 } as const;
 
+const countMessage = createCounter("messages", "Attempts to send e-mail", "result", [
+  "sent",
+  "deferred",
+  "lost",
+]);
+
 export interface Message {
   to: string;
   template: keyof typeof TEMPLATES;
@@ -68,7 +75,7 @@ export class Mailer {
   /** Reports a completed change, which a full queue must not turn into a failure. */
   notify(to: string, template: Message["template"]): void {
     if (this.#queue.size < 2 * MAX_QUEUE_LENGTH) this.#startTask(() => ({ to, template }));
-    else logError(`cannot send the message ${template}`, "the queue is full");
+    else reportLoss(`the queue has no room for the message ${template}`);
   }
 
   async close(): Promise<void> {
@@ -81,7 +88,7 @@ export class Mailer {
     const task: Promise<void> = sleep(20)
       .then(compose)
       .then((message) => message && this.#send(message))
-      .catch((error) => logError("cannot send a message", error))
+      .catch(reportLoss)
       .finally(() => this.#queue.delete(task));
     this.#queue.add(task);
   }
@@ -97,12 +104,22 @@ export class Mailer {
     for (const delayMs of [...RETRY_DELAYS_MS, undefined]) {
       try {
         await this.#transport.sendMail(mail);
+        countMessage("sent");
         return;
       } catch (error) {
-        const isPermanent = ((error as { responseCode?: number }).responseCode ?? 0) >= 500;
-        if (isPermanent || delayMs === undefined) throw error;
+        // The text of a server's reply can quote the address.
+        const { code, responseCode = 0 } = error as { code?: string; responseCode?: number };
+        if (responseCode >= 500 || delayMs === undefined) {
+          return reportLoss(responseCode ? `${code} with the status ${responseCode}` : error);
+        }
+        countMessage("deferred");
         await sleep(delayMs);
       }
     }
   }
+}
+
+function reportLoss(error: unknown): void {
+  countMessage("lost");
+  logError("cannot send a message", error);
 }

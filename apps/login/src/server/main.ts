@@ -3,23 +3,41 @@ import { once } from "node:events";
 import { parseArgs } from "node:util";
 
 import { createSecrets, readConfig } from "./config.js";
+import type { SupportCommand } from "./support.js";
 
 const USAGE = `Usage: splitpass-login COMMAND [--config FILE]
 
-  create-secrets         Write the secrets file, unless it exists
-  serve                  Run the service until SIGINT or SIGTERM
-  import-users FILE      Add the users of a CSV file with the columns id and email
-  set-address OLD NEW    Change the address of a user who has lost the mailbox
+  create-secrets           Write the secrets file, unless it exists
+  serve                    Run the service until SIGINT or SIGTERM
+  import-users FILE        Add the users of a CSV file with the columns id and email
+  show-account ADDRESS     Show an account's identifiers, sessions and recent events
+  suspend-account ADDRESS  Refuse its logins, and end its sessions and links
+  resume-account ADDRESS   Allow its logins again
+  end-sessions ADDRESS     Log it out everywhere
+  set-address OLD NEW      Change the address of a user who has lost the mailbox
 
-  --config FILE          Default: login.json`;
+  --config FILE            Default: login.json
+  --json                   Print the result of a command for one account as JSON`;
+
+const SUPPORT_OPERAND_COUNTS: Record<SupportCommand, number> = {
+  "show-account": 1,
+  "suspend-account": 1,
+  "resume-account": 1,
+  "end-sessions": 1,
+  "set-address": 2,
+};
 
 async function runCommand(): Promise<number> {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
-    options: { config: { type: "string", default: "login.json" }, help: { type: "boolean" } },
+    options: {
+      config: { type: "string", default: "login.json" },
+      help: { type: "boolean" },
+      json: { type: "boolean" },
+    },
   });
   const [command, ...operands] = values.help ? [] : positionals;
-  const [first = "", second = ""] = operands;
+  const [first = ""] = operands;
   const isCommand = (name: string, operandCount: number) =>
     command === name && operands.length === operandCount;
 
@@ -43,9 +61,11 @@ async function runCommand(): Promise<number> {
     console.log(`${added} added, ${existing} already present, ${rejected} rejected`);
     return rejected > 0 ? 1 : 0;
   }
-  if (isCommand("set-address", 2)) {
-    await (await import("./set-address.js")).setAddress(readConfig(values.config), first, second);
-    console.log("Changed the address, and ended the account's sessions and links.");
+  if (SUPPORT_OPERAND_COUNTS[command as SupportCommand] === operands.length) {
+    const { runSupportCommand } = await import("./support.js");
+    const config = readConfig(values.config);
+    const { json, text } = await runSupportCommand(config, command as SupportCommand, operands);
+    console.log(values.json ? JSON.stringify(json) : text);
     return 0;
   }
   console[values.help ? "log" : "error"](USAGE);

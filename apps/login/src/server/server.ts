@@ -1,46 +1,78 @@
 import { once } from "node:events";
+import { createServer, type Server } from "node:http";
 import { promisify } from "node:util";
 
-import express, { type ErrorRequestHandler, type Express } from "express";
+import express, {
+  type ErrorRequestHandler,
+  type Express,
+  type RequestHandler,
+  type Router,
+} from "express";
 import helmet from "helmet";
-import { SplitpassError } from "splitpass";
+import { handleDeviceCookies, SplitpassError } from "splitpass";
 
-import { ApiError, ERROR_STATUSES } from "../protocol.js";
+import { ApiError, ERROR_STATUSES, UNAVAILABLE_PAGE } from "../protocol.js";
 import { addAccountRoutes } from "./api/account.js";
 import { addLinkRoutes } from "./api/links.js";
 import { addLoginRoutes } from "./api/login.js";
 import { ApiRouter, limitSources } from "./api/router.js";
 import { runCleanup } from "./cleanup.js";
 import type { Config } from "./config.js";
-import { logError } from "./log.js";
-import { createOidcRouter } from "./oidc.js";
+import { logError, writeLog } from "./log.js";
+import { describeRequest, observeRequest, startMetricsServer } from "./metrics.js";
+import { openOidc } from "./oidc.js";
 import { Pages } from "./pages.js";
 import { createRelayRouter } from "./relay.js";
 import { openService, type Service } from "./service.js";
 
 const MINUTE_MS = 60_000;
 const SHUTDOWN_TIMEOUT_MS = 5000;
+/** A load balancer must be the one that closes an idle connection. Google's waits for 600 s. */
+const KEEP_ALIVE_TIMEOUT_MS = 620_000;
+
+const ERROR_PAGES: Partial<Record<ApiError["code"], { title: string; text: string }>> = {
+  invalid_request: { title: "This request failed", text: "It is malformed or too large." },
+  rate_limited: {
+    title: "Too many requests",
+    text: "There were too many requests from your network. Try again in a minute.",
+  },
+};
 
 /** Starts the service, and returns the function that stops it after its pending work. */
 export async function startServer(config: Config): Promise<() => Promise<void>> {
   const service = await openService(config);
-  const server = (await createApplication(service)).listen(config.port, config.host);
-  await once(server, "listening");
+  const pages = new Pages(service);
+  const oidc = await openOidc(service, pages);
+  const application = createApplication(service, pages, oidc.router);
+  const server = createServer({ keepAliveTimeout: KEEP_ALIVE_TIMEOUT_MS }, (request, response) => {
+    observeRequest(request, response);
+    application(request, response);
+  });
+  await once(server.listen(config.port, config.host), "listening");
+  const servers = [server];
+  if (config.metricsPort) {
+    servers.push(await startMetricsServer(config.metricsHost, config.metricsPort));
+  }
   const stopController = new AbortController();
-  const cleanup = runCleanup(service, stopController.signal);
+  const cleanup = runCleanup(service, oidc.provider, stopController.signal);
   return async () => {
     stopController.abort();
-    // `close` alone waits without limit, also for a connection that has never sent a request.
-    setTimeout(() => server.closeAllConnections(), SHUTDOWN_TIMEOUT_MS).unref();
-    await Promise.all([cleanup, promisify(server.close.bind(server))()]);
+    await Promise.all([cleanup, ...servers.map(closeServer)]);
     await service.mailer.close();
     await service.database.destroy();
   };
 }
 
-async function createApplication(service: Service): Promise<Express> {
-  const { origin, rateLimits, trustedProxies } = service.config;
-  const pages = new Pages(service);
+function closeServer(server: Server): Promise<void> {
+  // `close` alone waits without limit, also for a connection that has never sent a request.
+  setTimeout(() => server.closeAllConnections(), SHUTDOWN_TIMEOUT_MS).unref();
+  return promisify(server.close.bind(server))();
+}
+
+function createApplication(service: Service, pages: Pages, oidcRouter: Router): Express {
+  const { origin, rateLimits } = service.config;
+  // The service speaks plain HTTP, so an HTTPS origin has a proxy, by default on this machine.
+  const { trustedProxies = origin.startsWith("https:") ? ["loopback"] : [] } = service.config;
   const api = new ApiRouter(origin);
   api.router.use(
     ["/mail", "/account/address"],
@@ -52,27 +84,45 @@ async function createApplication(service: Service): Promise<Express> {
 
   return express()
     .set("trust proxy", trustedProxies)
-    .use(createHeaderMiddleware(service))
+    .use(createHeaderMiddleware(service), createProxyCheck())
     .get("/healthz", async (_, response) => {
       await service.database.selectFrom("items").select("key").limit(1).execute();
       response.type("text").send("ok\n");
     })
     .use(
-      ["/api", "/account", "/login", "/oidc/authorize", "/oidc/logout"],
+      ["/api", "/account", "/login", "/save-code", "/oidc/authorize", "/oidc/logout"],
       limitSources(rateLimits.requestsPerMinute, MINUTE_MS),
     )
+    .use(handleDeviceCookies)
     .use("/api", api.router)
     .use(createRelayRouter(service.config.relay))
     .use(pages.createRouter())
-    .use(await createOidcRouter(service, pages))
+    .use(oidcRouter)
     .use((request, response) => {
       const page = { title: "Page not found", text: "Check the address." };
       pages.send(request, response.status(404), { name: "message", ...page });
     })
-    .use(createErrorHandler(pages));
+    .use(createErrorHandler(service, pages));
 }
 
-function createHeaderMiddleware({ cluster }: Service) {
+/** Behind a proxy that is not trusted, all users would share one rate limit and one event source. */
+function createProxyCheck(): RequestHandler {
+  let hasReported = false;
+  return (request, _, next) => {
+    if (!hasReported && request.headers["x-forwarded-for"] && request.ips.length === 0) {
+      hasReported = true;
+      writeLog("warn", "X-Forwarded-For is ignored: trustedProxies does not list its sender", {
+        sender: request.ip,
+      });
+    }
+    next();
+  };
+}
+
+function createHeaderMiddleware({ cluster, config }: Service) {
+  // `*` would not match the scheme of a native application's redirect URI.
+  const redirectUris = config.clients.flatMap((client) => client.redirect_uris);
+  const formTargets = [...new Set(["*", ...redirectUris.map((uri) => new URL(uri).protocol)])];
   return helmet({
     contentSecurityPolicy: {
       useDefaults: false,
@@ -85,7 +135,9 @@ function createHeaderMiddleware({ cluster }: Service) {
         baseUri: ["'none'"],
         frameAncestors: ["'none'"],
         // The forms of OpenID Connect lead to relying parties. No other form is ever submitted.
-        formAction: [(request) => (request.url?.startsWith("/oidc/") ? "*" : "'none'")],
+        formAction: [
+          (request) => (request.url?.startsWith("/oidc/") ? formTargets.join(" ") : "'none'"),
+        ],
       },
     },
     crossOriginEmbedderPolicy: true,
@@ -96,15 +148,22 @@ function createHeaderMiddleware({ cluster }: Service) {
   });
 }
 
-function createErrorHandler(pages: Pages): ErrorRequestHandler {
-  return (error: unknown, request, response, next) => {
+function createErrorHandler({ sessions }: Service, pages: Pages): ErrorRequestHandler {
+  return async (error: unknown, request, response, next) => {
     if (response.headersSent) return next(error);
     const code = classifyError(error);
     if (code === "internal_error") logError(`${request.method} ${request.path} failed`, error);
+    describeRequest(request, { code });
     response.status(ERROR_STATUSES[code]);
-    if (request.method !== "GET") return void response.json({ code });
-    const page = { title: "This page is unavailable", text: "Reload it in a minute." };
-    pages.send(request, response, { name: "message", ...page });
+    if (request.method !== "GET" && !request.path.startsWith("/oidc/")) {
+      return void response.json({
+        code,
+        detail: error instanceof ApiError ? error.detail : undefined,
+      });
+    }
+    const page = ERROR_PAGES[code] ?? UNAVAILABLE_PAGE;
+    const canLogOut = code === "unavailable" && (await sessions.canEnd(request).catch(() => false));
+    pages.send(request, response, { name: "message", ...page, canLogOut });
   };
 }
 

@@ -1,10 +1,12 @@
 import Sqlite from "better-sqlite3";
+import type { Request } from "express";
 import { LegacyAccounts } from "splitpass";
 
 import { Accounts } from "./accounts.js";
 import { openCluster } from "./cluster.js";
 import { type Config, readSecrets, readTextFile } from "./config.js";
 import { openDatabase } from "./database.js";
+import { type EventType, getSource, recordEvent } from "./events.js";
 import { Links } from "./links.js";
 import { Mailer } from "./mail.js";
 import { Sessions } from "./sessions.js";
@@ -32,8 +34,10 @@ export async function openService(config: Config) {
     cluster,
     accounts,
     legacy,
-    sessions: new Sessions(config, database, accounts, cluster.verifier),
+    sessions: new Sessions(config, database, cluster.verifier, secrets.lookupKey),
     links: new Links(config.origin, database, accounts),
     mailer: new Mailer(config),
+    recordEvent: (accountId: string, type: EventType, request: Request) =>
+      recordEvent(database, accountId, type, getSource(request)),
   };
 }

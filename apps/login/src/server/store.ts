@@ -17,17 +17,26 @@ export class Store<Value> {
   ) {}
 
   async get(key: string): Promise<Value | undefined> {
-    return (await this.find("key", key))?.value;
+    return (await this.find(key))?.value;
   }
 
-  async find(column: "key" | "tag", text: string) {
+  async find(key: string) {
     const row = await this.database
       .selectFrom("items")
       .select(["value", "counter"])
-      .where(column, "=", this.#hashKey(text))
+      .where("key", "=", this.#hashKey(key))
       .where("expiry_time", ">", Date.now())
       .executeTakeFirst();
     return row && { value: JSON.parse(row.value) as Value, counter: row.counter };
+  }
+
+  async listByTag(tag: string): Promise<Value[]> {
+    const query = this.database.selectFrom("items").select("value");
+    const rows = await query
+      .where("tag", "=", this.#hashKey(tag))
+      .where("expiry_time", ">", Date.now())
+      .execute();
+    return rows.map(({ value }) => JSON.parse(value) as Value);
   }
 
   async set(key: string, value: Value, lifetimeMs: number, tag?: string): Promise<void> {
@@ -40,8 +49,8 @@ export class Store<Value> {
   }
 
   /** Inserts `key` unless it exists, and returns whether it did. */
-  async add(key: string, value: Value, lifetimeMs: number): Promise<boolean> {
-    const row = { ...this.#createRow(key, value, lifetimeMs), counter: 0 };
+  async add(key: string, value: Value, lifetimeMs: number, tag?: string): Promise<boolean> {
+    const row = { ...this.#createRow(key, value, lifetimeMs, tag), counter: 0 };
     const result = await this.database
       .insertInto("items")
       .values(row)
@@ -64,13 +73,18 @@ export class Store<Value> {
   }
 
   /** Returns whether an item existed. */
-  async delete(text: string, column: "key" | "tag" = "key"): Promise<boolean> {
+  async delete(key: string): Promise<boolean> {
     const result = await this.database
       .deleteFrom("items")
-      .where(column, "=", this.#hashKey(text))
+      .where("key", "=", this.#hashKey(key))
       .where("expiry_time", ">", Date.now())
       .executeTakeFirstOrThrow();
     return result.numDeletedRows > 0n;
+  }
+
+  async deleteByTags(tags: string[]): Promise<void> {
+    const hashes = tags.map((tag) => this.#hashKey(tag));
+    await this.database.deleteFrom("items").where("tag", "in", hashes).execute();
   }
 
   #createRow(key: string, value: Value, lifetimeMs: number, tag?: string) {
@@ -85,8 +99,4 @@ export class Store<Value> {
   #hashKey(key: string): string {
     return `${this.kind}:${hashSecret(key)}`;
   }
-}
-
-export async function deleteExpiredItems(database: Database): Promise<void> {
-  await database.deleteFrom("items").where("expiry_time", "<=", Date.now()).execute();
 }

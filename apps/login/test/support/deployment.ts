@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { openSync, readFileSync, writeFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { join, resolve } from "node:path";
 
@@ -28,12 +28,16 @@ import { Device, readSubject, submitForm } from "./device.js";
 import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js";
 import type { Routes } from "./network.js";
 import { startPostgresql } from "./postgresql.js";
+import { NoticeReceiver } from "./notices.js";
 import { runProgram } from "./programs.js";
+import { CLIENT_SECRET, UserAgent } from "./user-agent.js";
 
 export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
 
 export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
-export const CLIENT_SECRET = "the example's secret";
+export { CLIENT_SECRET };
+export const NATIVE_REDIRECT_URI = "com.example.app:/callback";
+const METRICS_PORT_OFFSET = 32;
 const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
 
 /** How many browser tests of one deployment run at once. */
@@ -55,12 +59,16 @@ interface Options {
   /** Default: the development key, which has every action. */
   registrarKeyFile?: string;
   legacyUsers?: LegacyUser[];
+  /** Whether to start Chromium and the relying party. Default: `true`. */
+  hasBrowser?: boolean;
 }
 
 /** Five nodes, a relay, the service, its database, an SMTP server, a relying party and Chromium. */
 export class Deployment {
   readonly directory = createTemporaryDirectory();
   readonly inbox = new Inbox();
+  readonly notices = new NoticeReceiver();
+  readonly logPath = join(this.directory, "service.log");
   cluster!: TestCluster;
   browser!: Browser;
   database!: Database;
@@ -68,6 +76,8 @@ export class Deployment {
   config!: ConfigFile;
   stopRelay!: () => Promise<unknown>;
   stoppedOperator?: number;
+  /** The first of the ports that tests may use for servers of their own. */
+  sparePort = 0;
   origin = "";
   applicationUrl = "";
   #stopFunctions: (() => Promise<unknown>)[] = [];
@@ -78,10 +88,13 @@ export class Deployment {
     clusterArguments = [],
     registrarKeyFile,
     legacyUsers,
+    hasBrowser = true,
   }: Options): Promise<void> {
     const port = (await reservePorts()) as number;
     const [mailPort, applicationPort, databasePort] = [port + 2, port + 3, port + 4];
     const [relayAddress, relayMetricsAddress] = [`127.0.0.1:${port + 5}`, `127.0.0.1:${port + 6}`];
+    const noticePort = port + 7;
+    this.sparePort = port + 8;
     this.origin = `http://localhost:${port}`;
     this.applicationUrl = `http://127.0.0.1:${applicationPort}`;
     this.cluster = await TestCluster.start("--argon2=minimal", ...clusterArguments);
@@ -108,6 +121,8 @@ export class Deployment {
     await waitForUrl(`http://${relayMetricsAddress}/readyz`);
     await this.inbox.listen(mailPort);
     this.#stopFunctions.push(() => this.inbox.close());
+    await this.notices.listen(noticePort);
+    this.#stopFunctions.push(() => this.notices.close());
     const postgresql = database === "SQLite" ? undefined : await startPostgresql(databasePort);
     if (postgresql) this.#stopFunctions.push(postgresql.stop);
 
@@ -126,6 +141,14 @@ export class Deployment {
           grant_types: ["authorization_code", "refresh_token"],
           redirect_uris: [`${this.applicationUrl}/callback`],
           post_logout_redirect_uris: [`${this.applicationUrl}/`],
+          backchannel_logout_uri: `http://127.0.0.1:${noticePort}/`,
+        },
+        {
+          client_id: "native",
+          application_type: "native",
+          token_endpoint_auth_method: "none",
+          redirect_uris: [NATIVE_REDIRECT_URI],
+          post_logout_redirect_uris: [NATIVE_REDIRECT_URI],
         },
       ],
       // All of the tests' users share one address.
@@ -142,6 +165,7 @@ export class Deployment {
     this.#stopFunctions.push(() => this.stopInstances());
     this.database = await openDatabase(postgresql?.url ?? join(this.directory, "login.sqlite"));
     this.#stopFunctions.push(() => this.database.destroy());
+    if (!hasBrowser) return;
 
     const script = join(APP_DIRECTORY, "example/relying_party.py");
     const args = ["-u", script, `--issuer=${this.origin}`, `--port=${applicationPort}`];
@@ -155,13 +179,40 @@ export class Deployment {
 
   async stop(): Promise<void> {
     for (const stop of this.#stopFunctions.splice(0).reverse()) await stop();
+    for (const line of this.readLog())
+      if (line.level === "error") console.error(line.message, String(line.error).split("\n")[0]);
   }
 
-  async startInstances(): Promise<void> {
+  /** Returns the structured lines that the instances have logged. */
+  readLog(): Record<string, unknown>[] {
+    const lines = readFileSync(this.logPath, "utf8").match(/^\{.*\}$/gm) ?? [];
+    return lines.map((line) => JSON.parse(line) as Record<string, unknown>);
+  }
+
+  async readMetrics(): Promise<string[]> {
+    const readPage = async (port: number) =>
+      (await fetch(`http://127.0.0.1:${port + METRICS_PORT_OFFSET}/metrics`)).text();
+    return Promise.all(this.routes.instancePorts.map(readPage));
+  }
+
+  async restartInstances(changes: Partial<ConfigFile> = {}): Promise<void> {
+    await this.stopInstances();
+    Object.assign(this.config, changes);
+    await this.startInstances();
+  }
+
+  /** With `clockOffsetMs`, the instances' `Date.now` is that much ahead. */
+  async startInstances(clockOffsetMs = 0): Promise<void> {
+    const script = `const { now } = Date; Date.now = () => now() + ${clockOffsetMs};`;
+    const args = [`--import=data:text/javascript,${script}`, MAIN_PATH, "serve", "--config"];
     const startInstance = (port: number) => {
       const path = join(this.directory, `instance-${port}.json`);
-      writeFileSync(path, JSON.stringify({ ...this.config, port }));
-      return startServer(process.execPath, [MAIN_PATH, "serve", "--config", path], /Serving/, {});
+      writeFileSync(
+        path,
+        JSON.stringify({ ...this.config, port, metricsPort: port + METRICS_PORT_OFFSET }),
+      );
+      const options = { stdio: ["ignore", "pipe", openSync(this.logPath, "a")] };
+      return startServer(process.execPath, [...args, path], /Serving/, options);
     };
     this.#instances = await Promise.all(this.routes.instancePorts.map(startInstance));
   }
@@ -280,6 +331,13 @@ export class Deployment {
       .where("email", "=", email)
       .executeTakeFirstOrThrow();
     return { email, password: PASSWORD, subject: row.id, recoveryCode };
+  }
+
+  /** Logs in at the service's own page, without a browser. */
+  async logIn({ email, password }: Pick<User, "email" | "password">, agent = new UserAgent(this)) {
+    const proof = await this.prove(await this.getUsername(email), password);
+    assert.equal((await agent.post("login", proof)).email, email);
+    return agent;
   }
 
   async prove(username: string, password: string): Promise<LoginProof> {

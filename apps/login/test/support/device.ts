@@ -5,6 +5,7 @@ import type { BrowserContext, BrowserContextOptions, Locator, Page } from "playw
 import { TIMEOUT_MS } from "../../../../sdk/test/support/processes.js";
 import type { Deployment } from "./deployment.js";
 import { Network } from "./network.js";
+import type { UserAgent } from "./user-agent.js";
 
 /** A browser profile with its own cookies, storage and network. */
 export class Device {
@@ -36,6 +37,14 @@ export class Device {
     await this.context.close();
     this.network.close();
     assert.deepEqual(this.errors, []);
+  }
+
+  /** Continues the session of `agent`, which saves the time of a login in the browser. */
+  async adoptCookies({ cookies }: UserAgent): Promise<void> {
+    const url = this.deployment.origin;
+    await this.context.addCookies(
+      [...cookies].map(([name, { value }]) => ({ name, value, url, sameSite: "Lax" })),
+    );
   }
 
   /** Opens a URL, or a path of the service, in a new tab. */

@@ -16,7 +16,7 @@ export class Network {
   /** The POST requests that were forwarded. */
   readonly posts: { path: string; body: string }[] = [];
   isCut = false;
-  #cut?: { isLast: (path: string) => boolean; resolve: () => void };
+  #cut?: { isLast: (path: string) => boolean; resolve: () => void; isExecuted: boolean };
   #requestCount = 0;
   readonly #tunnels = new Set<Duplex>();
   readonly #server = createServer((incoming, outgoing) => {
@@ -30,9 +30,9 @@ export class Network {
     return `http://127.0.0.1:${(this.#server.address() as AddressInfo).port}`;
   }
 
-  /** The POST request that `isLast` selects is executed, but nothing passes after it. */
-  cutAfter(isLast: (path: string) => boolean): Promise<void> {
-    return new Promise((resolve) => (this.#cut = { isLast, resolve }));
+  /** The POST request that `isLast` selects gets no response, and nothing passes after it. */
+  cutAfter(isLast: (path: string) => boolean, isExecuted = true): Promise<void> {
+    return new Promise((resolve) => (this.#cut = { isLast, resolve, isExecuted }));
   }
 
   restore(): void {
@@ -59,6 +59,10 @@ export class Network {
     if (cut) {
       this.isCut = true;
       for (const socket of this.#tunnels) socket.destroy();
+      if (!cut.isExecuted) {
+        cut.resolve();
+        throw new Error("the request is lost");
+      }
     }
     const port = isService ? instancePorts[this.#requestCount++ % instancePorts.length] : url.port;
     const options = { host: "127.0.0.1", port, path: url.pathname + url.search, method, headers };

@@ -2,11 +2,19 @@
 
 import { useRef } from "preact/hooks";
 
-import type { AccountAction, AccountSummary } from "../../protocol.js";
-import { explainWrongCredentials, hasCode, post } from "../api.js";
+import type { AccountAction, AccountSummary, Application } from "../../protocol.js";
+import {
+  explainInterruption,
+  explainUnknownOutcome,
+  explainWrongCredentials,
+  hasCode,
+  isInterruption,
+  post,
+} from "../api.js";
 import { AddressField, Form, PasswordField, View } from "../components.js";
-import { loadClient, provePassword, startSession } from "../flows.js";
-import { completeLogin, MailSentView } from "./completion.js";
+import { loadClient, logOut, provePassword, startSession } from "../flows.js";
+import { announceSession, useSession } from "../tab.js";
+import { completeLogin, explainUnsentLink, MailSentView } from "./completion.js";
 import { ConfirmationView } from "./login.js";
 
 interface Props {
@@ -22,9 +30,12 @@ const ACTIONS = {
 
 const explainWrongPassword = explainWrongCredentials("The password is wrong.");
 
-export function AccountPage(props: Props & { action?: AccountAction; needsLink: boolean }) {
-  const { account, action, needsLink } = props;
-  if (!action) return <Overview account={account} />;
+export function AccountPage(
+  props: Props & { action?: AccountAction; needsLink: boolean; application?: Application },
+) {
+  const { account, action, needsLink, application } = props;
+  useSession(account.username);
+  if (!action) return <Overview account={account} application={application} />;
   if (needsLink)
     return <ConfirmationView email={account.email} returnPath={`/account/${action}`} />;
   const { title, ActionForm } = ACTIONS[action];
@@ -36,14 +47,19 @@ export function AccountPage(props: Props & { action?: AccountAction; needsLink: 
   );
 }
 
-function Overview({ account }: Props) {
-  const logOut = (isEverywhere: boolean) =>
-    post("account/logout", { isEverywhere }).then(() => "/logged-out");
+function Overview({ account, application }: Props & { application?: Application }) {
+  const submit = (isEverywhere: boolean) =>
+    logOut(isEverywhere, account.username).then(() => "/logged-out");
   return (
     <View title="Your account">
       <p>
         You are logged in as <b>{account.email}</b>.
       </p>
+      {application && (
+        <p>
+          <a href={application.url}>Continue to {application.name}</a>
+        </p>
+      )}
       {!account.isCodeSaved && (
         <p class="notice">You have not confirmed that you saved your recovery code.</p>
       )}
@@ -54,33 +70,37 @@ function Overview({ account }: Props) {
           </li>
         ))}
       </ul>
-      <Form button="Log out" onSubmit={() => logOut(false)} />
-      <Form button="Log out everywhere" variant="secondary" onSubmit={() => logOut(true)} />
+      <Form button="Log out" onSubmit={() => submit(false)} />
+      <Form button="Log out everywhere" variant="secondary" onSubmit={() => submit(true)} />
     </View>
   );
 }
 
 function PasswordForm({ account: { email, username } }: Props) {
-  /** The new password of a change that may have taken effect. */
-  const sentPassword = useRef<string>(undefined);
+  /** A change that has taken effect, or may have. */
+  const sentChange = useRef<{ password: string; state: string }>(undefined);
 
   async function changePassword(oldPassword: string, newPassword: string) {
-    const logIn = () => startSession(username, newPassword, { keepsRecoveryCode: true });
-    if (sentPassword.current === newPassword) {
+    if (sentChange.current?.password === newPassword) {
       try {
-        return await logIn();
+        return await startSession(username, newPassword);
       } catch (error) {
-        if (!hasCode(error, "invalid_credentials")) throw error;
+        if (!hasCode(error, "invalid_credentials")) {
+          explainInterruption(sentChange.current.state)(error);
+        }
       }
     }
-    const options = await post("account/change-ticket", {});
+    const options = await post("account/change-ticket", { username });
     const client = await loadClient();
     await client.changePassword(username, oldPassword, newPassword, options).catch((error) => {
-      if (hasCode(error, "outcome_unknown")) sentPassword.current = newPassword;
+      if (hasCode(error, "outcome_unknown")) {
+        sentChange.current = { password: newPassword, state: "Your password may have changed." };
+        explainInterruption(sentChange.current.state)(error);
+      }
       explainWrongCredentials("The current password is wrong.")(error);
     });
-    sentPassword.current = newPassword;
-    return logIn();
+    sentChange.current = { password: newPassword, state: "Your password was changed." };
+    return startSession(username, newPassword).catch(explainInterruption(sentChange.current.state));
   }
 
   async function submit(getValue: (name: string) => string) {
@@ -105,8 +125,8 @@ function PasswordForm({ account: { email, username } }: Props) {
 function AddressForm({ account: { username } }: Props) {
   async function submit(email: string, password: string) {
     const { proof } = await provePassword(username, password).catch(explainWrongPassword);
-    await post("account/address", { ...proof, email });
-    return <MailSentView email={email} />;
+    await post("account/address", { ...proof, email }).catch(explainUnsentLink);
+    return <MailSentView email={email} returnPath="/account" />;
   }
   return (
     <Form
@@ -123,12 +143,13 @@ function AddressForm({ account: { username } }: Props) {
 function RecoveryCodeForm({ account }: Props) {
   async function submit(password: string) {
     // A typo must not mark the current code as replaced.
-    await provePassword(account.username, password).catch(explainWrongPassword);
-    const { ticket, codeSerial } = await post("account/code-ticket", {});
+    const { username } = account;
+    await provePassword(username, password).catch(explainWrongPassword);
+    const { ticket, codeSerial } = await post("account/code-ticket", { username });
     const client = await loadClient();
-    const { recoveryCode } = await client.replaceRecoveryCode(account.username, password, {
-      ticket,
-    });
+    const { recoveryCode } = await client
+      .replaceRecoveryCode(username, password, { ticket })
+      .catch(explainUnknownOutcome("Your recovery code may have been replaced."));
     return completeLogin({ account: { ...account, codeSerial }, recoveryCode }, "/account");
   }
   return (
@@ -141,11 +162,27 @@ function RecoveryCodeForm({ account }: Props) {
 }
 
 function DeleteForm({ account: { email, username } }: Props) {
-  async function submit(password: string) {
-    const { proof } = await provePassword(username, password).catch(explainWrongPassword);
-    const options = await post("account/delete", proof);
+  /** The password of a deletion that may have taken effect. */
+  const sentPassword = useRef<string>(undefined);
+
+  async function deleteAccount(password: string): Promise<void> {
+    const { proof } = await provePassword(username, password);
+    const options = await post("account/delete", proof).catch((error: unknown) => {
+      if (isInterruption(error)) sentPassword.current = password;
+      throw error;
+    });
     // The account has ended. If this last step fails, the service's cleanup takes over.
     await (await loadClient()).delete(username, password, options).catch(console.warn);
+  }
+
+  async function submit(password: string) {
+    await deleteAccount(password).catch((error: unknown) => {
+      if (sentPassword.current !== password) explainWrongPassword(error);
+      // The cleanup has erased the password of the earlier submission.
+      if (hasCode(error, "invalid_credentials")) return;
+      explainInterruption("Your account may have been deleted.")(error);
+    });
+    announceSession(null);
     return (
       <View title="Your account was deleted">
         <p>You can close this page.</p>

@@ -1,27 +1,56 @@
 // The last views of the flows.
 
 import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
 
 import type { AccountSummary, MailKind } from "../../protocol.js";
-import { post } from "../api.js";
+import { explainInterruption, hasCode, post } from "../api.js";
 import { Form, View } from "../components.js";
 import { confirmRecoveryCode, type LoginResult } from "../flows.js";
+import { keepCode, loadKeptCode, useSession } from "../tab.js";
 
 /** Continues to `returnPath`, but first makes sure that the user has a recovery code. */
-export function completeLogin(result: LoginResult, returnPath: string): VNode | string {
+export async function completeLogin(
+  result: LoginResult,
+  returnPath: string,
+): Promise<VNode | string> {
   const { account, recoveryCode } = result;
   const props = { account, returnPath };
-  if (recoveryCode) return <RecoveryCodeView code={recoveryCode} {...props} />;
+  if (recoveryCode) {
+    await keepCode(recoveryCode, account, returnPath);
+    return <RecoveryCodeView code={recoveryCode} {...props} />;
+  }
   const isReplacingCode = returnPath === "/account/recovery-code";
   return account.isCodeSaved || isReplacingCode ? returnPath : <MissingCodeView {...props} />;
 }
 
-export async function requestLink(kind: MailKind, email: string, returnPath: string) {
-  await post("mail", { kind, email, returnPath });
-  return <MailSentView email={email} isConditional={kind !== "sign-up"} />;
+/** What a reload of `RecoveryCodeView` shows. */
+export function SaveCodePage(props: CodeProps) {
+  const [view, setView] = useState<VNode | null>(null);
+  useEffect(() => {
+    void loadKeptCode(props.account).then((code) =>
+      setView(code ? <RecoveryCodeView code={code} {...props} /> : <MissingCodeView {...props} />),
+    );
+  }, [props]);
+  return view;
 }
 
-export function MailSentView({ email, isConditional }: { email: string; isConditional?: boolean }) {
+export function explainUnsentLink(error: unknown): never {
+  if (hasCode(error, "rate_limited")) throw error;
+  return explainInterruption("The link may not have been sent.")(error);
+}
+
+export async function requestLink(kind: MailKind, email: string, returnPath: string) {
+  await post("mail", { kind, email, returnPath }).catch(explainUnsentLink);
+  return <MailSentView email={email} returnPath={returnPath} isConditional={kind !== "sign-up"} />;
+}
+
+export function MailSentView(props: {
+  email: string;
+  returnPath: string;
+  isConditional?: boolean;
+}) {
+  const { email, returnPath, isConditional } = props;
   return (
     <View title="Check your e-mail">
       <p>
@@ -31,6 +60,7 @@ export function MailSentView({ email, isConditional }: { email: string; isCondit
       <p>
         <small>If you asked several times, any link from the last hour works.</small>
       </p>
+      <a href={returnPath}>Go back</a>
     </View>
   );
 }
@@ -41,23 +71,32 @@ interface CodeProps {
 }
 
 function ConfirmCodeForm({ account, returnPath, button }: CodeProps & { button: string }) {
+  useSession(account.username);
   return (
     <Form button={button} onSubmit={() => confirmRecoveryCode(account).then(() => returnPath)} />
   );
 }
 
+export function CodeText({ code, email }: { code: string; email: string }) {
+  const fileText = `Recovery code of ${email} at ${location.host}\n\n${code}\n`;
+  return (
+    <>
+      <code translate={false}>{code}</code>
+      <a download="recovery-code.txt" href={`data:text/plain,${encodeURIComponent(fileText)}`}>
+        Download it as a file
+      </a>
+    </>
+  );
+}
+
 function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {
-  const fileText = `Recovery code of ${props.account.email} at ${location.host}\n\n${code}\n`;
   return (
     <View title="Save your recovery code">
       <p>
         It lets you choose a new password if you forget yours. Keep it secret, and apart from your
         password. Any earlier code no longer works.
       </p>
-      <code translate={false}>{code}</code>
-      <a download="recovery-code.txt" href={`data:text/plain,${encodeURIComponent(fileText)}`}>
-        Download it as a file
-      </a>
+      <CodeText code={code} email={props.account.email} />
       <ConfirmCodeForm button="I have saved it" {...props} />
     </View>
   );
@@ -66,9 +105,7 @@ function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {
 function MissingCodeView(props: CodeProps) {
   return (
     <View title="Do you have your recovery code?">
-      <p>
-        You have not confirmed that you saved your latest code. It was shown in another browser.
-      </p>
+      <p>You have not confirmed that you saved your latest code, and this page cannot show it.</p>
       <ConfirmCodeForm button="I have it" {...props} />
       <p class="links">
         <a href="/account/recovery-code">Create a new code</a>

@@ -2,23 +2,32 @@
 
 import { useEffect, useState } from "preact/hooks";
 
-import type { Api } from "../../protocol.js";
-import { describeError, explainWrongCredentials, post } from "../api.js";
+import { type Api, getPagePath } from "../../protocol.js";
+import {
+  describeError,
+  explainInterruption,
+  explainWrongCredentials,
+  hasCode,
+  post,
+} from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
-import { setPassword, startSession } from "../flows.js";
+import { logInByLink, type LoginResult, redeemLink, setPassword } from "../flows.js";
 import { completeLogin } from "./completion.js";
 
 type Details = Api["link/inspect"][1];
 
 export function LinkPage() {
   const link = location.hash.slice(1);
-  const [state, setState] = useState<{ details?: Details; error?: string }>({});
+  const [state, setState] = useState<{ details?: Details; error?: string; isInvalid?: boolean }>(
+    {},
+  );
   useEffect(() => {
     // Another link in the same tab changes only the fragment.
     addEventListener("hashchange", () => location.reload());
     post("link/inspect", { link }).then(
       (details) => setState({ details }),
-      (error) => setState({ error: describeError(error) }),
+      async (error) =>
+        setState({ error: await describeError(error), isInvalid: hasCode(error, "invalid_link") }),
     );
   }, [link]);
 
@@ -26,16 +35,48 @@ export function LinkPage() {
     const LinkView = state.details.purpose === "password" ? PasswordView : LoginView;
     return <LinkView link={link} {...state.details} />;
   }
+  if (state.isInvalid) return <InvalidLinkView link={link} />;
   if (!state.error) return <View title="Checking your link" />;
   return (
-    <View title="This link did not work">
+    <View title="Your link could not be checked">
       <p role="alert">{state.error}</p>
+      <button class="primary" onClick={() => location.reload()}>
+        Try again
+      </button>
+    </View>
+  );
+}
+
+function InvalidLinkView({ link }: { link: string }) {
+  return (
+    <View title="This link did not work">
+      <p role="alert">It has expired or was already used.</p>
       <p class="links">
         <a href="/account">Log in</a>
-        <a href="/forgot-password">Get a new link</a>
+        <a href={getRetryPath(link)}>Get a new link</a>
       </p>
     </View>
   );
+}
+
+/** Anyone can write a link, so only a path of this service is accepted from its token. */
+function getRetryPath(link: string): string {
+  const path = link.replace(/^[\w-]*/, "");
+  return /^\/[a-z]/.test(path) ? path : "/forgot-password";
+}
+
+async function finishLink(
+  link: string,
+  password: string,
+  returnPath: string,
+  runFlow: () => Promise<LoginResult>,
+) {
+  try {
+    return await completeLogin(await redeemLink(link, password, runFlow), returnPath);
+  } catch (error) {
+    if (hasCode(error, "invalid_link")) return <InvalidLinkView link={link} />;
+    throw error;
+  }
 }
 
 function PasswordView({
@@ -45,9 +86,11 @@ function PasswordView({
   isSignUp,
   needsRecoveryCode,
 }: Details & { link: string }) {
-  async function submit(getValue: (name: string) => string) {
-    const result = await setPassword(link, getValue("new-password"), getValue("code"));
-    return completeLogin(result, returnPath);
+  function submit(getValue: (name: string) => string) {
+    const password = getValue("new-password");
+    return finishLink(link, password, returnPath, () =>
+      setPassword(link, password, getValue("code")),
+    );
   }
   return (
     <View title={isSignUp ? "Choose a password" : "Choose a new password"}>
@@ -56,23 +99,24 @@ function PasswordView({
         {needsRecoveryCode && <CodeField />}
         <PasswordField isNew />
       </Form>
-      <a href="/account">Log in instead</a>
+      <p class="links">
+        <a href={returnPath}>Log in instead</a>
+        {needsRecoveryCode && (
+          <a href={getPagePath("request-reset", returnPath)}>I have no recovery code</a>
+        )}
+      </p>
     </View>
   );
 }
 
 function LoginView({ link, email, returnPath, purpose }: Details & { link: string }) {
-  async function submit(password: string) {
-    const { username, tickets } = await post("link/claim", { link });
-    const result = await startSession(
-      username,
-      password,
-      { link },
-      { ticket: tickets.admit },
-    ).catch(explainWrongCredentials("The password is wrong."));
-    return completeLogin(result, returnPath);
-  }
   const isAddress = purpose === "address";
+  function submit(password: string) {
+    const result = finishLink(link, password, returnPath, () => logInByLink(link, password)).catch(
+      explainWrongCredentials("The password is wrong."),
+    );
+    return isAddress ? result.catch(explainInterruption("Your address may have changed.")) : result;
+  }
   return (
     <View title={isAddress ? "Confirm your new address" : "Enter your password"}>
       <Form
@@ -82,7 +126,7 @@ function LoginView({ link, email, returnPath, purpose }: Details & { link: strin
         <AddressField value={email} />
         <PasswordField />
       </Form>
-      <a href="/forgot-password">Forgot your password?</a>
+      <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
     </View>
   );
 }

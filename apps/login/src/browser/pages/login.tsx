@@ -1,11 +1,13 @@
 // The pages for a user who is not logged in.
 
 import type { VNode } from "preact";
+import { SplitpassError } from "splitpass";
 
-import { explainWrongCredentials, hasCode } from "../api.js";
-import { AddressField, CodeField, Form, getPagePath, PasswordField, View } from "../components.js";
-import { logIn, type LoginResult, migrate, type Migration, recover } from "../flows.js";
-import { completeLogin, requestLink } from "./completion.js";
+import { getPagePath } from "../../protocol.js";
+import { explainWrongCredentials, FormError, hasCode, post } from "../api.js";
+import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
+import { loadClient, logIn, type LoginResult, migrate, type Migration, recover } from "../flows.js";
+import { CodeText, completeLogin, requestLink } from "./completion.js";
 
 interface Props {
   returnPath: string;
@@ -14,8 +16,9 @@ interface Props {
 export function LoginPage({ returnPath }: Props) {
   async function submit(email: string, password: string): Promise<VNode | string> {
     try {
-      return continueLogin(await logIn(email, password), email, returnPath);
+      return await continueLogin(await logIn(email, password), email, returnPath);
     } catch (error) {
+      reportFailure(email, error);
       const props = { email, returnPath };
       if (hasCode(error, "throttled")) return <ThrottledView password={password} {...props} />;
       if (hasCode(error, "link_required")) return <ConfirmationView {...props} />;
@@ -37,6 +40,15 @@ export function LoginPage({ returnPath }: Props) {
       </p>
     </View>
   );
+}
+
+/** The service sees no failed login, so support staff depend on this report. */
+function reportFailure(email: string, error: unknown): void {
+  if (!(error instanceof SplitpassError)) return;
+  const failure = error.code === "invalid_credentials" ? "wrong_password" : error.code;
+  if (failure === "wrong_password" || failure === "throttled" || failure === "unavailable") {
+    post("report", { email, failure }).catch(() => undefined);
+  }
 }
 
 export function SignUpPage({ returnPath }: Props) {
@@ -89,6 +101,34 @@ export function RecoverPage({ returnPath }: Props) {
   );
 }
 
+/** Support staff send a user here who has neither password nor code, if no ticket can reset them. */
+export function RequestResetPage({ returnPath }: Props) {
+  async function submit(email: string) {
+    const { username } = await post("lookup", { email });
+    const { recoveryCode, resetKey } = (await loadClient()).requestReset(username);
+    return (
+      <View title="Send your reset key to support">
+        <p>First save this new recovery code. Show it to nobody, not even to support.</p>
+        <CodeText code={recoveryCode} email={email} />
+        <p>Then send support this reset key, which is not secret.</p>
+        <code translate={false}>{resetKey}</code>
+        <p>
+          When support has confirmed it,{" "}
+          <a href={getPagePath("recover", returnPath)}>use the new code</a>.
+        </p>
+      </View>
+    );
+  }
+  return (
+    <View title="Ask support for a reset">
+      <p>Use this page if you have lost both your password and your recovery code.</p>
+      <Form button="Create a reset key" onSubmit={(getValue) => submit(getValue("email"))}>
+        <AddressField />
+      </Form>
+    </View>
+  );
+}
+
 export function ConfirmationView({ email, returnPath }: Props & { email: string }) {
   return (
     <View title="Confirm that it is you">
@@ -121,16 +161,24 @@ function ThrottledView({
   returnPath,
 }: Props & { email: string; password: string }) {
   async function submitCode(code: string) {
-    const result = await logIn(email, password, code).catch(
-      explainWrongCredentials("The password was wrong. Reload the page to enter it again."),
-    );
+    const result = await logIn(email, password, code).catch((error: unknown) => {
+      // The operators answer a wrong code as they answer a right one whose attempts are used up.
+      if (hasCode(error, "throttled")) {
+        throw new FormError(
+          "The recovery code is wrong, or it has no attempts left. Check it, or ask for a link.",
+        );
+      }
+      return explainWrongCredentials("The password was wrong. Reload the page to enter it again.")(
+        error,
+      );
+    });
     return continueLogin(result, email, returnPath);
   }
   return (
     <View title="Too many wrong passwords">
       <p>
         Someone has tried too many passwords for <b>{email}</b>. To log in from this browser,
-        confirm that the account is yours.
+        confirm that the account is yours. A browser needs this once after each change of password.
       </p>
       <Form button="Send me a link" onSubmit={() => requestLink("login", email, returnPath)} />
       <Form

@@ -4,13 +4,24 @@ import type { Token } from "splitpass";
 import { z } from "zod";
 
 import { type Api, ApiError } from "../../protocol.js";
-import { normalizeAddress } from "../accounts.js";
+import { findAddressProblem, normalizeAddress } from "../accounts.js";
+import { describeRequest } from "../metrics.js";
 
 export const addressSchema = z.string().transform((text) => {
   const address = normalizeAddress(text);
   if (!address) throw new ApiError("invalid_address");
   return address;
 });
+
+/** An address that is about to get a message. */
+export const recipientSchema = addressSchema.transform((address) => {
+  const problem = findAddressProblem(address);
+  if (problem) throw new ApiError("invalid_address", problem);
+  return address;
+});
+
+/** A link's token. The path that follows it is for the page. */
+export const linkTokenSchema = z.string().transform((text) => text.replace(/\/.*/s, ""));
 
 /** The verifier checks `token` and `proof`. */
 export const loginProofSchema = z.object({
@@ -55,6 +66,7 @@ export class ApiRouter {
     ) => Promise<Api[Path][1] | (Record<string, never> extends Api[Path][1] ? void : never)>,
   ): void {
     this.router.post(`/${path}`, async (request, response) => {
+      describeRequest(request, { route: `/api/${path}` });
       const body = schema.safeParse(request.body);
       if (!body.success) throw new ApiError("invalid_request");
       response.json((await handle(body.data, request, response)) ?? {});

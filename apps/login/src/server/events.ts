@@ -1,0 +1,92 @@
+// What has happened to each account, for support staff, the log and the metrics.
+
+import { isIP } from "node:net";
+
+import type { Request } from "express";
+import { sql } from "kysely";
+
+import type { Database } from "./database.js";
+import { logError, writeLog } from "./log.js";
+import { createCounter } from "./metrics.js";
+
+/** Only the page learns the result of a login, so anyone can send a `reported` failure. */
+export const EVENT_TYPES = {
+  logins: ["login", "logout"],
+  failures: [
+    "reported_wrong_password",
+    "reported_throttled",
+    "reported_unavailable",
+    "wrong_legacy_password",
+    "suspended_login",
+  ],
+  links: ["password_link_requested", "login_link_requested", "address_link_requested"],
+  changes: [
+    "registered",
+    "password_changed",
+    "password_reset",
+    "address_changed",
+    "recovery_code_requested",
+    "sessions_ended",
+    "suspended",
+    "resumed",
+    "deleted",
+  ],
+} as const;
+
+export type EventCategory = keyof typeof EVENT_TYPES;
+export type EventType = (typeof EVENT_TYPES)[EventCategory][number];
+
+const countEvent = createCounter(
+  "events",
+  "Logins, failures and changes of accounts",
+  "type",
+  Object.values(EVENT_TYPES).flat(),
+);
+
+/** Behind a trusted proxy, `request.ip` is the text of a header. */
+export function getSource({ ip = "" }: Request): string {
+  return isIP(ip) ? ip : "unknown";
+}
+
+/** An event describes something that has happened, so a failure to store it is only logged. */
+export async function recordEvent(
+  database: Database,
+  accountId: string,
+  type: EventType,
+  source: string,
+): Promise<void> {
+  countEvent(type);
+  writeLog("info", "event", { type, subject: accountId, source });
+  await database
+    .insertInto("events")
+    .columns(["account_id", "time", "type", "source"])
+    .expression(
+      database
+        .selectFrom("accounts")
+        .select(["id", sql.lit(Date.now()).as("time")])
+        .select([sql.val(type).as("type"), sql.val(source).as("source")])
+        .where("id", "=", accountId)
+        .where("email", "is not", null),
+    )
+    .execute()
+    .catch((error) => logError(`cannot store the event ${type}`, error));
+}
+
+/** Each category has its own limit, so that a flood of failures hides no change. */
+export async function listEvents(database: Database, accountId: string, limit: number) {
+  const listCategory = (category: EventCategory) =>
+    database
+      .selectFrom("events")
+      .select(["time", "type", "source"])
+      .where("account_id", "=", accountId)
+      .where("type", "in", EVENT_TYPES[category])
+      .orderBy("time", "desc")
+      .limit(limit)
+      .execute();
+  return {
+    logins: await listCategory("logins"),
+    failures: await listCategory("failures"),
+    links: await listCategory("links"),
+    changes: await listCategory("changes"),
+  };
+}

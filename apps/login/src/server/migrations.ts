@@ -1,0 +1,185 @@
+// The history of the database's schema. A released migration never changes.
+
+import { type ColumnDefinitionBuilder, type Migration, Migrator, sql } from "kysely";
+
+import type { Database, ItemTable } from "./database.js";
+import { hashSecret } from "./store.js";
+
+const PAGE_SIZE = 1000;
+
+const required = (column: ColumnDefinitionBuilder) => column.notNull();
+const zeroByDefault = (column: ColumnDefinitionBuilder) => column.notNull().defaultTo(0);
+
+const MIGRATIONS: Record<string, Migration> = {
+  "001-create-tables": {
+    async up({ schema }) {
+      let accounts = schema
+        .createTable("accounts")
+        .addColumn("id", "text", (column) => column.primaryKey())
+        .addColumn("email", "text", (column) => column.unique())
+        .addColumn("username", "text", (column) => column.unique())
+        .addColumn("subject", "text")
+        .addColumn("deletion_token", "text")
+        .addColumn("cleanup_time", "double precision");
+      const integerColumns: string[] = [
+        "is_email_verified",
+        "has_legacy_account",
+        "generation",
+        "session_epoch",
+        "link_epoch",
+        "code_serial",
+        "saved_code_serial",
+      ];
+      for (const name of integerColumns) {
+        accounts = accounts.addColumn(name, "integer", (column) => column.notNull().defaultTo(0));
+      }
+      await accounts.execute();
+      await schema
+        .createIndex("accounts_by_cleanup_time")
+        .on("accounts")
+        .column("cleanup_time")
+        .where("cleanup_time", "is not", null)
+        .execute();
+      await schema
+        .createTable("items")
+        .addColumn("key", "text", (column) => column.primaryKey())
+        .addColumn("value", "text", (column) => column.notNull())
+        .addColumn("tag", "text")
+        .addColumn("counter", "integer", (column) => column.notNull().defaultTo(0))
+        .addColumn("expiry_time", "double precision", (column) => column.notNull())
+        .execute();
+      for (const name of ["tag", "expiry_time"]) {
+        await schema.createIndex(`items_by_${name}`).on("items").column(name).execute();
+      }
+    },
+  },
+
+  "002-add-sessions-grants-and-events": {
+    async up(database: Database) {
+      if (database.isTransaction) return addSessionsGrantsAndEvents(database);
+      // For SQLite, Kysely opens no transaction, and a crash can precede its record of success.
+      const tables = await database.introspection.getTables();
+      if (tables.some(({ name }) => name === "grants")) return;
+      await database.transaction().execute(addSessionsGrantsAndEvents);
+    },
+  },
+};
+
+/** Applies the missing migrations up to `lastName`, by default all. */
+export async function migrateDatabase(database: Database, lastName?: string): Promise<void> {
+  const provider = { getMigrations: () => Promise.resolve(MIGRATIONS) };
+  const migrator = new Migrator({ db: database, provider });
+  const { error } = await (lastName ? migrator.migrateTo(lastName) : migrator.migrateToLatest());
+  if (error) throw error as Error;
+}
+
+async function addSessionsGrantsAndEvents(database: Database): Promise<void> {
+  await createSessionTables(database);
+  await moveSessions(database);
+  for (const model of ["AuthorizationCode", "AccessToken", "RefreshToken"]) {
+    await moveGrants(database, `oidc-${model}`);
+  }
+  await tagLinks(database);
+  for (const kind of ["session", "oidc-Session", "oidc-Grant", "oidc-Interaction"]) {
+    await database.deleteFrom("items").where("key", "like", `${kind}:%`).execute();
+  }
+}
+
+async function createSessionTables({ schema }: Database): Promise<void> {
+  for (const name of ["is_suspended", "is_change_pending"]) {
+    await schema.alterTable("accounts").addColumn(name, "integer", zeroByDefault).execute();
+  }
+  await schema
+    .createTable("sessions")
+    .addColumn("id", "text", (column) => column.primaryKey())
+    .addColumn("account_id", "text", required)
+    .addColumn("epoch", "integer", required)
+    .addColumn("secret_hash", "text", required)
+    .addColumn("token", "text", required)
+    .addColumn("login_time", "double precision", required)
+    .addColumn("expiry_time", "double precision", required)
+    .addColumn("source", "text")
+    .execute();
+  await schema
+    .createTable("grants")
+    .addColumn("id", "text", (column) => column.primaryKey())
+    .addColumn("session_id", "text", (column) =>
+      column.references("sessions.id").onDelete("set null"),
+    )
+    .addColumn("sid", "text", required)
+    .addColumn("account_id", "text", required)
+    .addColumn("client_id", "text", required)
+    .addColumn("is_revoked", "integer", zeroByDefault)
+    .addColumn("notice_count", "integer", zeroByDefault)
+    .addColumn("notice_time", "double precision", zeroByDefault)
+    .execute();
+  await schema
+    .createTable("events")
+    .addColumn("account_id", "text", required)
+    .addColumn("time", "double precision", required)
+    .addColumn("type", "text", required)
+    .addColumn("source", "text", required)
+    .execute();
+  for (const [table, ...columns] of [
+    ["sessions", "account_id"],
+    ["sessions", "expiry_time"],
+    ["grants", "session_id", "notice_time"],
+    ["events", "account_id", "time"],
+    ["events", "time"],
+  ] as const) {
+    await schema.createIndex(`${table}_by_${columns[0]}`).on(table).columns(columns).execute();
+  }
+}
+
+/** Yields the items of one kind, with their parsed values. */
+async function* listItems<Value>(database: Database, kind: string) {
+  let query = database.selectFrom("items").selectAll().where("key", "like", `${kind}:%`);
+  query = query.orderBy("key").limit(PAGE_SIZE);
+  for (let lastKey: string | undefined = ""; lastKey !== undefined;) {
+    const rows: Pick<ItemTable, "key" | "value" | "expiry_time">[] = await query
+      .where("key", ">", lastKey)
+      .execute();
+    for (const row of rows) yield { ...row, value: JSON.parse(row.value) as Value };
+    lastKey = rows.at(-1)?.key;
+  }
+}
+
+async function moveSessions(database: Database): Promise<void> {
+  type Value = Record<"accountId" | "secretHash", string> &
+    Record<"epoch" | "loginTime", number> & { token: object };
+  for await (const { key, value, expiry_time } of listItems<Value>(database, "session")) {
+    const row = {
+      id: key.slice("session:".length),
+      account_id: value.accountId,
+      epoch: value.epoch,
+      secret_hash: value.secretHash,
+      token: JSON.stringify(value.token),
+      login_time: value.loginTime,
+      expiry_time,
+    };
+    await database.insertInto("sessions").values(row).execute();
+  }
+}
+
+/** Only a grant's tokens hold its id, which starts with the id in its session's cookie. */
+async function moveGrants(database: Database, kind: string): Promise<void> {
+  type Value = Record<"grantId" | "accountId" | "clientId", string>;
+  for await (const { key, value } of listItems<Value>(database, kind)) {
+    const sid = hashSecret(value.grantId.split(".")[0] ?? "");
+    const grantKey = `oidc-Grant:${hashSecret(value.grantId)}`;
+    await sql`
+      INSERT INTO grants (id, session_id, sid, account_id, client_id)
+      SELECT ${value.grantId}, id, id, account_id, ${value.clientId} FROM sessions
+      WHERE id = ${sid} AND EXISTS (SELECT 1 FROM items WHERE key = ${grantKey})
+      ON CONFLICT DO NOTHING`.execute(database);
+    const changes = { value: JSON.stringify({ ...value, expiresWithSession: undefined }) };
+    await database.updateTable("items").set(changes).where("key", "=", key).execute();
+  }
+}
+
+async function tagLinks(database: Database): Promise<void> {
+  for await (const { key, value } of listItems<{ email: string }>(database, "link")) {
+    const changes = { tag: `link:${hashSecret(value.email)}` };
+    await database.updateTable("items").set(changes).where("key", "=", key).execute();
+  }
+}

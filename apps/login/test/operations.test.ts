@@ -1,0 +1,305 @@
+// What those who run the service need: support commands, events, metrics, logs, logout notices, and
+// a database that fails.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { connect, createServer, type Socket } from "node:net";
+import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { after, before, describe, it } from "node:test";
+
+import { createRemoteJWKSet, jwtVerify } from "jose";
+import { sql } from "kysely";
+
+import {
+  APP_DIRECTORY,
+  CONCURRENCY,
+  type DatabaseName,
+  DATABASES,
+  Deployment,
+  NEW_PASSWORD,
+  PASSWORD,
+  type User,
+  waitUntil,
+} from "./support/deployment.js";
+import { submitForm, waitForResult } from "./support/device.js";
+import { createLegacyUser } from "./support/legacy.js";
+import { getSessionId } from "./support/notices.js";
+import { UserAgent } from "./support/user-agent.js";
+
+type Report = Record<"subject" | "username" | "audit_account_id" | "state", string> &
+  Record<
+    "logins" | "failures" | "links" | "changes",
+    Record<"time" | "type" | "source", string>[]
+  > & {
+    sessions: { source: string; applications: string[] }[];
+  };
+
+function defineTests(database: DatabaseName): void {
+  const deployment = new Deployment();
+  const legacyUser = createLegacyUser(0);
+  const hasBrowser = database === "SQLite";
+  before(() => deployment.start({ database, legacyUsers: [legacyUser], hasBrowser }));
+  after(() => deployment.stop());
+
+  async function runJson<T = Report>(...args: string[]): Promise<T> {
+    return JSON.parse((await deployment.runCommand(...args, "--json")).stdout) as T;
+  }
+
+  async function prove({ email }: User, password = PASSWORD) {
+    return deployment.prove(await deployment.getUsername(email), password);
+  }
+
+  async function countEvents(subject: string): Promise<number> {
+    const query = deployment.database.selectFrom("events").select("type");
+    return (await query.where("account_id", "=", subject).execute()).length;
+  }
+
+  describe("support", { concurrency: CONCURRENCY }, () => {
+    it("sees an account's identifiers, sessions and events", async () => {
+      const user = await deployment.createUser();
+      const agent = await deployment.logIn(user);
+      const username = await deployment.getUsername(user.email);
+      await agent.post("account/change-ticket", {});
+      await (await deployment.createClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
+      await deployment.logIn({ ...user, password: NEW_PASSWORD }, agent);
+      await agent.obtainTokens();
+      for (let count = 0; count < 30; count++) {
+        await agent.post("report", { email: user.email, failure: "wrong_password" });
+      }
+      await waitUntil(
+        "the failures are stored",
+        async () => (await countEvents(user.subject)) === 35,
+      );
+
+      const report = await runJson("show-account", user.email.toUpperCase());
+      const { token } = await prove(user, NEW_PASSWORD);
+      const { acc } = JSON.parse(Buffer.from(token.payload, "base64url").toString()) as {
+        acc: string;
+      };
+      const { subject, audit_account_id: auditId, state, sessions, changes } = report;
+      assert.deepEqual(
+        [subject, report.username, auditId, state],
+        [user.subject, username, acc, "active"],
+      );
+      const summaries = sessions.map(({ source, applications }) => [source, ...applications]);
+      assert.deepEqual(summaries, [["127.0.0.1", "example"]]);
+      assert.deepEqual(
+        changes.map(({ type }) => type),
+        ["password_changed", "registered"],
+      );
+      assert.deepEqual([report.logins.length, report.failures.length], [3, 20]);
+      const { stdout } = await deployment.runCommand("show-account", user.email);
+      assert.match(stdout, /^changes:\n {2}\d{4}-\S+Z {2}password_changed {2}127\.0\.0\.1$/m);
+      await assert.rejects(runJson("show-account", "nobody@example.com"), {
+        code: 1,
+        stderr: /no account has/,
+      });
+    });
+
+    it("suspends an account until it resumes it", async () => {
+      const user = await deployment.createUser();
+      const agent = await deployment.logIn(user);
+      const tokens = await agent.obtainTokens();
+      const result = await runJson("suspend-account", user.email);
+      assert.deepEqual(result, { result: "suspended", subject: user.subject, email: user.email });
+
+      assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
+      await deployment.notices.waitForNotice(tokens);
+      const link = new URL(await deployment.requestLink("forgot-password", user.email)).hash.slice(
+        1,
+      );
+      for (const reply of [
+        await agent.post("login", await prove(user)),
+        await agent.post("account/delete", await prove(user)),
+        await agent.post("link/claim", { link }),
+      ]) {
+        assert.deepEqual(reply, { code: "suspended" });
+      }
+      const { state, failures } = await runJson("show-account", user.email);
+      assert.deepEqual([state, failures[0]?.type], ["suspended", "suspended_login"]);
+
+      await runJson("resume-account", user.email);
+      assert.equal((await agent.refresh(tokens)).error, "invalid_grant");
+      await deployment.logIn(user, agent);
+    });
+
+    it("suspends an imported user, and sees its wrong passwords", async () => {
+      const { email, password, id } = legacyUser;
+      const agent = new UserAgent(deployment);
+      await agent.post("legacy/check", { email, password: "wrong" });
+      await waitUntil("the failure is stored", () => countEvents(id));
+      const { state, failures } = await runJson("show-account", email);
+      assert.deepEqual([state, failures[0]?.type], ["imported", "wrong_legacy_password"]);
+      await runJson("suspend-account", email);
+      assert.deepEqual(await agent.post("legacy/check", { email, password }), {
+        code: "suspended",
+      });
+    });
+
+    it(
+      "sees the wrong passwords that the page reports",
+      { skip: !hasBrowser && "needs a browser" },
+      async () => {
+        await using device = await deployment.createDevice();
+        const { email, subject } = await deployment.createUser();
+        const page = await device.open("/login");
+        await submitForm(page, "Log in", { "E-mail address": email, Password: NEW_PASSWORD });
+        await waitForResult(page);
+        await waitUntil("the failure is stored", async () => (await countEvents(subject)) === 3);
+        const { failures } = await runJson("show-account", email);
+        assert.equal(failures[0]?.type, "reported_wrong_password");
+      },
+    );
+
+    it("loses events after their retention, and with their account", async () => {
+      const user = await deployment.createUser();
+      for (const dayCount of [89, 91]) {
+        const event = {
+          time: Date.now() - dayCount * 86_400_000,
+          type: "login",
+          source: "",
+        } as const;
+        await deployment.database
+          .insertInto("events")
+          .values({ account_id: user.subject, ...event })
+          .execute();
+      }
+      await waitUntil("one event is deleted", async () => (await countEvents(user.subject)) === 3);
+      await new UserAgent(deployment).post("account/delete", await prove(user));
+      assert.equal(await countEvents(user.subject), 0);
+    });
+  });
+
+  describe("a logout notice", { concurrency: true }, () => {
+    const endings: Record<string, (user: User, agent: UserAgent) => Promise<unknown>> = {
+      "end-sessions": ({ email }) => runJson("end-sessions", email),
+      "a deletion": async (user, agent) => agent.post("account/delete", await prove(user)),
+      "the expiry": ({ subject }) =>
+        deployment.database
+          .updateTable("sessions")
+          .set({ expiry_time: 0 })
+          .where("account_id", "=", subject)
+          .execute(),
+      async "another client's new password"({ email }, agent) {
+        const client = await deployment.createClient();
+        await client.changePassword(await deployment.getUsername(email), PASSWORD, NEW_PASSWORD);
+        await agent.navigate("/account");
+      },
+    };
+    for (const [name, endSession] of Object.entries(endings)) {
+      it(`follows ${name}`, async () => {
+        const user = await deployment.createUser();
+        const agent = await deployment.logIn(user);
+        const tokens = await agent.obtainTokens();
+        await endSession(user, agent);
+        const keys = createRemoteJWKSet(new URL("/oidc/jwks", deployment.origin));
+        const expected = { issuer: deployment.origin, audience: "example", typ: "logout+jwt" };
+        const { payload } = await jwtVerify(
+          await deployment.notices.waitForNotice(tokens),
+          keys,
+          expected,
+        );
+        assert.equal(payload.sub, user.subject);
+        assert.deepEqual(payload.events, {
+          "http://schemas.openid.net/event/backchannel-logout": {},
+        });
+        assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
+      });
+    }
+
+    it("is repeated after a failure, and is also sent for a revoked grant", async () => {
+      const agent = await deployment.logIn(await deployment.createUser());
+      const tokens = await agent.obtainTokens();
+      await agent.requestTokens({ token: tokens.refresh_token ?? "" }, "/oidc/revoke");
+      assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
+      const sid = getSessionId(tokens);
+      deployment.notices.refusedIds.add(sid);
+      await agent.post("account/logout", { isEverywhere: false });
+      await deployment.notices.waitForNotice(tokens);
+      const query = deployment.database.selectFrom("grants").select("id").where("sid", "=", sid);
+      await waitUntil("the grant is deleted", async () => (await query.execute()).length === 0);
+    });
+  });
+
+  it("has every metric that an alert names, on the private port only", async () => {
+    const text = (await deployment.readMetrics()).join("\n");
+    const rules = readFileSync(
+      join(APP_DIRECTORY, "../../deploy/monitoring/login/alerts.yml"),
+      "utf8",
+    );
+    const selectors = rules.match(/\b(splitpass_login|nodejs)_\w+(\{(result|type)="\w+"\})?/g);
+    for (const selector of selectors ?? assert.fail())
+      assert.ok(text.includes(`\n${selector}`), selector);
+    for (const series of [
+      'events_total{type="login"}',
+      'session_checks_total{result="replaced"}',
+      'logout_notices_total{result="failed"}',
+      'request_duration_seconds_count{route="oidc:userinfo",status="401"}',
+      'request_duration_seconds_count{route="/api/login",status="403"}',
+    ]) {
+      const values = text
+        .split("\n")
+        .filter((line) => line.startsWith(`splitpass_login_${series} `));
+      assert.ok(
+        values.some((line) => !line.endsWith(" 0")),
+        series,
+      );
+    }
+    assert.equal((await fetch(`${deployment.origin}/metrics`)).status, 404);
+  });
+
+  it("logs outcomes, and no address", () => {
+    const lines = deployment.readLog();
+    assert.ok(lines.some(({ type, subject, source }) => type === "login" && subject && source));
+    assert.ok(lines.some(({ route, code }) => route === "/api/login" && code === "suspended"));
+    assert.ok(lines.some(({ route, code }) => route === "oidc:token" && code === "invalid_grant"));
+    assert.doesNotMatch(readFileSync(deployment.logPath, "utf8"), /@example/);
+  });
+
+  if (database === "SQLite") return;
+
+  it("fails only the request whose database connection breaks, stalls or waits for a lock", async (context) => {
+    const url = new URL(deployment.config.database ?? "");
+    const databasePort = Number(url.port);
+    /** What happens to the next connection that carries a look-up of an address. */
+    let injectFault: ((sockets: Socket[]) => void) | undefined;
+    const proxy = createServer((client) => {
+      const server = connect(databasePort, "127.0.0.1");
+      client.on("data", (data) => {
+        if (!data.includes("lookup@example.com")) return;
+        injectFault?.([client, server]);
+        injectFault = undefined;
+      });
+      pipeline(client, server, client, () => server.destroy());
+    });
+    await once(proxy.listen(deployment.sparePort, "127.0.0.1"), "listening");
+    context.after(() => proxy.close());
+    url.port = String(deployment.sparePort);
+    await deployment.restartInstances({ database: url.href });
+    const lookUp = async () =>
+      (await deployment.post("lookup", { email: "lookup@example.com" })).code;
+
+    for (const fault of [
+      (sockets: Socket[]) => sockets.forEach((socket) => socket.resetAndDestroy()),
+      (sockets: Socket[]) => sockets.forEach((socket) => socket.destroy()),
+      (sockets: Socket[]) => sockets.forEach((socket) => socket.unpipe()),
+    ]) {
+      injectFault = fault;
+      assert.equal(await lookUp(), "internal_error");
+      for (let count = 0; count < 5; count++) assert.equal(await lookUp(), undefined);
+    }
+    const transaction = await deployment.database.startTransaction().execute();
+    await sql`LOCK TABLE accounts`.execute(transaction);
+    assert.equal(await lookUp(), "internal_error");
+    await transaction.rollback().execute();
+    assert.equal(await lookUp(), undefined);
+  });
+}
+
+describe("operations", { concurrency: true }, () => {
+  for (const database of DATABASES) {
+    describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database));
+  }
+});

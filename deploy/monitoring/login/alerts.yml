@@ -1,0 +1,66 @@
+# Prometheus alerting rules for the login service, scraped under the job name "splitpass-login".
+groups:
+  - name: splitpass-login
+    rules:
+      - alert: SplitpassLoginDown
+        expr: up{job="splitpass-login"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "An instance of the login service does not answer scrapes."
+      - alert: SplitpassLoginOperatorsUnavailable
+        expr: >-
+          sum(rate(splitpass_login_session_checks_total{result="unavailable"}[5m]))
+          / sum(rate(splitpass_login_session_checks_total[5m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Three operators do not answer session checks. Run `splitpass status`, and check `rate_limit.back_ends`."
+      - alert: SplitpassLoginErrors
+        expr: >-
+          sum(rate(splitpass_login_request_duration_seconds_count{status="500"}[5m]))
+          / sum(rate(splitpass_login_request_duration_seconds_count[5m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Requests fail inside the login service. Check its database and its log."
+      - alert: SplitpassLoginRelayFailing
+        expr: sum(rate(splitpass_login_request_duration_seconds_count{status="502"}[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The login service cannot reach its relay, so pages contact the operators directly."
+      - alert: SplitpassLoginOverloaded
+        expr: nodejs_eventloop_lag_p99_seconds{job="splitpass-login"} > 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An instance of the login service has no spare CPU time. Add instances."
+      - alert: SplitpassLoginMailFailing
+        expr: >-
+          sum(rate(splitpass_login_messages_total{result!="sent"}[10m]))
+          / sum(rate(splitpass_login_messages_total[10m])) > 0.2
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The mail server does not accept messages, so sign-ups and resets fail."
+      - alert: SplitpassLoginNoticesFailing
+        expr: sum(rate(splitpass_login_logout_notices_total{result="failed"}[15m])) > 0
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: "An application does not accept logout notices, so its users stay logged in. The log names it."
+      - alert: SplitpassLoginJobFailing
+        expr: rate(splitpass_login_job_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A background job of the login service keeps failing. See its log."
+      - alert: SplitpassLoginUsersThrottled
+        expr: >-
+          sum(rate(splitpass_login_events_total{type="reported_throttled"}[15m]))
+          > 0.05 * sum(rate(splitpass_login_events_total{type="login"}[15m])) + 0.01
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Many users find their accounts throttled, so someone is probably guessing passwords."
