@@ -8,14 +8,18 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{ClientChannel, RequestId, SealedRequest};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
+use crate::channel_pool::PoolSlot;
 use crate::delivery::PerCarrier;
 use crate::operation::Operation;
 use crate::{Carriers, PlatformRng};
 
+pub(crate) type ChannelEntries = Vec<((OperatorIndex, u32, PublicSealingKey), ClientChannel)>;
+
 #[derive(Default)]
 pub(crate) struct Channels {
     /// A channel outlasts the rotation of its key, because replies on it may still arrive.
-    entries: Vec<((OperatorIndex, u32, PublicSealingKey), ClientChannel)>,
+    entries: ChannelEntries,
+    pool_slot: Option<PoolSlot>,
     /// Clearing it gives later requests another rank at overloaded nodes.
     pub shedding_tag: Option<u32>,
     /// The first phase's, whose connections the later ones use.
@@ -24,7 +28,22 @@ pub(crate) struct Channels {
     pub round_trips: PerCarrier<Option<Duration>>,
 }
 
+impl Drop for Channels {
+    fn drop(&mut self) {
+        if let Some(slot) = self.pool_slot.take() {
+            slot.return_entries(std::mem::take(&mut self.entries));
+        }
+    }
+}
+
 impl Channels {
+    /// Continues the channels of an earlier operation that called this. It precedes any request.
+    pub fn borrow_from_pool(&mut self, operation: &Operation) {
+        let pool = &operation.client.shared.channel_pool;
+        let (slot, entries) = pool.take_entries(operation.get_monotonic_time());
+        (self.pool_slot, self.entries) = (Some(slot), entries);
+    }
+
     /// Returns `None` if the client knows no transport key of `operator`. One batch opens the
     /// missing channels to all of `operators`.
     pub fn seal_request(

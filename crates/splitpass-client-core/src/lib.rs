@@ -1,6 +1,7 @@
 //! The client's flows: registration, login, change, reset, deletion and revocation check.
 
 mod carriers;
+mod channel_pool;
 mod channels;
 mod code_backup;
 mod credential;
@@ -439,7 +440,9 @@ impl Client {
         &self,
         token: &Certified<SessionClaims>,
     ) -> Result<bool, ClientError> {
-        let mut exchange = Exchange::new(Operation::new(self, token.statement.account));
+        let operation = Operation::new(self, token.statement.account);
+        operation.channels.lock().borrow_from_pool(&operation);
+        let mut exchange = Exchange::new(operation);
         let request = Request::CheckSession(token.clone());
         let result = quorum::collect_votes(&mut exchange, &request, |response| match response {
             Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),

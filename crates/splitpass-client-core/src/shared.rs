@@ -10,6 +10,7 @@ use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 use super::Platform;
+use super::channel_pool::ChannelPool;
 use super::documents::{ClusterView, Documents};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
@@ -22,6 +23,7 @@ const MAX_BLIND_SEED_COUNT: usize = 16_384;
 
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
+    pub channel_pool: ChannelPool,
     documents: RwLock<Documents>,
     state: Mutex<State>,
 }
@@ -57,7 +59,12 @@ pub(super) struct BlindSeedGuard {
 
 impl Shared {
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
-        Self { platform, documents: RwLock::new(Documents::new(cluster)), state: Mutex::default() }
+        Self {
+            platform,
+            channel_pool: Default::default(),
+            documents: RwLock::new(Documents::new(cluster)),
+            state: Mutex::default(),
+        }
     }
 
     pub fn get_view(&self) -> Arc<ClusterView> {

@@ -205,3 +205,41 @@ fn start_that_is_withheld_until_after_a_write_leaves_no_entry() {
         assert_eq!(fixture.list_attempt_counts(), [0; 5], "is_refresh: {is_refresh}");
     }
 }
+
+#[test]
+fn session_checks_share_channels_and_accept_no_earlier_reply() {
+    let fixture = Fixture::new(8);
+    let token = fixture.log_in(PASSWORD).0.unwrap().certified;
+    let check_session = || {
+        let result = fixture.block_on(fixture.client.check_session(&token));
+        fixture.advance_time(SECOND);
+        result
+    };
+    let capture = fixture.capture_packets();
+    assert_eq!(check_session(), Ok(true));
+    assert_eq!(check_session(), Ok(true));
+    fixture.advance_time(60 * SECOND);
+    assert_eq!(check_session(), Ok(true));
+    let counters: Vec<_> = capture.list_transmissions().iter().map(get_counter).collect();
+    assert_eq!(counters, [[0; 5], [1; 5], [0; 5]].concat());
+
+    // The network answers with the last check's replies, under their own ids or the new ones.
+    let requests = capture.list_transmissions().split_off(10);
+    let bodies = fixture.replay(&requests);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    for has_new_id in [false, true] {
+        let (requests, bodies) = (requests.clone(), bodies.clone());
+        fixture.intercept_packets(move |_, transmission| {
+            let index = requests.iter().position(|it| it.destination == transmission.destination);
+            let index = index.unwrap();
+            let id = if has_new_id { &transmission } else { &requests[index] }.packet.get_id();
+            let reply = ReplyPacket { id, body: bodies[index].clone() };
+            Box::pin(async { Ok(Some(reply)) })
+        });
+        assert!(matches!(check_session(), Err(ClientError::Unavailable { .. })));
+    }
+    fixture.capture_packets();
+    assert_eq!(check_session(), Ok(false));
+}
