@@ -141,25 +141,33 @@ fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<()> {
         "{} is not a backup, or `node backup` did not complete it",
         backup.display()
     );
+    let staging_path = destination.join(STAGING_DIRECTORY);
+    let names = match destination.exists() {
+        true => list_entries(destination).with_context(|| destination.display().to_string())?,
+        false => Vec::new(),
+    };
+    let is_interrupted =
+        staging_path.exists() && names.iter().all(|name| destination.join(name).is_dir());
     ensure!(
-        !destination.exists()
-            || list_entries(destination)
-                .with_context(|| destination.display().to_string())?
-                .iter()
-                .all(|name| name == STAGING_DIRECTORY),
+        names.is_empty() || is_interrupted,
         "{} is not empty; stop the node, and move it away or empty it",
         destination.display()
     );
-    let staging_path = destination.join(STAGING_DIRECTORY);
     let copy_files = || {
-        if staging_path.exists() {
+        for name in names.iter().filter(|name| *name != STAGING_DIRECTORY) {
+            fs::remove_dir_all(destination.join(name))?;
+        }
+        if is_interrupted {
             fs::remove_dir_all(&staging_path)?;
         }
         copy_directory(backup, &staging_path)?;
         let mut staging_config = config.clone();
         staging_config.files.data_directory.clone_from(&staging_path);
         splitpass_server::force_rebuild(&staging_config)?;
-        for name in list_entries(&staging_path)? {
+        // A data directory's only file is its format marker, which therefore completes the move.
+        let mut names = list_entries(&staging_path)?;
+        names.sort_by_key(|name| staging_path.join(name).is_file());
+        for name in names {
             fs::rename(staging_path.join(&name), destination.join(&name))?;
         }
         fs::remove_dir(&staging_path)?;

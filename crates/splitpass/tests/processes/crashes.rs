@@ -89,7 +89,7 @@ fn an_interrupted_restore_can_be_repeated_and_revives_no_password() {
     cluster.wipe_node(1, 1);
 
     let data_directory = cluster.read_config(1, 1).files.data_directory;
-    let staging_path = data_directory.with_added_extension("restoring");
+    let staging_path = data_directory.join("restoring");
     // On a loaded machine every crash of one series can miss the copy.
     let has_left_partial_copy = (0..20).any(|_| {
         std::fs::remove_dir_all(&data_directory).ok();
@@ -97,10 +97,10 @@ fn an_interrupted_restore_can_be_repeated_and_revives_no_password() {
             run_until_killed(cluster.build_node_command(1, 1, &["restore", &backup]), "", *delay);
             staging_path.exists()
         };
-        let delays = iter_crash_delays().take_while(|_| !data_directory.exists());
+        let delays = iter_crash_delays().take_while(|_| !data_directory.join("format").exists());
         delays.filter(leaves_partial_copy).count() > 0
     });
-    assert!(has_left_partial_copy && !staging_path.exists());
+    assert!(has_left_partial_copy && !staging_path.join("database").exists());
 
     // The node also crashes while it catches up.
     for delay in iter_crash_delays().step_by(4).take(6) {

@@ -199,12 +199,14 @@ fn backup_and_restore_accept_new_volumes_and_no_other_contents() {
     restore().assert_error("is not empty");
 
     let data_directory = cluster.read_config(1, 1).files.data_directory;
-    // A plain directory, a volume, and what an interrupted restore leaves.
-    for subdirectory in ["", "lost+found", "restoring/database"] {
+    // A plain directory, a volume, and what a restore leaves if its copy or its move is interrupted.
+    for subdirectories in
+        [&[""][..], &["lost+found"], &["restoring/database"], &["database/old", "restoring/log"]]
+    {
         cluster.wipe_node(1, 1);
-        fs::create_dir_all(data_directory.join(subdirectory)).unwrap();
+        subdirectories.iter().for_each(|it| fs::create_dir_all(data_directory.join(it)).unwrap());
         restore().assert_success();
-        assert_eq!(data_directory.join("lost+found").exists(), subdirectory == "lost+found");
+        assert_eq!(data_directory.join("lost+found").exists(), subdirectories == ["lost+found"]);
         let [restored_bytes, backup_bytes] = [&data_directory, Path::new(&backup_path)]
             .map(|path| fs::read(path.join("database/data.mdb")).unwrap());
         assert!(restored_bytes == backup_bytes, "the database differs from the backup");
