@@ -1,0 +1,75 @@
+# A client's delivery as state machines
+
+## Problem
+
+At 6be528a, `exchange.rs` and `router/` shared the life of a request. Each kept its own status per operator, both reacted to hints, and the
+router read keys, sockets and the clock, so a load model could not run it. A client with no history retransmitted after 200 ms, which
+cannot fit a p99 of 300 ms when a pause and a stall leave no spare operator.
+
+## Design
+
+`delivery::Delivery` is one operator's machine, and `delivery::Scheduler` holds five and what they have in common. Neither has keys or I/O.
+No next time is stored: each deadline is computed from the last transmission and the present conditions. That is what lets the first
+operator's reply shorten the timers of requests that have already left.
+
+| Question | Options | Chosen |
+|---|---|---|
+| The first retransmission | A short timeout with doubling sends four copies in a stall of 500 ms (computed). | One early copy at 1.25 round trips plus 10 ms, and only while the operation is blocked. That stall costs two copies. |
+| An operator without a measured round trip | The longest reply so far is too short for the next operator, which is farther away by selection. | That reply with the margin applied twice. With round trips of 10, 20, 35, 50 and 100 ms, no copy is sent. |
+| A shedding hint | A status of its own, with three more backoffs, as before | It stops retransmissions and adds jitter to the request's timeout. The login never sees it, and it never hastens a connection. |
+| Who seals a retry | The machine could, and the login would see no timeouts. Not built: a retry may need a new timestamp, epochs or a released reservation. | The login |
+| A connection during an overload | None at all lets forged hints fail a login. | One after 2 s, as before |
+| Late operators through a relay | Holding the first response for all five gives two requests, and adds the farthest operator's distance to every login. | A third request that awaits nothing, only if an operator was late |
+
+In the simulator, a client with history retransmits after 23 ms at a round trip of 10 ms (before: 70 to 80), and after 135 to 139 ms
+at 100 ms (before: 250 to 260).
+
+One of the first 1,000 random scenarios failed. The limit of one connection per 4 s was kept per operator, and counted requests for
+`cluster.json`, so it held back the connections to nodes that had moved. It is now per node and ignores those requests.
+
+## Size
+
+The aim was half of the lines, and it was missed. By `wc -l`, without tests, `exchange.rs`, `router/` and `login/decision/` had 2,059. Their
+successors have 1,860, of which 741 are the machines and their timers. The 24 literal durations became 3. The rules for verdicts were kept,
+because each answers a wrong result in `login-verdicts.md`. Most of the rest is behaviour that a test requires: three carriers,
+forged hints, relay batches and the search for moved nodes.
+
+## One attempt for a repeated password
+
+| Option | Verdict |
+|---|---|
+| Keep the handshake, and compare passwords | The client would hold a password after its operation. |
+| Save the blind with the device's state | With one operator's transcript, that file would test passwords offline. |
+| **Keep a random seed in memory, and derive the blind from it and the password** | Equal passwords give equal elements, others unrelated ones. A verdict discards the seed. A new process is a new attempt. |
+
+A `BTreeMap` for the seeds and three instances of a generic `Exchange` made the npm archive 340,637 bytes. Without both it had 334,793.
+The two were not measured apart.
+
+## CPU
+
+The target was 600 us per login for the client and the verifier, and it was missed. These are the load generator's user and system
+microseconds per login: one thread, 500 logins/s for 6 s, fresh clients, loopback, the minimal Argon2 profile, on a Xeon virtual machine with
+IFMA whose load average was 60 to 70. The three programs ran alternately.
+
+| Version | Six runs | Median |
+|---|---|---|
+| 6be528a | 1,447, 1,409, 1,359, 1,334, 1,447, 1,491 | 1,428 |
+| The new delivery, with shared sockets | 1,456, 1,378, 1,402, 1,372, 1,482, 1,479 | 1,429 |
+| The session's key exchange in the idle lanes of the start, and no validation of a late element | 1,384, 1,349, 1,238, 1,295, 1,420, 1,498 | 1,367 |
+
+The last row's two changes were not separated, and their gain is near the noise. With AVX2, one run each gave 2,102 before and 2,086 after.
+With the reference scenario's round trips the last version took 1,659, because each late operator's handshake is a batch of its own.
+
+**The wrong guess** was that sockets and repeated signature checks were the cost. A profile has 54% in the SIMD kernels, 13% in other
+cryptography, 9% in the kernel and 4% in the client's logic. The five operators were already batched. The client and the verifier each check
+the signatures once, for 5% and 3%, and neither can trust the other to do it.
+
+**The floor.** A login has 26 variable-base multiplications, which fill 3.25 passes of eight lanes. A pass is about 100 us in that profile. With 80 us
+of fixed-base products, 130 of hashes and ciphers and 125 in the kernel, that is about 660 us on this machine, with every lane full. One
+login cannot fill them, because its seven batches wait for different replies.
+
+| Not built | Estimated gain |
+|---|---|
+| Batches across logins. At 700 logins/s per core, each of the seven would wait milliseconds for a second login. | 18% |
+| A kernel that spreads one product over four lanes, for late handshakes and the verifier | 5% |
+| Fixed-base tables of 80 KiB for the five transport keys | 4% |
