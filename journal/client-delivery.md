@@ -73,3 +73,10 @@ login cannot fill them, because its seven batches wait for different replies.
 | Batches across logins. At 700 logins/s per core, each of the seven would wait milliseconds for a second login. | 18% |
 | A kernel that spreads one product over four lanes, for late handshakes and the verifier | 5% |
 | Fixed-base tables of 80 KiB for the five transport keys | 4% |
+
+## After the first run on separate machines
+
+- **Two connections per change** to the farther operators. The early connection was opened by an `OPTIONS` request, and was still busy with
+  it when the write left. The pool now makes only the handshake, and the write takes that connection even while it is in progress.
+- **Tokens to an overloaded node.** Every operator that had answered a start without a finish got `Confirm`, which costs three signature checks.
+  One that has only reserved now gets `Release`. That is the only path to a needless `Confirm` that reading found; the run was not repeated.

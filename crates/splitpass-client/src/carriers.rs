@@ -39,11 +39,7 @@ impl Carriers for NativeCarriers {
 
     fn preconnect(&self, url: &str) {
         if let Ok(permit) = self.limits.acquire_permit(url) {
-            let (pool, url) = (Arc::clone(&self.pool), url.to_owned());
-            tokio::spawn(async move {
-                pool.connect(&url).await;
-                drop(permit);
-            });
+            self.pool.preconnect(url, permit);
         }
     }
 }

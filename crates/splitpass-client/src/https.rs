@@ -1,15 +1,20 @@
 //! HTTP requests to relays and nodes.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::error::Error;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{Either, OptionFuture, select};
 use http::header::{AUTHORIZATION, PROXY_AUTHORIZATION};
+use http::uri::Authority;
 use http::{Method, Request, Uri};
 use http_body_util::{BodyExt as _, Full, LengthLimitError, Limited};
 use hyper_util::client::legacy::Client;
@@ -18,7 +23,7 @@ use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use splitpass_client_core::CarrierError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, service_fn};
 use url::{Position, Url};
@@ -31,11 +36,17 @@ const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// served, so [`RequestLimits`] does not bound the attempts to a server that has stopped accepting.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Nodes close an idle connection after 60 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
+/// They close one that has had no request sooner.
+const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
+
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
     /// Created at the first request, which most logins never make.
     client: OnceLock<HttpClient>,
+    servers: Arc<Mutex<HashMap<Option<Authority>, Server>>>,
 }
 
 /// Bounds the requests in progress to each URL.
@@ -44,11 +55,14 @@ pub(crate) struct RequestLimits {
     semaphores: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
+/// When a server was last used, and the connection that was then begun for its next request.
+type Server = (Instant, Option<oneshot::Receiver<Stream>>);
+
 type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
 
 impl Pool {
     pub fn new(source_address: Option<IpAddr>) -> Self {
-        Self { source_address, client: OnceLock::new() }
+        Self { source_address, client: OnceLock::new(), servers: Arc::default() }
     }
 
     pub async fn post(
@@ -58,7 +72,12 @@ impl Pool {
         max_bytes: usize,
     ) -> Result<Vec<u8>, CarrierError> {
         let read_response = async {
-            let request = build_request(Method::POST, url, body)?;
+            let request = build_request(url, body)?;
+            if let Some((time, None)) =
+                self.servers.lock().get_mut(&request.uri().authority().cloned())
+            {
+                *time = Instant::now();
+            }
             let body = self.get_client().request(request).await?.into_body();
             Ok(Limited::new(body, max_bytes).collect().await?.to_bytes().into())
         };
@@ -68,22 +87,47 @@ impl Pool {
         })
     }
 
-    /// Leaves a connection to the server of `url` in the pool, if one can be made.
-    pub async fn connect(&self, url: &str) {
-        if let Ok(request) = build_request(Method::OPTIONS, url, Vec::new()) {
-            timeout(KEEP_ALIVE_TIMEOUT, self.get_client().request(request)).await.ok();
+    /// Begins a connection that the next request to the server of `url` takes, even while its
+    /// handshake is in progress. A server that was used recently has one in the pool already.
+    pub fn preconnect(&self, url: &str, permit: OwnedSemaphorePermit) {
+        let Ok(uri) = url.parse::<Uri>() else { return };
+        let mut servers = self.servers.lock();
+        servers.retain(|_, (time, connection)| {
+            time.elapsed() < if connection.is_some() { MAX_UNUSED_DURATION } else { IDLE_TIMEOUT }
+        });
+        if let Entry::Vacant(entry) = servers.entry(uri.authority().cloned()) {
+            let ((mut sender, receiver), source) = (oneshot::channel(), self.source_address);
+            entry.insert((Instant::now(), Some(receiver)));
+            tokio::spawn(async move {
+                let connection = pin!(timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)));
+                if let Either::Left((Ok(Ok(stream)), _)) =
+                    select(connection, sender.cancellation()).await
+                {
+                    sender.send(stream).ok();
+                }
+                drop(permit);
+            });
         }
     }
 
     fn get_client(&self) -> &HttpClient {
         self.client.get_or_init(|| {
-            let source = self.source_address;
-            let connector = service_fn(move |uri| async move {
-                timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?
+            let (source, servers) = (self.source_address, Arc::clone(&self.servers));
+            let connector = service_fn(move |uri: Uri| {
+                let entry = servers.lock().insert(uri.authority().cloned(), (Instant::now(), None));
+                let receiver =
+                    entry.filter(|it| it.0.elapsed() < MAX_UNUSED_DURATION).and_then(|it| it.1);
+                async move {
+                    match OptionFuture::from(receiver).await {
+                        Some(Ok(stream)) => Ok(stream),
+                        _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?,
+                    }
+                }
             });
             Client::builder(TokioExecutor::new())
                 .timer(TokioTimer::new())
                 .pool_timer(TokioTimer::new())
+                .pool_idle_timeout(IDLE_TIMEOUT)
                 .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
                 .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
                 .build(BoxCloneSyncService::new(connector))
@@ -110,18 +154,14 @@ impl RequestLimits {
 }
 
 /// Moves the credentials in `url` to a header.
-fn build_request(
-    method: Method,
-    url: &str,
-    body: Vec<u8>,
-) -> Result<Request<Full<Bytes>>, BoxError> {
+fn build_request(url: &str, body: Vec<u8>) -> Result<Request<Full<Bytes>>, BoxError> {
     let url = Url::parse(url)?;
     if !matches!(url.scheme(), "http" | "https") {
         return Err("the URL must begin with https:// or http://".into());
     }
     let uri: Uri =
         [url.scheme(), "://", &url[Position::BeforeHost..Position::AfterQuery]].concat().parse()?;
-    let mut request = Request::builder().method(method).uri(&uri);
+    let mut request = Request::builder().method(Method::POST).uri(&uri);
     if !url.username().is_empty() || url.password().is_some() {
         let credentials = [url.username(), url.password().unwrap_or_default()].join(":");
         let credentials: Vec<u8> = percent_decode_str(&credentials).collect();
@@ -155,10 +195,36 @@ mod tests {
         assert!(matches!(result, Ok(Err(_))), "{result:?}");
     }
 
+    #[tokio::test]
+    async fn requests_take_the_connection_that_preconnect_has_begun() {
+        use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (pool, url) = (Pool::new(None), format!("http://{}", listener.local_addr().unwrap()));
+        let post_twice = async {
+            for _ in 0..2 {
+                pool.preconnect(&url, RequestLimits::new(1).acquire_permit(&url).unwrap());
+                assert_eq!(pool.post(&url, Vec::new(), 2).await.unwrap(), b"ok");
+                tokio::task::yield_now().await;
+            }
+        };
+        let serve_one_connection = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            for _ in 0..2 {
+                let mut head = [0; 1024];
+                assert!(stream.read(&mut head).await.unwrap() > 0 && head.starts_with(b"POST "));
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+            }
+        };
+        timeout(CONNECT_TIMEOUT, futures::future::join(post_twice, serve_one_connection))
+            .await
+            .unwrap();
+        assert!(listener.into_std().unwrap().accept().is_err(), "there is a second connection");
+    }
+
     #[test]
     fn credentials_in_the_url_become_a_header() {
-        let request =
-            build_request(Method::POST, "https://a:b%40c@relay.test/x", Vec::new()).unwrap();
+        let request = build_request("https://a:b%40c@relay.test/x", Vec::new()).unwrap();
         assert_eq!(request.uri(), "https://relay.test/x");
         assert_eq!(request.headers()[AUTHORIZATION], "Basic YTpiQGM=");
     }

@@ -567,7 +567,8 @@ impl Login {
                 && (is_repetition || relayed.contains(it))
         });
         unanswered.iter().for_each(|it| self.state.get_operator_mut(it).may_hold_capacity = true);
-        let request = certified.map_or(Request::Release { account, attempt }, Request::Confirm);
+        let (release, confirm) =
+            (Request::Release { account, attempt }, certified.map(Request::Confirm));
         loop {
             let state = &self.state;
             if state.has_new_evaluation && !state.is_opened && state.rejection.is_none() {
@@ -578,13 +579,20 @@ impl Login {
                 self.finish_late_evaluations();
             }
             let mut holders = self.state.list_operators(|it| it.may_hold_capacity);
-            if matches!(request, Request::Release { .. }) {
+            if confirm.is_none() {
                 holders = holders - self.state.list_evaluated();
             }
             let pending = self.exchange.driver.scheduler.list_operators(|it| it.pending.is_some());
             for operator in (holders - (pending - std::mem::take(&mut unanswered))).iter() {
-                self.state.get_operator_mut(operator).may_hold_capacity = false;
-                self.exchange.notify(operator, &request);
+                let state = self.state.get_operator_mut(operator);
+                state.may_hold_capacity = false;
+                // A token costs three signature checks, and a mere reservation does not need it.
+                let may_have_entry =
+                    state.profile.is_some() || is_repetition || relayed.contains(operator);
+                self.exchange.notify(
+                    operator,
+                    confirm.as_ref().filter(|_| may_have_entry).unwrap_or(&release),
+                );
             }
             let Some(reply) = self.exchange.wait_for_late_reply(Mode::Lingering, end_time).await
             else {

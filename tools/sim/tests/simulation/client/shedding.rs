@@ -81,3 +81,20 @@ fn timeout_during_a_retry_names_the_earlier_refusal() {
     let message = fixture.log_in(PASSWORD).0.err().unwrap().to_string();
     assert_eq!(message.matches("1 per second, then no reply").count(), 5, "{message}");
 }
+
+#[test]
+fn operator_that_only_reserves_gets_a_release_and_not_the_token() {
+    let fixture = Fixture::new(4);
+    fixture.intercept(
+        |operator, _| delay_if(operator == 5, 5 * ROUND_TRIP),
+        |operator, reply| {
+            if let (5, Ok(Response::Start(response))) = (operator, &mut reply.result) {
+                response.evaluation = None;
+            }
+        },
+    );
+    fixture.log_in(PASSWORD).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.list_receivers(|it| matches!(it, Request::Release { .. })), [5]);
+    assert_eq!(fixture.list_receivers(|it| matches!(it, Request::Confirm(_))), [0; 0]);
+}

@@ -30,6 +30,10 @@ fn one_loss_without_a_spare_operator_or_history_costs_about_one_round_trip() {
         let fixture = Fixture::new(0);
         fixture.set_round_trips([round_trip_ms; 5]);
         [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+        // A random sync would be part of the measured round trip, and differ between the logins.
+        (1..=3).for_each(|operator| {
+            fixture.get_disk(get_name(operator)).set_sync_latency(Duration::ZERO)
+        });
         let measure = || fixture.measure_login(&fixture.create_routed_client(Udp::Open, None));
         let normal_duration = measure();
         lose_first_copy(&fixture, 1, counter);
