@@ -58,13 +58,48 @@ A fixed number was a wrong guess. Once a write waits 120 ms a second operator pr
 expires, so more rows in progress gave fewer completed ones. Distant operators need over a thousand, however. The window now grows by
 an eighth while the median latency is within 100 ms of its lowest value, and otherwise shrinks by a quarter.
 
-The target of 5,000 rows a second was not met. The million rows got 6.6 of the 32 cores on average, at 7.2 ms of CPU per row, so the whole
-machine would give about 4,400 at that cost. The cost was 5.1 ms over TLS with four nodes at a load of 36; an idle machine was not
-available. A third of the importer's profile is the kernel, and no function has over 4%.
-
-A later run of 30,000 rows on 22 cores at a load of 130 to 170 gave 300 rows a second. It took 2.4 ms of CPU per row in the importer and
-2.0 ms in each node, and used 3.7 cores. A node spent 126 ms on a write and made 0.76 fsyncs for it, so the window stayed small and
-batches could not form. A node's profile was flat too: 31% kernel, a third of that in context switches, and no other function over 4.4%.
+The million rows got 6.6 of the 32 cores on average, at 7.2 ms of CPU per row. A later run at a load of 130 to 170 gave 300 rows a second.
 
 Every early run used a development cluster, whose per-source limits are off. With the defaults an import would have run at 20 rows a
 second, and first logins too. Hence `rate_limit.providers`, under which the process tests now run.
+
+## What limits the rate
+
+The 913 rows a second were first blamed on the window and on the nodes' latency. That was wrong. With the importer and five nodes on six
+cores, release 0.2.0 imports 909 rows a second and leaves no core idle. The limit is CPU, summed over six processes that a deployment runs on
+six machines.
+
+These are alternating runs of 20,000 rows on those six cores. Other jobs' compilers also ran there, so the times of equal runs ranged from 21 to
+113 s, and only the CPU figures can be compared.
+
+| | Importer, ms per row | Each node, ms per row |
+|---|---|---|
+| 0.2.0 | 1.74, 1.55, 1.46 | 1.26, 1.06, 0.91 |
+| With the first two changes below, and the client's new delivery | 1.29, 1.19, 1.18 | 0.91, 0.80, 0.82 |
+
+| Change | What the profile of 0.2.0 showed |
+|---|---|
+| No connection check before an import's write | Half of the importer's HTTPS requests were these checks, five per row. The call alone had 8% of its samples. |
+| A node keeps a registrar's key, and so its table of multiples | A ticket's two signatures were 18% of a node, and one of them is the registrar's. |
+| The table is written on another connection and thread | At a million rows, a commit of 1,250 took 60 ms of every 250, during which no row started. |
+
+The changes were not timed one at a time. Sending each row to only three operators would save about a sixth more, and was rejected by reasoning:
+a paused operator would then cost three rows in five a timeout, and two in five would lack their first proposer.
+
+## Truncated hashes
+
+An Argon2 hash does not state its digest's length, and its digest depends on that length. So a column that is too narrow gives a valid hash of no
+password. The import accepts 32 and 64 bytes, and others on request. Accepting 16 bytes, an old default of `argon2-cffi`, was rejected: a cut at
+that length decodes for one row in 16, and a repeated import cannot replace those rows. A prefix of a PBKDF2 digest is a valid shorter digest.
+
+## Erasing a salt
+
+`secure_delete` and a checkpoint of the log seemed enough, and passed a test of 20,000 rows. With 400,000 rows of unequal lengths, 192 of 200,000
+deleted salts were still in the file, in space that SQLite leaves behind when it rebalances pages. Version 2 of the table appends each salt to a
+table whose rows never move, and overwrites it in place. A view with triggers keeps the statements of version 1, so Rust and Node.js read both
+versions with the same code.
+
+## One parser
+
+The login service had its own CSV parser, which disagreed with the import's. It now runs the import's parser as a WebAssembly module. In the npm
+package that module would have cost every browser's project its size, and calling the `splitpass` program would have made the service depend on it.

@@ -1,6 +1,6 @@
 //! The provider's calls at a user's first login.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -29,6 +29,7 @@ pub struct LegacyAccounts {
     pub(crate) client: Client,
     pub(crate) key: Arc<MigrationKey>,
     pub(crate) table: Arc<Mutex<Table>>,
+    table_path: PathBuf,
     decoy_fraction: f64,
     registrar_key: Option<Arc<SigningKey>>,
 }
@@ -127,6 +128,12 @@ impl LegacyAccounts {
         self.client.login(&username, &password, &request, Default::default()).await.map(drop)
     }
 
+    /// Returns another connection to the table.
+    pub(crate) fn reopen_table(&self) -> Result<Table, Error> {
+        let fingerprint = self.key.compute_fingerprint(self.client.get_cluster().get_id());
+        Table::open(&self.table_path, &fingerprint, false)
+    }
+
     fn issue_change_ticket(&self, username: &str) -> Result<Option<Ticket>, ClientError> {
         let cluster = self.client.get_cluster();
         let is_required = cluster.get_settings().is_change_ticket_required();
@@ -157,6 +164,7 @@ impl LegacyAccounts {
             client: client.for_legacy_accounts(),
             key: Arc::new(key),
             table: Arc::new(Mutex::new(Table::open(table_path, &fingerprint, may_create)?)),
+            table_path: table_path.to_owned(),
             decoy_fraction: 0.5,
             registrar_key: None,
         })

@@ -8,16 +8,17 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
 use splitpass_client_core::RowKey;
 use splitpass_crypto::SigningKey;
 use splitpass_rows::{Column, Row, RowReader};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::hash::LegacyHash;
-use crate::table::{Entry, Origin};
+use crate::table::{Entry, Origin, Table};
 use crate::window::Window;
 use crate::{DeletionKey, Error, HashOptions, LegacyAccounts, RowError};
 
@@ -96,6 +97,10 @@ struct Importer<'a, F> {
     /// that id waits for it, so that the first row wins.
     latest_jobs: HashMap<RowKey, ([u64; 2], oneshot::Receiver<()>)>,
     unwritten_entries: Vec<(RowKey, Entry)>,
+    /// A connection of its own, so that rows start during a commit, which takes about 60 ms.
+    writer: Arc<Mutex<Table>>,
+    /// The commit in progress, which returns the summary that it has made durable.
+    commit: Option<JoinHandle<Result<ImportSummary, Error>>>,
     commit_time: Instant,
     summary: ImportSummary,
 }
@@ -115,8 +120,8 @@ impl LegacyAccounts {
     /// Imports each valid row of `input`, which is CSV with the columns `id` and `hash`, or JSON
     /// with those members. After an error or a crash, repeat the call to resume.
     ///
-    /// Its memory does not depend on the size of `input`. It blocks its thread while it reads and
-    /// writes files, so run it with `block_on` of a multi-threaded runtime.
+    /// Its memory does not depend on the size of `input`. It blocks its thread while it reads
+    /// files, so run it with `block_on` of a multi-threaded runtime.
     pub async fn import_rows(
         &self,
         input: impl Read,
@@ -133,12 +138,15 @@ impl LegacyAccounts {
             tasks: JoinSet::new(),
             latest_jobs: HashMap::new(),
             unwritten_entries: Vec::new(),
+            writer: Arc::new(Mutex::new(self.reopen_table()?)),
+            commit: None,
             commit_time: Instant::now(),
             summary: ImportSummary::default(),
         };
         let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt])?;
         let result = importer.import_all(reader).await;
-        result.and(importer.commit_entries()).map(|()| importer.summary)
+        let last_commit = importer.start_commit().await;
+        result.and(last_commit).and(importer.finish_commit().await).map(|()| importer.summary)
     }
 
     async fn register_with_retries(
@@ -212,7 +220,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
                 self.finish_job().await?;
             }
             if self.commit_time.elapsed() >= COMMIT_PERIOD {
-                self.commit_entries()?;
+                self.start_commit().await?;
             }
         }
         while !self.tasks.is_empty() {
@@ -289,11 +297,22 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
         }
     }
 
-    fn commit_entries(&mut self) -> Result<(), Error> {
-        self.accounts.table.lock().write_entries(&self.unwritten_entries)?;
-        self.unwritten_entries.clear();
-        self.commit_time = Instant::now();
-        (self.report_event)(ImportEvent::Progress(self.summary));
+    /// First waits for the previous commit, which bounds `unwritten_entries`.
+    async fn start_commit(&mut self) -> Result<(), Error> {
+        self.finish_commit().await?;
+        let (writer, summary) = (Arc::clone(&self.writer), self.summary);
+        let entries = std::mem::take(&mut self.unwritten_entries);
+        let write = move || writer.lock().write_entries(&entries).map(|()| summary);
+        (self.commit, self.commit_time) =
+            (Some(tokio::task::spawn_blocking(write)), Instant::now());
+        Ok(())
+    }
+
+    async fn finish_commit(&mut self) -> Result<(), Error> {
+        if let Some(commit) = self.commit.take() {
+            let summary = commit.await.expect("a commit does not panic")?;
+            (self.report_event)(ImportEvent::Progress(summary));
+        }
         Ok(())
     }
 }

@@ -37,7 +37,7 @@ impl Column {
         names: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<Option<usize>, FormatError> {
         for expected in self.list_names() {
-            let is_match = |(_, name): &(_, &str)| name.trim().eq_ignore_ascii_case(expected);
+            let is_match = |(_, name): &(_, &str)| has_name(name.trim(), expected);
             let mut matches = names.clone().enumerate().filter(is_match);
             match (matches.next(), matches.next()) {
                 (Some((index, _)), None) => return Ok(Some(index)),
@@ -62,13 +62,22 @@ impl Column {
     /// The names after the first are those of Firebase, Keycloak and ASP.NET Identity.
     fn list_names(self) -> &'static [&'static str] {
         match self {
-            Self::Id => &["id", "localId"],
-            Self::Hash => &["hash", "passwordHash"],
+            Self::Id => &["id", "local_id"],
+            Self::Hash => &["hash", "password_hash"],
             Self::Salt => &["salt"],
             Self::Email => &["email"],
-            Self::EmailVerified => &["email_verified", "emailVerified", "emailConfirmed"],
+            Self::EmailVerified => &["email_verified", "email_confirmed"],
         }
     }
+}
+
+/// Case is ignored, and the two words of a name may also be joined by a space or by nothing.
+fn has_name(actual: &str, expected: &str) -> bool {
+    let (first, second) = expected.split_once('_').unwrap_or((expected, ""));
+    actual.split_at_checked(first.len()).is_some_and(|(start, rest)| {
+        let rest = rest.strip_prefix(['_', ' ']).filter(|_| !second.is_empty()).unwrap_or(rest);
+        start.eq_ignore_ascii_case(first) && rest.eq_ignore_ascii_case(second)
+    })
 }
 
 /// Returns whether `text` contains the name of an algorithm as it stands in a hash, or the start of

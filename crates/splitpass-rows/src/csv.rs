@@ -114,7 +114,7 @@ impl Header {
         let (mut line, mut names) = (lines[0], fields.unwrap_or_default());
         if line == 1
             && names.len() >= MIN_FIREBASE_FIELD_COUNT
-            && matches!(&*names[2], "true" | "false")
+            && names[2].trim().to_lowercase().parse::<bool>().is_ok()
         {
             let field_count = names.len();
             (line, names) = (0, FIREBASE_NAMES.map(String::from).into());

@@ -33,6 +33,7 @@ fn exported_files_give_the_same_rows() {
         "{\"id\":\"007\",\"hash\":\"#\",\"x\":[{}]}\r\n\n\u{feff}{\"HASH\":\"#\",\"Id\":\"Zo\\u00eb B\"}",
         "[{\"id\":\"007\",\"hash\":\"#\"},\n{\"id\":\"Zoë B\",\"hash\":\"#\"}]\n",
         "{\"n\":2,\"users\": [{\"localId\":\"007\",\"passwordHash\":\"#\"},{\"id\":\"Zoë B\",\"hash\":\"#\"}],\"x\":null}",
+        "_id,id,Password Hash\nx,007,#\ny,Zoë B,#\n",
         "Id,UserName,PasswordHash\n007,a|b;c,#\nZoë B,,#\n",
     ] {
         let fields: Vec<_> = read_rows(text).into_iter().map(|row| row.1).collect();

@@ -1,8 +1,12 @@
 //! `splitpass check-legacy`.
 
+use std::path::PathBuf;
+
 use serde_json::json;
 use splitpass_client::Client;
 use splitpass_import::{Error, MAX_LEGACY_PASSWORD_BYTES};
+use splitpass_protocol::cluster::parse_registrar_key;
+use splitpass_setup::files::{Access, parse_file};
 
 use super::CommonOptions;
 use super::input::SecretReader;
@@ -22,6 +26,9 @@ pub struct CheckLegacyArguments {
     /// If the password is correct, also record that the user has moved and delete the legacy account
     #[arg(long)]
     delete: bool,
+    /// The registrar's key, which `--delete` needs if the cluster requires `change` tickets
+    #[arg(long, value_name = "FILE", requires = "delete")]
+    registrar_key: Option<PathBuf>,
     #[command(flatten)]
     pub(super) options: CommonOptions,
 }
@@ -30,7 +37,11 @@ pub(super) async fn check_password(
     arguments: &CheckLegacyArguments,
     client: &Client,
 ) -> anyhow::Result<Report> {
-    let accounts = arguments.migration.open(client)?;
+    let mut accounts = arguments.migration.open(client)?;
+    if let Some(path) = &arguments.registrar_key {
+        accounts =
+            accounts.with_registrar_key(parse_file(path, Access::Private, parse_registrar_key)?);
+    }
     let password = SecretReader::new(arguments.password_stdin)
         .read_bytes("legacy password", MAX_LEGACY_PASSWORD_BYTES)?;
     let key = accounts.check_password(&arguments.id, &password).await.map_err(convert_error)?;

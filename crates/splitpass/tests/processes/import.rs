@@ -251,14 +251,17 @@ async fn deletion_needs_the_registrar_key_where_change_tickets_are_required() {
     let mut options = ClusterOptions::default();
     options.settings.tickets.get_or_insert_default().require_change = true;
     let provider = Provider::start_with(options);
-    provider.import_text(&build_csv(["alice"])).assert_success();
+    provider.import_text(&build_csv(["alice", "bob"])).assert_success();
     let old_table = fs::read(&provider.table_path).unwrap();
+    let key_path = provider.cluster.get_directory().get_registrar_key_path();
+    let options = ["--delete", "--registrar-key", key_path.to_str().unwrap()];
+    provider.check_password("bob", PASSWORD, &options).assert_result("ok");
     let accounts = provider.try_open_accounts().unwrap();
     let deletion_key = accounts.check_password("alice", PASSWORD.as_bytes()).await.unwrap();
     let error = accounts.delete_account("alice", Some(&deletion_key)).await.unwrap_err();
     assert!(error.to_string().contains("requires a ticket"), "{error}");
 
-    let text = fs::read_to_string(provider.cluster.get_directory().get_registrar_key_path());
+    let text = fs::read_to_string(&key_path);
     let accounts = accounts.with_registrar_key(parse_registrar_key(&text.unwrap()).unwrap());
     accounts.delete_account("alice", Some(&deletion_key)).await.unwrap();
     drop(accounts);
