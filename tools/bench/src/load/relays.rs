@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom as _;
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
+use splitpass_protocol::transport::{RELAY_PATH, RelayRequest};
 use splitpass_sim::hooks::PlatformHooks;
 
 /// A relay that has requests and responds to none for this long is down.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
-/// How often a relay that is down gets one operation, which shows whether it is back.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a relay that is down gets an empty request, and how long its response is awaited.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Spreads the requests to the first relay's URL over all relays.
 #[derive(Clone)]
@@ -24,7 +25,7 @@ struct Relay {
     url: String,
     /// From when it counts as down, unless it responds.
     down_time: Mutex<Option<Instant>>,
-    trial_time: Mutex<Instant>,
+    next_check_time: Mutex<Instant>,
 }
 
 struct BalancedCarriers {
@@ -40,25 +41,56 @@ impl RelayBalancer {
         let create_relay = |url: &String| Relay {
             url: url.trim_end_matches('/').to_owned(),
             down_time: Mutex::default(),
-            trial_time: Mutex::new(Instant::now()),
+            next_check_time: Mutex::new(Instant::now()),
         };
         (urls.len() > 1).then(|| Self(urls.iter().map(create_relay).collect()))
     }
+}
 
-    /// Keeps `current_index` while that relay is up.
-    fn select_relay(&self, current_index: Option<usize>, now: Instant) -> usize {
-        let is_up = |index: &usize| self.0[*index].down_time.lock().is_none_or(|time| now < time);
-        if current_index.is_none() {
-            let index = rand::random_range(0..self.0.len());
-            let mut trial_time = self.0[index].trial_time.lock();
-            if !is_up(&index) && *trial_time <= now {
-                *trial_time = now + TRIAL_INTERVAL;
-                return index;
+impl Relay {
+    fn is_up(&self, now: Instant) -> bool {
+        self.down_time.lock().is_none_or(|time| now < time)
+    }
+}
+
+impl BalancedCarriers {
+    /// Keeps the operation's relay while that is up.
+    fn select_relay(&self, now: Instant) -> usize {
+        let (relays, mut relay_index) = (&self.balancer.0, self.relay_index.lock());
+        let is_up = |index: &usize| relays[*index].is_up(now);
+        let index = (relay_index.filter(is_up))
+            .or_else(|| (0..relays.len()).filter(is_up).choose(&mut rand::rng()))
+            .unwrap_or_else(|| rand::random_range(0..relays.len()));
+        *relay_index.insert(index)
+    }
+
+    fn spawn_health_checks(&self, now: Instant) {
+        for (index, relay) in self.balancer.0.iter().enumerate().filter(|(_, it)| !it.is_up(now)) {
+            let mut next_check_time = relay.next_check_time.lock();
+            if *next_check_time <= now {
+                *next_check_time = now + HEALTH_CHECK_INTERVAL;
+                let request =
+                    RelayRequest { reply_count: 0, awaited_count: 0, packets: Vec::new() };
+                let response = self.post_to_relay(index, request.encode(), now);
+                tokio::spawn(tokio::time::timeout(HEALTH_CHECK_INTERVAL, response));
             }
         }
-        (current_index.filter(is_up))
-            .or_else(|| (0..self.0.len()).filter(is_up).choose(&mut rand::rng()))
-            .unwrap_or_else(|| rand::random_range(0..self.0.len()))
+    }
+
+    fn post_to_relay(
+        &self,
+        index: usize,
+        body: Vec<u8>,
+        now: Instant,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        let relays = Arc::clone(&self.balancer.0);
+        relays[index].down_time.lock().get_or_insert(now + SILENCE_TIMEOUT);
+        let response = self.inner.post(&[&relays[index].url, RELAY_PATH].concat(), body);
+        Box::pin(async move {
+            let response = response.await;
+            *relays[index].down_time.lock() = response.is_err().then(Instant::now);
+            response
+        })
     }
 }
 
@@ -82,20 +114,12 @@ impl Carriers for BalancedCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        let relays = Arc::clone(&self.balancer.0);
-        let Some(path) = url.strip_prefix(&relays[0].url).filter(|it| it.starts_with('/')) else {
+        if url.strip_suffix(RELAY_PATH) != Some(&self.balancer.0[0].url) {
             return self.inner.post(url, body);
-        };
-        let (mut relay_index, now) = (self.relay_index.lock(), Instant::now());
-        let index = self.balancer.select_relay(*relay_index, now);
-        *relay_index = Some(index);
-        relays[index].down_time.lock().get_or_insert(now + SILENCE_TIMEOUT);
-        let response = self.inner.post(&[&relays[index].url, path].concat(), body);
-        Box::pin(async move {
-            let response = response.await;
-            *relays[index].down_time.lock() = response.is_err().then(Instant::now);
-            response
-        })
+        }
+        let now = Instant::now();
+        self.spawn_health_checks(now);
+        self.post_to_relay(self.select_relay(now), body, now)
     }
 
     fn preconnect(&self, url: &str) {
