@@ -34,6 +34,8 @@ const MAX_DESCRIPTOR_COUNT: u64 = 100_000;
 const CHANGE_PERIOD_S: f64 = 20.0;
 /// Registrations in progress per thread.
 const REGISTRATION_CONCURRENCY: usize = 4;
+/// The task polls after which a busy thread reads its sockets. A client's poll can take 0.5 ms.
+const EVENT_INTERVAL: u32 = 8;
 const PROGRESS_PERIOD_S: usize = 5;
 
 /// Runs one shard of a workload.
@@ -65,8 +67,11 @@ impl Generator {
             max_concurrency.min(count_ephemeral_ports().unwrap_or(usize::MAX) / 2);
         ensure!(max_concurrency > 0, "the descriptor limit of {descriptor_count} is too low");
         let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get();
-        let runtime =
-            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .event_interval(EVENT_INTERVAL)
+            .enable_all()
+            .build()?;
         let schedule = Schedule::new(&workload, shard);
         let driver = Driver::new(&cluster, &workload, max_concurrency);
 

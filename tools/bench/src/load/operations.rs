@@ -56,6 +56,9 @@ struct Timing {
 
 impl Run {
     pub(super) async fn run_operation(&self, kind: Kind, due: Instant) {
+        // The runtime starts a task from another thread ahead of its backlog. Without this, the lag
+        // would not show the backlog in which replies wait.
+        tokio::task::yield_now().await;
         let permit = tokio::time::timeout_at(
             (due + MAX_QUEUEING_DELAY).into(),
             self.operations.permits.acquire(),
