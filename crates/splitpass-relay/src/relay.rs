@@ -1,10 +1,9 @@
 //! Start-up, reload and shutdown of a relay, and what its connections share.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use parking_lot::RwLock;
@@ -30,8 +29,6 @@ use crate::link::{Links, Route};
 use crate::metrics::{Label, Metrics};
 use crate::warnings::{self, ProxyWarning};
 
-/// The least time between two wake-ups of a worker.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How often the operators are asked for `cluster.json`.
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The same, while clients name nodes that the relay does not know.
@@ -59,19 +56,10 @@ pub fn run(config: &RelayConfig) -> Result<(), ServerError> {
     let _log_guard = install_diagnostic_log(&config.log)?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let runtimes = Runtimes::start(worker_count, coalesce_wakeups).map_err(ServerError::Runtime)?;
+    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
     runtimes.stop();
     result
-}
-
-/// Makes the events of [`MIN_POLL_INTERVAL`] share one wake-up, as interrupt coalescing does.
-fn coalesce_wakeups(builder: &mut tokio::runtime::Builder) {
-    thread_local!(static WAKE_TIME: Cell<Instant> = Cell::new(Instant::now()));
-    builder.on_thread_unpark(|| WAKE_TIME.set(Instant::now()));
-    builder.on_thread_park(|| {
-        std::thread::sleep(MIN_POLL_INTERVAL.saturating_sub(WAKE_TIME.get().elapsed()))
-    });
 }
 
 async fn serve_until_signal(config: &RelayConfig, executors: Executors) -> Result<(), ServerError> {
@@ -101,7 +89,7 @@ impl Relay {
         let listeners = bind_listeners(config.listen_address, executors.workers.len())?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
         let metrics = Metrics::default();
-        let links = Links::start(config.relay_key.clone(), executors.clone(), &metrics)?;
+        let links = Links::start(config.relay_key.clone(), executors.workers.len(), &metrics)?;
         links.follow_cluster(&config.cluster);
 
         let relay = Arc::new(Self {

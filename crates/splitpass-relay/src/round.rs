@@ -10,8 +10,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// Exceeds the revocation lease, for which the reply to a write may wait.
 pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
-/// What a reply may take beyond its round trip: the batch at both ends, and the node's work.
-const SERVICE_TIME: Duration = Duration::from_millis(30);
+/// A reply is overdue after 1.25 round trips and this long.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(30);
 /// If all other replies are due by then, a complete first round waits this long for them. The
 /// client then needs no third request: see `journal/relay-link.md`.
 const DUE_REPLY_TIMEOUT: Duration = Duration::from_millis(10);
@@ -46,8 +46,8 @@ struct State {
 }
 
 /// Returns the time after which a reply is overdue: lost, or held up at its node.
-pub(crate) fn compute_reply_timeout(round_trip: Duration) -> Duration {
-    round_trip.saturating_add(round_trip / 4 + SERVICE_TIME)
+fn compute_reply_timeout(round_trip: Duration) -> Duration {
+    round_trip.saturating_add(round_trip / 4 + OVERDUE_MARGIN)
 }
 
 impl Reply {
@@ -113,6 +113,10 @@ impl Round {
 }
 
 impl Waiter {
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.round.strong_count() > 0
+    }
+
     /// Returns whether `reply` is in time for the response. It is called at most once.
     pub(crate) fn add_reply(&self, reply: Reply) -> bool {
         let Some(round) = self.round.upgrade() else { return false };

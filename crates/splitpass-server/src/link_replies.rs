@@ -72,10 +72,16 @@ impl ReplyBuffer {
         let replies = std::mem::replace(&mut *self.0.lock(), empty_state).replies;
         let mut links = HashMap::new();
         for (path, reply) in replies {
-            links.entry(path.link).or_insert_with(|| (path, Vec::new())).1.push(reply);
+            let (paths, replies): &mut (Vec<_>, Vec<_>) = links.entry(path.link).or_default();
+            paths.push(path);
+            replies.push(reply);
         }
-        for (path, replies) in links.into_values() {
+        for (paths, replies) in links.into_values() {
+            // Each datagram takes its first reply's path, so a burst spreads over the relay's ports.
+            let mut index = 0;
             for group in group_packets(replies, REPLY_CAPACITY_BYTES) {
+                let path = &paths[index];
+                index += group.len();
                 path.send_reply(LinkReplyBody::Packets(group));
             }
         }

@@ -35,17 +35,15 @@ struct Worker {
 }
 
 impl Runtimes {
-    /// Starts the threads. `configure_worker` may add hooks to each worker's runtime.
-    pub fn start(worker_count: usize, configure_worker: fn(&mut Builder)) -> io::Result<Self> {
+    /// Starts the threads.
+    pub fn start(worker_count: usize) -> io::Result<Self> {
         // With two threads, one computation cannot delay the heartbeats.
         let background = Builder::new_multi_thread()
             .worker_threads(worker_count.clamp(2, 16))
             .thread_name("background")
             .enable_all()
             .build()?;
-        let workers = (0..worker_count)
-            .map(|index| Worker::start(index, configure_worker))
-            .collect::<io::Result<_>>()?;
+        let workers = (0..worker_count).map(Worker::start).collect::<io::Result<_>>()?;
         Ok(Self { workers, background })
     }
 
@@ -86,12 +84,11 @@ impl Executors {
 }
 
 impl Worker {
-    fn start(index: usize, configure: fn(&mut Builder)) -> io::Result<Self> {
+    fn start(index: usize) -> io::Result<Self> {
         // The log thread wakes tasks through the global queue. By default a busy worker serves that
         // queue once in 31 polls, so durable replies would wait behind new connections, unmeasured.
         let mut builder = Builder::new_current_thread();
         builder.global_queue_interval(1).enable_all();
-        configure(&mut builder);
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();

@@ -62,7 +62,7 @@ pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
     let _log_guard = crate::logging::install_subscriber(&config.log, Some(Arc::clone(&audit_log)))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let runtimes = Runtimes::start(worker_count, |_| ()).map_err(ServerError::Runtime)?;
+    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(
         config,
         runtimes.get_executors(),

@@ -15,8 +15,10 @@ use super::network::Network;
 use super::path::{PROBE_INTERVAL, Path, Route};
 use super::pending::PendingPackets;
 use crate::metrics::LinkCounters;
-use crate::round::{Reply, Waiter, compute_reply_timeout};
+use crate::round::{Reply, Waiter};
 
+/// What a reply may take beyond its round trip: the batches at both ends, and the node's work.
+const SERVICE_TIME: Duration = Duration::from_millis(18);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Exceeds the revocation lease, for which the reply to a write may wait.
 const POST_TIMEOUT: Duration = Duration::from_secs(6);
@@ -38,17 +40,19 @@ pub(crate) struct LinkState {
     pub(crate) pending: PendingPackets,
     /// The packets of the next batch.
     pub(super) queue: Vec<ForwardedPacket>,
+    /// Whether a call of [`Link::send_batches`] is due.
+    pub(super) is_scheduled: bool,
 }
 
 impl Link {
     /// Queues or posts `packet`. Returns the expected round trip, which is [`Duration::MAX`] by
-    /// HTTPS, and whether the packet is the first in the queue.
+    /// HTTPS, and whether the caller must schedule [`Self::send_batches`].
     pub(super) fn submit_packet(
         self: &Arc<Self>,
         packet: ForwardedPacket,
         waiter: Option<Waiter>,
     ) -> (Duration, bool) {
-        let LinkState { path, pending, queue } = &mut *self.state.lock();
+        let LinkState { path, pending, queue, is_scheduled } = &mut *self.state.lock();
         path.record_use();
         let round_trip = match path.get_route() {
             Route::Datagram(_) if measure_packet(&packet) <= BATCH_CAPACITY_BYTES => {
@@ -62,8 +66,7 @@ impl Link {
                 return (Duration::ZERO, false);
             }
         };
-        let (timeout, now) = (compute_reply_timeout(round_trip), self.network.start_time.elapsed());
-        let was_empty = queue.is_empty();
+        let (timeout, now) = (compute_loss_timeout(round_trip), self.network.start_time.elapsed());
         if waiter.is_none_or(|waiter| pending.add_packet(&packet, waiter, timeout, now)) {
             self.counters.forwarded.inc();
             match round_trip {
@@ -71,22 +74,29 @@ impl Link {
                 _ => queue.push(packet),
             }
         }
-        (round_trip, was_empty && !queue.is_empty())
+        (round_trip, !queue.is_empty() && !std::mem::replace(is_scheduled, true))
     }
 
-    /// Sends the queued packets from the socket at `socket_index`.
-    pub(super) fn send_batches(&self, socket_index: usize) {
+    /// Sends the queued packets and those that seem lost. Returns whether another call is due.
+    pub(super) fn send_batches(&self) -> bool {
         let mut state = self.state.lock();
-        let packets = std::mem::take(&mut state.queue);
-        let Route::Datagram(address) = state.path.get_route() else { return };
+        let LinkState { path, pending, queue, is_scheduled } = &mut *state;
+        let (mut packets, now) = (std::mem::take(queue), self.network.start_time.elapsed());
+        *is_scheduled = pending.poll_lost_packets(
+            compute_loss_timeout(path.get_round_trip_time()),
+            now,
+            &mut packets,
+        );
+        let is_due = *is_scheduled;
+        let Route::Datagram(address) = path.get_route() else { return is_due };
         let batches = group_packets(packets, BATCH_CAPACITY_BYTES).into_iter();
-        let datagrams: Vec<_> =
-            batches.map(|batch| state.path.encode_batch(batch, false)).collect();
+        let datagrams: Vec<_> = batches.map(|batch| path.encode_batch(batch, false)).collect();
         drop(state);
         for datagram in datagrams {
-            self.network.send_datagram(socket_index, address, &datagram);
+            self.network.send_datagram(address, &datagram);
             self.counters.datagram.inc();
         }
+        is_due
     }
 
     pub(super) fn receive_datagram(self: &Arc<Self>, body: LinkReplyBody) {
@@ -149,7 +159,7 @@ impl Link {
         let probes = self.state.lock().path.poll_probes(self.network.start_time.elapsed());
         for (address, probe) in probes {
             match address {
-                Some(address) => self.network.send_datagram(0, address, &probe),
+                Some(address) => self.network.send_datagram(address, &probe),
                 None => drop(tokio::spawn(Arc::clone(self).post_probe(probe))),
             }
         }
@@ -193,4 +203,9 @@ impl Link {
         let response = response.inspect_err(|error| tracing::debug!(url, %error, "request failed"));
         Some(LinkReply::decode(&response.ok()?).ok()?.body)
     }
+}
+
+/// Returns the time after which a packet without a reply seems lost.
+fn compute_loss_timeout(round_trip: Duration) -> Duration {
+    round_trip.saturating_add(round_trip / 4 + SERVICE_TIME)
 }

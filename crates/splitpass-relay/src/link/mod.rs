@@ -4,6 +4,7 @@ mod driver;
 mod network;
 mod path;
 mod pending;
+mod threads;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -17,14 +18,14 @@ use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, build_link
 use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, RequestPacket};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::ServerError;
-use splitpass_server::service::Executors;
 use tokio::net::UdpSocket;
+use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::driver::Link;
 use self::driver::LinkState;
-use self::network::{Network, SOCKET_COUNT};
+use self::network::Network;
 use self::path::Path;
 pub(crate) use self::path::Route;
 use self::pending::PendingPackets;
@@ -41,11 +42,11 @@ pub(crate) struct Links {
     network: Arc<Network>,
     relay_key: Option<SealingKey>,
     counters: [LinkCounters; OPERATOR_COUNT],
-    executors: Executors,
+    runtimes: Vec<Handle>,
     batch: Mutex<Batch>,
 }
 
-/// The links that have queued packets. A task is due to send them, unless there are none.
+/// The links that have packets to send or to watch. A task is due to poll them, unless there are none.
 struct Batch {
     links: Vec<Arc<Link>>,
     earliest_time: Instant,
@@ -58,10 +59,10 @@ struct Table {
 }
 
 impl Links {
-    /// Binds the sockets, and spreads their readers over the workers.
+    /// Binds the sockets, and starts the threads that `worker_count` workers need.
     pub(crate) fn start(
         relay_key: Option<SealingKey>,
-        executors: Executors,
+        worker_count: usize,
         metrics: &Metrics,
     ) -> Result<Arc<Self>, ServerError> {
         let links = Arc::new(Self {
@@ -69,15 +70,14 @@ impl Links {
             network: Arc::new(Network::bind()?),
             relay_key,
             counters: OperatorIndex::ALL.map(|operator| metrics.get_link_counters(operator)),
-            executors,
+            runtimes: threads::start_threads(worker_count).map_err(ServerError::Runtime)?,
             batch: Mutex::new(Batch { links: Vec::new(), earliest_time: Instant::now() }),
         });
-        for socket in links.network.iter_sockets() {
-            let worker = links.executors.select_worker();
-            let _context = worker.enter();
+        for (socket, runtime) in links.network.iter_sockets().zip(links.runtimes.iter().cycle()) {
+            let _context = runtime.enter();
             let socket =
                 socket.try_clone().and_then(UdpSocket::from_std).map_err(ServerError::Runtime)?;
-            worker.spawn(Arc::clone(&links).receive_datagrams(socket));
+            runtime.spawn(Arc::clone(&links).receive_datagrams(socket));
         }
         Ok(links)
     }
@@ -98,13 +98,9 @@ impl Links {
     ) -> Duration {
         let packet = RequestPacket { cookie: None, ..packet };
         let packet = ForwardedPacket { source: Some(source), packet };
-        let (round_trip, is_first_in_queue) = link.submit_packet(packet, waiter);
-        if is_first_in_queue {
-            let mut batch = self.batch.lock();
-            if batch.links.is_empty() {
-                tokio::spawn(Arc::clone(self).send_batches(batch.earliest_time));
-            }
-            batch.links.push(link);
+        let (round_trip, was_idle) = link.submit_packet(packet, waiter);
+        if was_idle {
+            self.schedule_link(link);
         }
         round_trip
     }
@@ -130,7 +126,7 @@ impl Links {
                 by_node.entry((operator, node.id)).or_insert_with(|| {
                     let link_id = rand::random();
                     let link = self.create_link(link_id, cluster, operator, node);
-                    let task = self.executors.select_worker().spawn(Arc::clone(&link).run());
+                    let task = tokio::spawn(Arc::clone(&link).run());
                     by_id.insert(link_id, (Arc::clone(&link), task.abort_handle()));
                     link
                 });
@@ -153,10 +149,19 @@ impl Links {
             operator,
             node: node.id,
             address: node.client_address.clone(),
-            state: Mutex::new(LinkState { path, pending, queue: Vec::new() }),
+            state: Mutex::new(LinkState { path, pending, queue: Vec::new(), is_scheduled: false }),
             network: Arc::clone(&self.network),
             counters,
         })
+    }
+
+    fn schedule_link(self: &Arc<Self>, link: Arc<Link>) {
+        let mut batch = self.batch.lock();
+        if batch.links.is_empty() {
+            let runtime = &self.runtimes[rand::random_range(0..self.runtimes.len())];
+            runtime.spawn(Arc::clone(self).send_batches(batch.earliest_time));
+        }
+        batch.links.push(link);
     }
 
     async fn send_batches(self: Arc<Self>, time: Instant) {
@@ -166,9 +171,11 @@ impl Links {
         let next_batch =
             Batch { links: Vec::new(), earliest_time: Instant::now() + BATCH_INTERVAL };
         let batch = std::mem::replace(&mut *self.batch.lock(), next_batch);
-        // With one port for a whole batch, one worker of each node gets it and fills its SIMD lanes.
-        let socket_index = rand::random_range(0..SOCKET_COUNT);
-        batch.links.iter().for_each(|link| link.send_batches(socket_index));
+        for link in batch.links {
+            if link.send_batches() {
+                self.schedule_link(link);
+            }
+        }
     }
 
     async fn receive_datagrams(self: Arc<Self>, socket: UdpSocket) {

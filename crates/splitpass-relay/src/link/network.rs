@@ -14,7 +14,9 @@ use tokio::time::Instant;
 
 /// Sockets per address family. A node's kernel assigns each source port to one worker, so many
 /// ports spread a link over all workers, and over equal-cost paths.
-pub(super) const SOCKET_COUNT: usize = 64;
+const SOCKET_COUNT: usize = 64;
+/// Holds the burst of replies that follows a stall of the relay or of a node.
+const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 /// HTTPS requests in progress to one node. It is half of a node's default limit on one source.
 const MAX_POST_COUNT: usize = 256;
 /// Replies of up to 7 MiB that one operator can have in the relay's memory.
@@ -36,6 +38,8 @@ impl Network {
         let bind_sockets = |address: SocketAddr| -> io::Result<Vec<_>> {
             let bind_socket = |_| {
                 let socket = UdpSocket::bind(address)?;
+                // The kernel lowers the size to its limit.
+                let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
                 socket.set_nonblocking(true).map(|()| socket)
             };
             (0..SOCKET_COUNT).map(bind_socket).collect()
@@ -69,10 +73,10 @@ impl Network {
         self.ipv4_sockets.iter().chain(&self.ipv6_sockets)
     }
 
-    /// An error is a loss, which probes and the clients' retransmissions handle.
-    pub(super) fn send_datagram(&self, socket_index: usize, address: SocketAddr, datagram: &[u8]) {
+    /// An error is a loss, which probes and retransmissions handle.
+    pub(super) fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
         let sockets = if address.is_ipv4() { &self.ipv4_sockets } else { &self.ipv6_sockets };
-        if let Some(socket) = sockets.get(socket_index) {
+        if let Some(socket) = sockets.get(rand::random_range(0..SOCKET_COUNT)) {
             let _ = socket.send_to(datagram, address);
         }
     }

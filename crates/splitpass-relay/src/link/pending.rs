@@ -1,5 +1,8 @@
 //! The packets that wait for one node's replies, and the replies that wait for a client's next
-//! request. No sockets, no clock and no retransmission: only a client sends a packet again.
+//! request. No sockets and no clock.
+//!
+//! The client is responsible for delivery. The link repeats each of its transmissions at most once,
+//! because that repairs a loss sooner: see `journal/relay-link.md`.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -19,6 +22,8 @@ pub(crate) struct PendingPackets {
     entries: HashMap<RequestId, Entry>,
     /// Each transmission within [`ROUND_TIMEOUT`], the oldest first.
     send_times: VecDeque<(Duration, RequestId)>,
+    /// The datagram transmissions that [`Self::poll_lost_packets`] has yet to examine.
+    recent_send_times: VecDeque<(Duration, RequestId)>,
     counters: LinkCounters,
 }
 
@@ -34,7 +39,12 @@ struct Entry {
 
 impl PendingPackets {
     pub(crate) fn new(counters: LinkCounters) -> Self {
-        Self { entries: HashMap::new(), send_times: VecDeque::new(), counters }
+        Self {
+            entries: HashMap::new(),
+            send_times: VecDeque::new(),
+            recent_send_times: VecDeque::new(),
+            counters,
+        }
     }
 
     pub(crate) fn count_unanswered(&self) -> usize {
@@ -43,7 +53,8 @@ impl PendingPackets {
 
     /// Makes `waiter` receive the reply to `packet`, and returns whether to send the packet.
     ///
-    /// That is unnecessary if the reply is here, or if a copy was sent less than `timeout` ago.
+    /// That is unnecessary if the reply is here, or if a copy was sent less than `timeout` ago. For
+    /// HTTPS, which loses nothing, `timeout` is [`Duration::MAX`].
     pub(super) fn add_packet(
         &mut self,
         packet: &ForwardedPacket,
@@ -88,7 +99,37 @@ impl PendingPackets {
             }
         }
         self.send_times.push_back((now, id));
+        if timeout != Duration::MAX {
+            self.recent_send_times.push_back((now, id));
+        }
         true
+    }
+
+    /// Appends the packets to `output` that have had no reply for `timeout` while a request waits.
+    ///
+    /// Returns whether a later call may find more.
+    pub(super) fn poll_lost_packets(
+        &mut self,
+        timeout: Duration,
+        now: Duration,
+        output: &mut Vec<ForwardedPacket>,
+    ) -> bool {
+        while let Some(&(send_time, id)) = self.recent_send_times.front() {
+            let entry = self.entries.get(&id).filter(|entry| {
+                entry.send_time == send_time && !entry.has_large_reply && entry.late_reply.is_none()
+            });
+            if let Some(entry) = entry {
+                if now < send_time + timeout {
+                    return true;
+                }
+                if entry.waiters.iter().any(Waiter::is_waiting) {
+                    self.counters.retransmitted.inc();
+                    output.push(entry.packet.clone());
+                }
+            }
+            self.recent_send_times.pop_front();
+        }
+        false
     }
 
     /// Passes `reply` to the requests that wait for it, or keeps it for the client's next one.
@@ -132,10 +173,9 @@ impl PendingPackets {
             if self.entries.get(&id).is_some_and(|entry| entry.send_time == send_time)
                 && let Some(mut entry) = self.entries.remove(&id)
                 && !is_expired
-                && entry.late_reply.is_none()
+                && entry.deliver_reply(&Reply::from_hint(id, Hint::Overloaded))
             {
                 self.counters.queue_full.inc();
-                entry.deliver_reply(&Reply::from_hint(id, Hint::Overloaded));
             }
         }
     }
@@ -208,6 +248,21 @@ pub(crate) mod tests {
             assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
         }
         assert!(pending.entries.is_empty());
+    }
+
+    #[test]
+    fn link_repeats_a_packet_once_and_only_while_a_request_waits_for_it() {
+        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let _requests = [0, 1].map(|counter| add_packet(pending, counter, 0));
+        add_packet(pending, 2, 0);
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        let polls = [49, 50, 3000].map(|time_ms| {
+            let mut output = Vec::new();
+            let has_more =
+                pending.poll_lost_packets(TIMEOUT, Duration::from_millis(time_ms), &mut output);
+            (output.iter().map(|it| it.packet.get_id().counter).collect::<Vec<_>>(), has_more)
+        });
+        assert_eq!(polls, [(vec![], true), (vec![1], false), (vec![], false)]);
     }
 
     #[test]
