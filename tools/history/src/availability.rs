@@ -5,8 +5,8 @@ use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use crate::account::Account;
 use crate::{Action, Excuse, Operation, OperatorSet, Outcome};
 
-/// How long after an outage a client may need to retry and finish. An earlier outage permits no refusal.
-pub(crate) const RETRY_DELAY_US: u64 = 6_000_000;
+/// How long three working operators may need to serve a request, with the client's retries.
+pub(crate) const SERVICE_TIME_US: u64 = 6_000_000;
 /// How long after its client's result a reset may keep operators from authorizing other writes.
 const RESET_PRECEDENCE_US: u64 = 5_000_000;
 /// The same for a `reset` or `erase` ticket.
@@ -14,28 +14,57 @@ const TICKET_PRECEDENCE_US: u64 = 9_000_000;
 /// The age from which a voided ticket takes no precedence.
 const MAX_VOIDED_TICKET_AGE_US: u64 = 300_000_000;
 
+/// A time in which three working operators suffice to serve an operation.
+#[derive(Clone, Copy)]
+pub(crate) struct Interval {
+    pub(crate) start_us: u64,
+    pub(crate) end_us: u64,
+}
+
 impl Account<'_> {
-    /// Returns whether three of the operation's operators worked and were certainly under the limit.
+    /// Returns whether, for some interval, three of the operation's operators worked and were
+    /// certainly under the limit.
     pub(crate) fn must_serve(&self, operation: &Operation) -> bool {
-        let needs_capacity = match operation.outcome {
-            // A write that was sent has passed the guess limit.
-            Outcome::Unknown | Outcome::Conflict => false,
-            // Without a fault, a full limit is reported as such.
-            Outcome::Unavailable
-                if self.outages.list_participants(operation) == operation.operators =>
-            {
-                false
-            }
-            _ => operation.action.is_attempt(),
+        let precedences = self.list_precedences(operation);
+        let must_serve_in = |interval: Interval| {
+            let working = self.list_working(operation, interval);
+            let needs_capacity = match operation.outcome {
+                // A write that was sent has passed the guess limit.
+                Outcome::Unknown | Outcome::Conflict => false,
+                // Without a recent fault, a full limit is reported as such.
+                Outcome::Unavailable
+                    if working == operation.operators && interval.end_us == operation.end_us =>
+                {
+                    false
+                }
+                _ => operation.action.is_attempt(),
+            };
+            let can_serve = |operator: &OperatorIndex| {
+                !needs_capacity
+                    || self.has_capacity(*operator, operation, operation.has_device_key, 0)
+            };
+            working.count() >= THRESHOLD
+                && !precedences
+                    .iter()
+                    .any(|it| it.start_us <= interval.end_us && interval.start_us <= it.end_us)
+                && working.iter().filter(can_serve).count() >= THRESHOLD
         };
-        let can_serve = |operator: &OperatorIndex| {
-            !needs_capacity || self.has_capacity(*operator, operation, operation.has_device_key, 0)
-        };
-        let working = self.list_working(operation);
-        operation.action != Action::Guess
-            && working.count() >= THRESHOLD
-            && !self.may_await_reset(operation)
-            && working.iter().filter(can_serve).count() >= THRESHOLD
+        operation.action != Action::Guess && self.iter_intervals(operation).any(must_serve_in)
+    }
+
+    /// Iterates over the intervals of [`SERVICE_TIME_US`] that end with `operation`, or start with it
+    /// or after an outage. A shorter operation is one interval.
+    pub(crate) fn iter_intervals(&self, operation: &Operation) -> impl Iterator<Item = Interval> {
+        let (call_us, end_us) = (operation.get_call_time(), operation.end_us);
+        let last_start_us = call_us.max(end_us.saturating_sub(SERVICE_TIME_US));
+        let recovery_times =
+            (self.outages.iter_overlapping(call_us, end_us)).map(|it| it.end_us.saturating_add(1));
+        let earlier_starts =
+            std::iter::once(call_us).chain(recovery_times).filter(move |it| *it < last_start_us);
+        (std::iter::once(last_start_us).chain(earlier_starts)).map(move |start_us| Interval {
+            start_us,
+            end_us: end_us.min(start_us.saturating_add(SERVICE_TIME_US)),
+        })
     }
 
     /// Returns whether `operation` got a refusal that nothing permits, given [`Self::must_serve`].
@@ -47,11 +76,9 @@ impl Account<'_> {
                 !self.is_unproven_rejection(operation)
             }
             Outcome::Throttled => !self.may_be_throttled(operation),
-            Outcome::Unknown => must_serve,
+            Outcome::Unknown => must_serve || !operation.action.is_write(),
             // `find_ticket_violation` judges the refusal of a write's ticket.
-            Outcome::TicketRefused => {
-                must_serve && (operation.ticket.is_none() || operation.has_admit_ticket())
-            }
+            Outcome::TicketRefused => operation.ticket.is_none() || operation.has_admit_ticket(),
             _ => false,
         }
     }
@@ -62,17 +89,18 @@ impl Account<'_> {
         let are_outages_unknown = self.outages.list_permanent() == OperatorSet::ALL;
         are_outages_unknown
             || operation.action.is_attempt()
-                && self.may_any_operator_throttle(operation, self.count_reservations(operation))
+                && (self.may_be_misled(operation)
+                    || self.may_be_full(operation, self.count_reservations(operation)))
     }
 
-    fn may_any_operator_throttle(&self, operation: &Operation, reservation_count: usize) -> bool {
+    /// Returns whether any of the operation's operators may have had no capacity for it.
+    fn may_be_full(&self, operation: &Operation, reservation_count: usize) -> bool {
         // A stale operator does not know the device key.
         let stale = self.list_divergent(operation);
-        self.has_malicious_operator(operation)
-            || operation.operators.iter().any(|operator| {
-                let has_device_key = operation.has_device_key && !stale.contains(operator);
-                !self.has_capacity(operator, operation, has_device_key, reservation_count)
-            })
+        operation.operators.iter().any(|operator| {
+            let has_device_key = operation.has_device_key && !stale.contains(operator);
+            !self.has_capacity(operator, operation, has_device_key, reservation_count)
+        })
     }
 
     /// Returns whether `operation` is refused although three operators had to evaluate it, because
@@ -83,46 +111,66 @@ impl Account<'_> {
             && self.permits(Excuse::UnprovenRejection)
             && operation.action.is_attempt()
             && operation.operators.count() > THRESHOLD
+            && operation.has_evaluations != Some(false)
             && self.must_serve(operation)
             && !self.is_password_correct(operation)
             && match operation.outcome {
-                Outcome::Throttled => self.may_any_operator_throttle(operation, 0),
-                _ => self.outages.may_withhold_evaluation(operation, compute_retry_time(operation)),
+                Outcome::Throttled => {
+                    self.has_malicious_operator(operation) || self.may_be_full(operation, 0)
+                }
+                _ => self
+                    .iter_intervals(operation)
+                    .all(|it| self.outages.may_withhold_evaluation(operation, it)),
             }
     }
 
-    /// Returns whether a malicious operator may have made a correct password look wrong, because
-    /// fewer than three honest operators replied.
+    /// Returns whether a malicious operator may have made the correct password look wrong.
     pub(crate) fn may_be_false_rejection(&self, operation: &Operation) -> bool {
         operation.outcome == Outcome::Rejected
-            && self.permits(Excuse::FalseRejection)
             && operation.action.is_attempt()
-            && self.has_malicious_operator(operation)
-            && self.list_working(operation).count() < THRESHOLD
+            && self.may_be_misled(operation)
     }
 
-    /// Returns the operation's operators that worked for long enough before its end.
-    pub(crate) fn list_working(&self, operation: &Operation) -> OperatorSet {
-        let working = self.outages.list_working(compute_retry_time(operation), operation.end_us);
-        if self.permits(Excuse::NoQuorum) {
-            operation.operators & working
-        } else {
-            operation.operators
+    /// Returns whether the client contacted a malicious operator, and never had three honest ones.
+    fn may_be_misled(&self, operation: &Operation) -> bool {
+        self.permits(Excuse::FalseRejection)
+            && self.has_malicious_operator(operation)
+            && self
+                .iter_intervals(operation)
+                .all(|it| self.list_working(operation, it).count() < THRESHOLD)
+    }
+
+    /// Returns the operation's operators that had no outage in `interval`.
+    pub(crate) fn list_working(&self, operation: &Operation, interval: Interval) -> OperatorSet {
+        match self.permits(Excuse::NoQuorum) {
+            true => {
+                operation.operators & self.outages.list_working(interval.start_us, interval.end_us)
+            }
+            false => operation.operators,
         }
     }
 
-    /// Returns whether a reset or an erasure may have had precedence over `operation` in its last
-    /// [`RETRY_DELAY_US`].
-    fn may_await_reset(&self, operation: &Operation) -> bool {
+    /// Returns when resets and erasures may have had precedence over `operation`.
+    fn list_precedences(&self, operation: &Operation) -> Vec<Interval> {
         let is_by_password = operation.action.is_write() && operation.action.is_attempt();
-        let has_precedence = |reset: &Operation| {
-            (reset.action.is_by_provider()
-                || is_by_password && matches!(reset.action, Action::Reset { .. }))
-                && reset.start_us <= operation.end_us
-                && self.find_precedence_end(reset) >= Some(compute_retry_time(operation))
+        // Precedence withholds authorizations, but no evaluation.
+        // Of the writes that were sent, it stops only a deletion.
+        let may_wait = match (operation.action, operation.outcome) {
+            (_, Outcome::Throttled) => false,
+            (Action::Delete { .. }, _) => true,
+            (_, Outcome::Unknown) => false,
+            (action, _) => is_by_password || matches!(action, Action::Reset { .. }),
         };
-        (is_by_password || matches!(operation.action, Action::Reset { .. }))
-            && self.operations.iter().any(has_precedence)
+        let is_stronger = |reset: &&Operation| {
+            reset.start_us <= operation.end_us
+                && (reset.action.is_by_provider()
+                    || is_by_password && matches!(reset.action, Action::Reset { .. }))
+        };
+        let build_interval = |reset: &Operation| {
+            Some(Interval { start_us: reset.start_us, end_us: self.find_precedence_end(reset)? })
+        };
+        let resets = if may_wait { self.operations } else { &[] };
+        resets.iter().filter(is_stronger).filter_map(build_interval).collect()
     }
 
     /// Returns until when `reset`, which may be an erasure, can have held other writes back.
@@ -160,9 +208,4 @@ impl Account<'_> {
         (has_precedence && self.permits(Excuse::VoidedTicket))
             .then_some(reset.end_us.min(expiry_us).saturating_add(TICKET_PRECEDENCE_US))
     }
-}
-
-/// Returns the time from which working operators suffice to serve `operation`.
-pub(crate) fn compute_retry_time(operation: &Operation) -> u64 {
-    operation.get_call_time().max(operation.end_us.saturating_sub(RETRY_DELAY_US))
 }

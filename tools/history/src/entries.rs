@@ -4,7 +4,8 @@ use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::account::Account;
-use crate::writes::SYNC_DELAY_US;
+use crate::availability::Interval;
+use crate::writes::{SYNC_DELAY_US, Write};
 use crate::{Action, Excuse, Operation, OperatorSet, Outage, OutageKind, Outcome};
 
 /// How long after a client's result a working operator may still answer one of its starts.
@@ -87,13 +88,18 @@ impl<'a> Account<'a> {
             let replay_route = (self.parameters.replay_route).filter(|it| {
                 attempt.operators.contains(it.0) && self.permits(Excuse::ReplayedStart)
             });
-            let holders = attempt.operators.iter().chain(replay_route.map(|it| it.1)).collect();
+            let mut holders = attempt.operators;
+            if attempt.action == Action::Guess && attempt.outcome == Outcome::Throttled {
+                // Only a duplicate or a delayed copy of the refused start can be evaluated.
+                holders = holders & !self.outages.list_participants(attempt);
+            }
+            let holders = holders.iter().chain(replay_route.map(|it| it.1)).collect();
             (expire_at(excuse, holders), EndTimes::default())
         } else if is_refused {
             (EndTimes::default(), expire_at(Excuse::UnreservedEvaluation, attempt.operators))
         } else {
-            let divergent = self.list_divergent(attempt);
-            (self.compute_removal_times(attempt), expire_at(Excuse::LoginDuringWrite, divergent))
+            let expiries = expire_at(Excuse::LoginDuringWrite, self.list_divergent(attempt));
+            (self.compute_removal_times(attempt), self.limit_to_repair(attempt, expiries))
         };
         Entry { attempt, end_times, unreserved_end_times }
     }
@@ -105,8 +111,8 @@ impl<'a> Account<'a> {
             attempt.operators.count() > THRESHOLD
                 && (self.has_malicious_operator(attempt) || !self.is_password_correct(attempt))
         };
-        let may_withhold =
-            || self.outages.may_withhold_evaluation(attempt, attempt.get_call_time());
+        let interval = Interval { start_us: attempt.get_call_time(), end_us: attempt.end_us };
+        let may_withhold = || self.outages.may_withhold_evaluation(attempt, interval);
         match attempt.outcome {
             _ if attempt.action == Action::Guess => Some(Excuse::WrongPassword),
             Outcome::Rejected => Some(Excuse::WrongPassword),
@@ -114,6 +120,7 @@ impl<'a> Account<'a> {
             Outcome::Unavailable if self.outages.list_participants(attempt).count() < THRESHOLD => {
                 Some(Excuse::UnfinishedLogin)
             }
+            _ if attempt.has_evaluations == Some(false) => None,
             // Its password may have been wrong for one of the versions.
             Outcome::Throttled | Outcome::Unavailable if self.overlaps_write(attempt) => {
                 Some(Excuse::LoginDuringWrite)
@@ -124,6 +131,30 @@ impl<'a> Account<'a> {
             Outcome::Throttled if may_be_rejected() => Some(Excuse::WrongPassword),
             _ => None,
         }
+    }
+
+    /// Shortens the `expiries` of a successful `attempt` at operators that only missed earlier writes
+    /// by password. Its proof covers their entries once they have those writes.
+    fn limit_to_repair(&self, attempt: &Operation, expiries: EndTimes) -> EndTimes {
+        let is_covered = |write: &Write<'_>| {
+            write.settlement_us < attempt.get_call_time()
+                && (write.operation.action.is_attempt()
+                    || matches!(write.operation.action, Action::Register { .. }))
+        };
+        OperatorIndex::ALL.map(|operator| {
+            let expiry_us = expiries[operator.to_offset()]?;
+            let mut repair_us = attempt.end_us;
+            for write in self.iter_started_writes(attempt) {
+                if write.list_stale(attempt.get_call_time()).contains(operator)
+                    && !is_covered(write)
+                {
+                    return Some(expiry_us);
+                }
+                repair_us = repair_us.max(write.repair_times[operator.to_offset()]);
+            }
+            let check_us = self.find_peer_check(attempt, operator, repair_us).unwrap_or(u64::MAX);
+            Some(expiry_us.min(check_us.saturating_add(PEER_CHECK_DELAY_US)))
+        })
     }
 
     /// Returns when an entry of `attempt` expires at `holders`, and at operators that import it.
@@ -141,7 +172,8 @@ impl<'a> Account<'a> {
         let delayed_answer_us = attempt.end_us.saturating_add(2 * context_lifetime_us);
         let working = self.outages.list_working(attempt.get_call_time(), answer_us);
         let mut expiries = OperatorIndex::ALL.map(|operator| {
-            let answer_us = if working.contains(operator) { answer_us } else { delayed_answer_us };
+            let may_be_delayed = !working.contains(operator) && self.permits(Excuse::DelayedExpiry);
+            let answer_us = if may_be_delayed { delayed_answer_us } else { answer_us };
             holders.contains(operator).then(|| answer_us.saturating_add(attempt_lifetime_us))
         });
         for outage in self.outages.iter_overlapping(attempt.get_call_time(), u64::MAX) {

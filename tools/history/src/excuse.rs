@@ -27,34 +27,38 @@ macro_rules! define_excuses {
 }
 
 define_excuses! {
-    /// A timeout, if fewer than three of the client's operators had no outage in its last 6 s.
+    /// A timeout, unless three of the client's operators had no outage for some 6 s of the operation.
     NoQuorum: "No quorum",
     /// One entry for a guess or a password that may have been wrong, at the operators that it was
-    /// sent to. Only an attempt that may have had an owner's key counts against the owner's part.
+    /// sent to, unless all refused it. Only an attempt that may have had an owner's key counts against the
+    /// owner's part, and a stale operator does not know the device key.
     WrongPassword: "Throttled accounts",
     /// One entry for a login that was abandoned, or that timed out while fewer than three of its
     /// operators were free of outages and three were running.
     UnfinishedLogin: "Unfinished logins",
     /// One entry for any other refused login, up to L/4 such entries per operator.
     UnreservedEvaluation: "Evaluations without a quorum",
-    /// One entry for a refused login that overlapped a write. Also one for any login at an operator
-    /// that may have had another version, which shares the L/4 of [`Self::UnreservedEvaluation`].
+    /// One entry for a refused login that overlapped a write. A successful one leaves one of the L/4
+    /// unreserved entries at an operator that had a newer version or missed a reset. At one that
+    /// missed another write, that lasts until 5 s after its repair.
     LoginDuringWrite: "Logins during a write",
     /// One entry for a successful login at an operator that had an outage during it, until 5 s after
     /// that operator can reach three peers that remember the proof.
     LostProof: "Lost proofs",
     /// The peers' entries at a node that took over the account's partition while they lasted.
     ImportedEntries: "Rebuilt nodes",
-    /// A later expiry, by one operator's suspension or by downtime that no two peers confirmed.
-    DelayedExpiry: "Stopped clocks",
+    /// A later expiry at one operator: by its suspension, by downtime that no two peers confirmed, or
+    /// by 2C if an outage delayed the start.
+    DelayedExpiry: "Delayed expiry",
     /// One entry at the operator to which a malicious one replays a failed attempt.
     ReplayedStart: "Replayed starts",
     /// `throttled` without a quorum, if the attempts of the last 3 s may have held all reservations.
     SimultaneousLogins: "Simultaneous logins",
-    /// A refusal of a wrong password, beside an operator that may have withheld its evaluation.
+    /// A refusal of a wrong password, beside an operator that may have withheld its evaluation for
+    /// the whole operation. A stopped operator counts only for a timeout below 6 s.
     UnprovenRejection: "Unproven rejections",
-    /// A rejection of the correct password by a client that contacted a malicious operator, and
-    /// lacked three working honest ones in its last 6 s.
+    /// `invalid_credentials` or `throttled` for the correct password, if the client contacted a malicious
+    /// operator and had no 6 s with three working honest ones.
     FalseRejection: "False rejections",
     /// A refusal of a weaker write, during a reset or an erasure that could have committed and for
     /// 5 s (9 s for a ticket) after it failed.

@@ -60,14 +60,25 @@ impl Account<'_> {
         answer_count.checked_div(THRESHOLD.saturating_sub(malicious_count)).unwrap_or(usize::MAX)
     }
 
-    /// Returns the most rejected attempts with the means of `attacker` that begin and end within
+    /// Returns whether three operators evaluated a wrong password for `operation`.
+    fn is_tested_guess(&self, operation: &Operation) -> bool {
+        match operation.outcome {
+            Outcome::Rejected => operation.action.is_attempt(),
+            // The client may report no rejection that it cannot prove.
+            Outcome::Throttled | Outcome::Unavailable => {
+                operation.has_evaluations == Some(true)
+                    && !self.may_have_secret(&self.writes, operation)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the most guesses with the means of `attacker` that begin and end within
     /// one window.
     pub(crate) fn count_busiest_window(&self, attacker: Attacker) -> usize {
         let window_us = u64::from(self.parameters.guess_window_s) * 1_000_000;
         let is_guess = |operation: &&Operation| {
-            operation.outcome == Outcome::Rejected
-                && operation.action.is_attempt()
-                && Attacker::classify(operation) <= attacker
+            self.is_tested_guess(operation) && Attacker::classify(operation) <= attacker
         };
         // The window moves backward, so a guess that ends after it never returns to it.
         let mut end_times = BinaryHeap::new();

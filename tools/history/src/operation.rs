@@ -71,6 +71,9 @@ pub struct Operation {
     /// `has_device_key` has neither.
     #[serde(default)]
     pub lacks_owner_key: bool,
+    /// Whether the client had three evaluations of its password to test, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_evaluations: Option<bool>,
     /// The ticket of a write, or the `admit` ticket of a login or a guess.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ticket: Option<TicketUse>,
@@ -117,7 +120,8 @@ pub enum Action {
         new_password: PasswordId,
     },
     Erase,
-    /// An attacker's test of a wrong password. [`Outcome::Rejected`] means that it ruled one out.
+    /// An attacker's test of a wrong password. [`Outcome::Rejected`] means that it ruled one out, and
+    /// [`Outcome::Throttled`] that every operator refused it.
     Guess,
     /// The application's verdict on a session that three operators signed for `generation`.
     /// [`Outcome::Rejected`] means that it found the password replaced.
@@ -201,6 +205,23 @@ impl OutageKind {
 }
 
 impl Operation {
+    /// Returns an operation that has no result yet, by a client that may contact all operators.
+    pub fn new(account: u64, action: Action, start_us: u64) -> Self {
+        Self {
+            account,
+            action,
+            outcome: Outcome::Abandoned,
+            start_us,
+            held_us: 0,
+            end_us: u64::MAX,
+            operators: OperatorSet::ALL,
+            has_device_key: false,
+            lacks_owner_key: false,
+            has_evaluations: None,
+            ticket: None,
+        }
+    }
+
     /// Returns the time of the call, also for a login that was held open.
     pub fn get_call_time(&self) -> u64 {
         self.start_us.saturating_sub(self.held_us)

@@ -2,7 +2,7 @@
 
 use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
 
-use crate::availability::RETRY_DELAY_US;
+use crate::availability::{Interval, SERVICE_TIME_US};
 use crate::{Operation, OperatorSet, Outage, OutageKind};
 
 /// The outages that affect one account.
@@ -52,13 +52,17 @@ impl<'a> Outages<'a> {
         operation.operators & !stopped.map(|it| it.operator).collect::<OperatorSet>()
     }
 
-    /// Returns whether an operator with an outage from `start_us` on may have neither evaluated
+    /// Returns whether an operator with an outage in `interval` may have neither evaluated
     /// `operation` nor proved to be out of service. A stopped one proves that unless the timeout is short.
-    pub(crate) fn may_withhold_evaluation(&self, operation: &Operation, start_us: u64) -> bool {
-        let is_short = operation.end_us - operation.get_call_time() < RETRY_DELAY_US;
+    pub(crate) fn may_withhold_evaluation(
+        &self,
+        operation: &Operation,
+        interval: Interval,
+    ) -> bool {
+        let is_short = operation.end_us - operation.get_call_time() < SERVICE_TIME_US;
         let candidates =
             if is_short { operation.operators } else { self.list_responsive(operation) };
-        candidates & !self.list_working(start_us, operation.end_us) != OperatorSet::EMPTY
+        candidates & !self.list_working(interval.start_us, interval.end_us) != OperatorSet::EMPTY
     }
 
     /// Returns the operators whose outage never ends, which include the malicious ones.

@@ -4,7 +4,7 @@ use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::session::LEASE_DURATION;
 
 use crate::account::Account;
-use crate::availability::compute_retry_time;
+use crate::availability::Interval;
 use crate::writes::Write;
 use crate::{Action, Excuse, Operation, Outcome, Promise};
 
@@ -25,18 +25,40 @@ impl Account<'_> {
                 return Some((Promise::Revocation, detail));
             }
             Outcome::Abandoned => return None,
-            Outcome::Rejected if successors.next().is_some() => return None,
+            Outcome::Rejected
+                if successors.next().is_some()
+                    && !self.has_later_login(verification, generation) =>
+            {
+                return None;
+            }
             Outcome::Unavailable => {
+                let successors: Vec<_> =
+                    successors.filter(|_| self.permits(Excuse::VerificationDuringWrite)).collect();
                 // A verdict needs three operators that agree.
-                let mut agreeing = self.list_working(verification);
-                for write in successors.filter(|_| self.permits(Excuse::VerificationDuringWrite)) {
-                    agreeing = agreeing & !write.list_stale(compute_retry_time(verification));
-                }
-                (agreeing.count() >= THRESHOLD).then_some(Promise::Availability)?
+                let has_quorum = |interval: Interval| {
+                    let writes =
+                        successors.iter().filter(|it| it.operation.start_us <= interval.end_us);
+                    let working = self.list_working(verification, interval);
+                    let agreeing = writes
+                        .fold(working, |all, write| all & !write.list_stale(interval.start_us));
+                    agreeing.count() >= THRESHOLD
+                };
+                self.iter_intervals(verification)
+                    .any(has_quorum)
+                    .then_some(Promise::Availability)?
             }
             _ => Promise::Validity,
         };
         Some((promise, format!("{verification:?}")))
+    }
+
+    /// Returns whether three honest operators signed for `generation` after `verification`.
+    fn has_later_login(&self, verification: &Operation, generation: u64) -> bool {
+        self.operations.iter().any(|login| {
+            login.outcome == Outcome::Ok { version: generation }
+                && verification.end_us < login.start_us
+                && !self.has_malicious_operator(login)
+        })
     }
 
     /// Returns whether `write` may have replaced the password that the version `generation` set.
@@ -58,7 +80,7 @@ impl Account<'_> {
         let lease_expiry_us =
             write.operation.end_us.saturating_add(LEASE_DURATION.as_micros() as u64);
         let may_ignore_lease = self.permits(Excuse::IgnoredLease)
-            && self.parameters.malicious_count > 0
+            && self.has_malicious_operator(verification)
             && verification.start_us < lease_expiry_us;
         write.is_acknowledged()
             && write.operation.end_us < verification.start_us

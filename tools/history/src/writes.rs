@@ -18,7 +18,7 @@ pub(crate) struct Write<'a> {
     /// The time after which three operators have the write, or it can no longer take effect.
     pub(crate) settlement_us: u64,
     /// The time after which each operator certainly has the write, if it took effect.
-    repair_times: [u64; OPERATOR_COUNT],
+    pub(crate) repair_times: [u64; OPERATOR_COUNT],
 }
 
 impl Write<'_> {

@@ -348,6 +348,7 @@ impl EntryKey {
         if is_covered(older, newer.version) {
             newer
         } else {
+            // With the older version, an attempt from before a reset never closes the held entry.
             Self { version: older.version | UNCONFIRMABLE_BIT, ..older }
         }
     }

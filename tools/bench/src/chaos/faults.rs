@@ -199,7 +199,10 @@ impl FaultInjector {
         match fault {
             Fault::Kill => {
                 cluster.kill_node(operator, node);
-                sleep(duration);
+                match nodes.len() {
+                    1 => self.record_stop(operator, duration)?,
+                    _ => sleep(duration),
+                }
             }
             Fault::KillAll => cluster.kill_all(),
             Fault::TornLogTail => {
@@ -208,7 +211,7 @@ impl FaultInjector {
             }
             Fault::Pause => {
                 cluster.pause_operator(operator);
-                sleep(duration);
+                self.record_stop(operator, duration)?;
                 cluster.resume_operator(operator);
             }
             Fault::FullDisk => {
@@ -265,6 +268,16 @@ impl FaultInjector {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Sleeps for `duration`, and records that no node of `operator` ran meanwhile.
+    fn record_stop(&self, operator: u8, duration: Duration) -> Result<()> {
+        let start_us = get_time().as_micros() as u64;
+        sleep(duration);
+        let end_us = get_time().as_micros() as u64;
+        let outage = Outage::new(operator.try_into()?, start_us, end_us, OutageKind::Stopped);
+        self.state.lock().outages.push(outage);
         Ok(())
     }
 

@@ -365,16 +365,9 @@ impl User {
 
     fn begin_operation(&self, clock: Clock, action: Action) -> Operation {
         Operation {
-            account: self.id,
-            action,
-            outcome: Outcome::Abandoned,
-            start_us: clock.get_time_us(),
-            end_us: u64::MAX,
-            operators: OperatorSet::ALL,
-            held_us: 0,
             has_device_key: self.device.is_some(),
-            lacks_owner_key: false,
-            ticket: None,
+            lacks_owner_key: self.device.is_none() && !action.is_write(),
+            ..Operation::new(self.id, action, clock.get_time_us())
         }
     }
 }

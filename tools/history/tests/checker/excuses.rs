@@ -4,6 +4,7 @@
 use splitpass_history::Action::{Erase, ProviderReset, ReplaceCode, Verify};
 use splitpass_history::OutageKind::{Restart, Stopped, Suspension, Takeover, Unreachable};
 use splitpass_history::Outcome::{Throttled, TicketRefused, Unavailable};
+use splitpass_history::Promise::Authority;
 use splitpass_history::{Excuse, check_without};
 
 use super::*;
@@ -15,8 +16,8 @@ const VERIFY: Action = Verify { generation: 1 };
 /// A time after the expiry of every entry in these histories.
 const AFTER_EXPIRY_S: u64 = 3900;
 
-/// Describes a change to a history, and makes it.
-type Corruption = (&'static str, fn(&mut History));
+/// A change to a history: its description, a promise that it breaks, and the function that makes it.
+type Corruption = (&'static str, Promise, fn(&mut History));
 
 #[test]
 fn threat_model_states_the_limit_of_each_excuse() {
@@ -34,10 +35,11 @@ fn each_excuse_permits_its_example_and_no_corruption_of_it() {
         assert_eq!(check(&mut history.clone()).examples, [], "{excuse:?}");
         let report = check_without(&mut history.clone(), Some(excuse));
         assert_ne!(report.count_violations(), 0, "the example does not need {excuse:?}");
-        for (description, corrupt) in corruptions {
+        for (description, promise, corrupt) in corruptions {
             let mut history = history.clone();
             corrupt(&mut history);
-            assert_ne!(list_broken_promises(history), [], "{excuse:?} permits: {description}");
+            let broken = list_broken_promises(history);
+            assert!(broken.contains(&promise), "{excuse:?}: {description}: only {broken:?}");
         }
     }
 }
@@ -72,26 +74,34 @@ fn build_example(excuse: Excuse) -> (History, Vec<Corruption>) {
     (history, corruptions)
 }
 
-const ONE_ATTEMPT_FEWER: Corruption = ("one attempt fewer", |it| _ = it.operations.remove(0));
-const EXPIRED: Corruption = ("the entries have expired", |it| move_last(it, AFTER_EXPIRY_S));
-const OTHER_OPERATORS: Corruption =
-    ("the client avoids operator 1", |it| get_last(it).operators = build_set(&[2, 4, 5]));
-const OTHER_PARTITION: Corruption = ("the outages are in another partition", |it| {
+const ONE_ATTEMPT_FEWER: Corruption =
+    ("one attempt fewer", Availability, |it| _ = it.operations.remove(0));
+const EXPIRED: Corruption =
+    ("the entries have expired", Availability, |it| move_last(it, AFTER_EXPIRY_S));
+const OTHER_OPERATORS: Corruption = ("the client avoids operator 1", Availability, |it| {
+    get_last(it).operators = build_set(&[2, 4, 5])
+});
+const OTHER_PARTITION: Corruption = ("the outages are in another partition", Availability, |it| {
     it.partitions.insert(7, Partition(3));
     it.outages.iter_mut().for_each(|it| it.partitions = Some((Partition(4), Partition(9))));
 });
-const HONEST_OPERATORS: Corruption =
-    ("operator 1 is only down", |it| it.parameters.malicious_count = 0);
 
 fn build_no_quorum(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (OLD_LOGIN, Unavailable, 10, 20), ALL);
     add_outages(history, &[1, 2, 3], Unreachable, 0, 14);
     vec![
-        ("a quorum worked for the last 6 s", |it| it.outages[0].end_us -= 1),
-        ("only two operators are down", |it| _ = it.outages.pop()),
-        ("an empty guess limit throttles", |it| get_last(it).outcome = Throttled),
-        ("the password is rejected", |it| get_last(it).outcome = Rejected),
-        ("a write conflicts with none", |it| add_rows(it, 1, (CHANGE, Conflict, 10, 20), ALL)),
+        ("a quorum worked for the last 6 s", Availability, |it| it.outages[0].end_us -= 1),
+        ("a quorum worked for the first 6 s", Availability, |it| {
+            (it.outages[0].start_us, it.outages[0].end_us) = (16_000_001, 30_000_000)
+        }),
+        ("a login has no result", Availability, |it| get_last(it).outcome = Outcome::Unknown),
+        ("a ticket is required", Availability, |it| get_last(it).outcome = TicketRefused),
+        ("only two operators are down", Availability, |it| _ = it.outages.pop()),
+        ("an empty guess limit throttles", Availability, |it| get_last(it).outcome = Throttled),
+        ("the password is rejected", Linearizability, |it| get_last(it).outcome = Rejected),
+        ("a write conflicts with none", Availability, |it| {
+            add_rows(it, 1, (CHANGE, Conflict, 10, 20), ALL)
+        }),
         OTHER_PARTITION,
     ]
 }
@@ -101,15 +111,25 @@ fn build_wrong_password(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (OLD_LOGIN, Throttled, 3701, 3701), ALL);
     vec![
         ONE_ATTEMPT_FEWER,
-        ("the entries expired a second ago", |it| move_last(it, 3702)),
-        ("the attempts come later", |it| move_last(it, 9)),
-        ("the device has the key", |it| get_last(it).has_device_key = true),
-        ("attempts without a key fill the owner's part", |it| {
+        ("the entries expired a second ago", Availability, |it| move_last(it, 3702)),
+        ("the attempts come later", Availability, |it| move_last(it, 9)),
+        ("a login times out long after an outage", Availability, |it| {
+            add_outages(it, &[1], Unreachable, 100, 101);
+            add_rows(it, 1, (OLD_LOGIN, Unavailable, 100, 110), ALL);
+        }),
+        ("refused attempts prolong the lockout", Availability, |it| {
+            move_last(it, AFTER_EXPIRY_S);
+            add_rows(it, 8, (Guess, Throttled, 3000, 3000), ALL);
+            add_rows(it, 8, (WRONG_LOGIN, Throttled, 3000, 3000), ALL);
+            it.operations[17..].iter_mut().for_each(|it| it.has_evaluations = Some(false));
+        }),
+        ("the device has the key", Availability, |it| get_last(it).has_device_key = true),
+        ("attempts without a key fill the owner's part", Availability, |it| {
             add_rows(it, 5, (WRONG_LOGIN, Rejected, 10, 10), ALL);
             it.operations.iter_mut().for_each(|it| it.lacks_owner_key = it.outcome == Rejected);
             it.operations[8].has_device_key = true;
         }),
-        ("an attempt counts again for a write that it overlaps", |it| {
+        ("an attempt counts again for a write that it overlaps", Availability, |it| {
             it.operations.remove(0);
             add_rows(it, 1, (Reset { recovery_code: 0, new_password: 0 }, succeed(2), 9, 11), ALL);
         }),
@@ -122,7 +142,9 @@ fn build_unfinished_login(history: &mut History) -> Vec<Corruption> {
     vec![
         ONE_ATTEMPT_FEWER,
         EXPIRED,
-        ("no quorum could have reserved", |it| add_outages(it, &[3, 4, 5], Stopped, 0, 20)),
+        ("no quorum could have reserved", Availability, |it| {
+            add_outages(it, &[3, 4, 5], Stopped, 0, 20)
+        }),
     ]
 }
 
@@ -144,7 +166,10 @@ fn build_login_during_write(history: &mut History) -> Vec<Corruption> {
         ONE_ATTEMPT_FEWER,
         EXPIRED,
         OTHER_OPERATORS,
-        ("operator 1 had time for its repair", |it| it.outages[0].end_us = 25_000_000),
+        ("operator 1 missed a change", Availability, |it| it.operations[5].action = CHANGE),
+        ("operator 1 had time for its repair", Availability, |it| {
+            it.outages[0].end_us = 25_000_000
+        }),
     ]
 }
 
@@ -157,8 +182,10 @@ fn build_lost_proof(history: &mut History) -> Vec<Corruption> {
         ONE_ATTEMPT_FEWER,
         EXPIRED,
         OTHER_OPERATORS,
-        ("three peers remember the proof", |it| _ = it.outages.pop()),
-        ("operator 1 failed after the logins", |it| it.outages[0].start_us = 12_000_000),
+        ("three peers remember the proof", Availability, |it| _ = it.outages.pop()),
+        ("operator 1 failed after the logins", Availability, |it| {
+            it.outages[0].start_us = 12_000_000
+        }),
     ]
 }
 
@@ -175,8 +202,8 @@ fn build_imported_entries(history: &mut History) -> Vec<Corruption> {
         EXPIRED,
         OTHER_OPERATORS,
         OTHER_PARTITION,
-        ("operator 1 only restarts", |it| it.outages[0].kind = Restart),
-        ("the guesses follow the takeover", |it| {
+        ("operator 1 only restarts", Availability, |it| it.outages[0].kind = Restart),
+        ("the guesses follow the takeover", Availability, |it| {
             (it.outages[0].start_us, it.outages[0].end_us) = (1, 2);
             it.operations[..8].iter_mut().for_each(|it| it.operators = OperatorSet::ALL);
         }),
@@ -189,8 +216,13 @@ fn build_delayed_expiry(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (OLD_LOGIN, Throttled, 3801, 3801), &[1, 2, 3]);
     vec![
         OTHER_OPERATORS,
-        ("the delay exceeds the suspension", |it| move_last(it, 3802)),
-        ("peers confirm the downtime", |it| it.outages[0].kind = Restart),
+        ("the delay exceeds the suspension", Availability, |it| move_last(it, 3802)),
+        ("an outage delays the starts by more than 2C", Availability, |it| {
+            it.outages.clear();
+            add_outages(it, &[1], Unreachable, 5, 200);
+            move_last(it, 3761);
+        }),
+        ("peers confirm the downtime", Availability, |it| it.outages[0].kind = Restart),
     ]
 }
 
@@ -202,7 +234,9 @@ fn build_replayed_start(history: &mut History) -> Vec<Corruption> {
         ONE_ATTEMPT_FEWER,
         EXPIRED,
         OTHER_OPERATORS,
-        ("the replaying operator missed one", |it| it.operations[0].operators = build_set(&[5])),
+        ("the replaying operator missed one", Availability, |it| {
+            it.operations[0].operators = build_set(&[5])
+        }),
     ]
 }
 
@@ -212,8 +246,8 @@ fn build_simultaneous_logins(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (OLD_LOGIN, Throttled, 12, 20), ALL);
     vec![
         ONE_ATTEMPT_FEWER,
-        ("the reservations have expired", |it| move_last(it, 15)),
-        ("three operators work", |it| _ = it.outages.pop()),
+        ("the reservations have expired", Availability, |it| move_last(it, 15)),
+        ("three operators work", Availability, |it| _ = it.outages.pop()),
     ]
 }
 
@@ -221,11 +255,22 @@ fn build_unproven_rejection(history: &mut History) -> Vec<Corruption> {
     add_outages(history, &[5], Unreachable, 90, 130);
     add_rows(history, 1, (WRONG_LOGIN, Unavailable, 100, 110), ALL);
     vec![
-        ("the password is correct", |it| get_last(it).action = OLD_LOGIN),
-        ("operator 5 worked for the last 6 s", |it| move_last(it, 127)),
-        ("the client avoids operator 5", |it| get_last(it).operators = build_set(&[1, 2, 3, 4])),
-        ("an empty guess limit throttles", |it| get_last(it).outcome = Throttled),
-        ("a login showed that an abandoned change failed", |it| {
+        ("the password is correct", Availability, |it| get_last(it).action = OLD_LOGIN),
+        ("operator 5 worked for the last 6 s", Availability, |it| move_last(it, 127)),
+        ("operator 5 worked for the first 6 s", Availability, |it| move_last(it, 83)),
+        ("operator 5 is provably down", Availability, |it| it.outages[0].kind = Stopped),
+        ("no three operators evaluated it", Availability, |it| {
+            get_last(it).has_evaluations = Some(false)
+        }),
+        ("such refusals exceed the guess bound", GuessLimit, |it| {
+            add_rows(it, 21, (WRONG_LOGIN, Unavailable, 100, 110), ALL);
+            it.operations.iter_mut().for_each(|it| it.has_evaluations = Some(true));
+        }),
+        ("the client avoids operator 5", Availability, |it| {
+            get_last(it).operators = build_set(&[1, 2, 3, 4])
+        }),
+        ("an empty guess limit throttles", Availability, |it| get_last(it).outcome = Throttled),
+        ("a login showed that an abandoned change failed", Availability, |it| {
             get_last(it).action = OLD_LOGIN;
             add_rows(it, 1, (CHANGE, Abandoned, 1, 2), ALL);
             add_rows(it, 1, (OLD_LOGIN, succeed(1), 50, 51), ALL);
@@ -238,11 +283,15 @@ fn build_false_rejection(history: &mut History) -> Vec<Corruption> {
     add_outages(history, &[4, 5], Unreachable, 5, 20);
     add_rows(history, 1, (OLD_LOGIN, Rejected, 10, 11), ALL);
     vec![
-        HONEST_OPERATORS,
-        OTHER_OPERATORS,
-        ("three honest operators work", |it| _ = it.outages.pop()),
-        ("the outages have ended", |it| move_last(it, 21)),
-        ("a correct recovery code is rejected", |it| {
+        ("operator 1 is only down", Linearizability, |it| it.parameters.malicious_count = 0),
+        (OTHER_OPERATORS.0, Linearizability, OTHER_OPERATORS.2),
+        ("three honest operators work", Linearizability, |it| _ = it.outages.pop()),
+        ("the outages begin after 6 s", Linearizability, |it| {
+            get_last(it).end_us = 20_000_000;
+            it.outages[1..].iter_mut().for_each(|it| it.start_us = 19_000_000);
+        }),
+        ("the outages have ended", Linearizability, |it| move_last(it, 21)),
+        ("a correct recovery code is rejected", Linearizability, |it| {
             get_last(it).action = Reset { recovery_code: 0, new_password: 1 };
         }),
     ]
@@ -253,16 +302,21 @@ fn build_pending_reset(history: &mut History) -> Vec<Corruption> {
     set_last_ticket(history, 27);
     add_rows(history, 1, (CHANGE, Unavailable, 37, 38), ALL);
     vec![
-        ("the precedence has ended", |it| move_last(it, 38)),
-        ("the reset comes later", |it| move_last(it, 20)),
-        ("a login is refused", |it| get_last(it).action = OLD_LOGIN),
-        ("a reset's ticket is forged", |it| forge_ticket(&mut it.operations[0])),
-        ("an erasure's ticket is forged", |it| {
+        ("the precedence has ended", Availability, |it| move_last(it, 38)),
+        ("the reset comes after 6 s", Availability, |it| get_last(it).start_us = 20_000_000),
+        ("a change that was sent has no result", Availability, |it| {
+            get_last(it).outcome = Outcome::Unknown
+        }),
+        ("a login is refused", Availability, |it| get_last(it).action = OLD_LOGIN),
+        ("a reset's ticket is forged", Availability, |it| forge_ticket(&mut it.operations[0])),
+        ("an erasure's ticket is forged", Availability, |it| {
             (it.operations[0].action, it.operations[0].outcome) = (Erase, TicketRefused);
             forge_ticket(&mut it.operations[0]);
         }),
-        ("the ticket is postdated", |it| it.operations[0].ticket = Some(issue_ticket(3600))),
-        ("the reset has a wrong recovery code", |it| {
+        ("the ticket is postdated", Availability, |it| {
+            it.operations[0].ticket = Some(issue_ticket(3600))
+        }),
+        ("the reset has a wrong recovery code", Availability, |it| {
             it.operations[0].action = Reset { recovery_code: 9, new_password: 2 };
             move_last(it, 30);
         }),
@@ -275,12 +329,12 @@ fn build_voided_ticket(history: &mut History) -> Vec<Corruption> {
     set_last_ticket(history, 10);
     add_rows(history, 1, (Delete { password: 1 }, Unavailable, 307, 310), ALL);
     vec![
-        ("the precedence has ended", |it| move_last(it, 316)),
-        ("the ticket is older than 5 minutes", |it| {
+        ("the precedence has ended", Availability, |it| move_last(it, 316)),
+        ("the ticket is older than 5 minutes", Availability, |it| {
             it.operations[1].ticket = Some(issue_ticket(4))
         }),
-        ("the ticket is forged", |it| forge_ticket(&mut it.operations[1])),
-        ("the provider's own write voided it", |it| {
+        ("the ticket is forged", Availability, |it| forge_ticket(&mut it.operations[1])),
+        ("the provider's own write voided it", Availability, |it| {
             it.operations[0].action = ProviderReset { new_password: 1 };
         }),
     ]
@@ -290,16 +344,16 @@ fn build_competing_write(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (Change { password: 0, new_password: 2 }, succeed(2), 1, 3), ALL);
     add_rows(history, 1, (CHANGE, Conflict, 3, 4), ALL);
     vec![
-        ("it starts after the acknowledgement", |it| get_last(it).start_us += 1),
-        ("a login conflicts", |it| get_last(it).action = OLD_LOGIN),
-        ("the winner keeps the password", |it| {
+        ("it starts after the acknowledgement", Availability, |it| get_last(it).start_us += 1),
+        ("a login conflicts", Availability, |it| get_last(it).action = OLD_LOGIN),
+        ("the winner keeps the password", Availability, |it| {
             it.operations[0].action = ReplaceCode { password: 0, new_code: 2 };
         }),
-        ("the winner has a wrong password", |it| {
+        ("the winner has a wrong password", Availability, |it| {
             (it.operations[0].action, it.operations[0].outcome) =
                 (Delete { password: 9 }, Abandoned);
         }),
-        ("the winner has a forged ticket", |it| {
+        ("the winner has a forged ticket", Availability, |it| {
             (it.operations[0].action, it.operations[0].outcome) = (Erase, Abandoned);
             forge_ticket(&mut it.operations[0]);
         }),
@@ -311,9 +365,9 @@ fn build_unsettled_write(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (Login { password: 2 }, succeed(2), 40, 41), ALL);
     add_rows(history, 1, (OLD_LOGIN, succeed(1), 11, 11), ALL);
     vec![
-        ("it takes effect after 10 s", |it| move_last(it, 13)),
-        ("it had failed", |it| it.operations[0].outcome = Conflict),
-        ("its ticket is forged", |it| forge_ticket(&mut it.operations[0])),
+        ("it takes effect after 10 s", Linearizability, |it| move_last(it, 13)),
+        ("it had failed", Linearizability, |it| it.operations[0].outcome = Conflict),
+        ("its ticket is forged", Linearizability, |it| forge_ticket(&mut it.operations[0])),
     ]
 }
 
@@ -325,11 +379,13 @@ fn build_stale_quorum(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (OLD_LOGIN, succeed(1), 20, 21), ALL);
     get_last(history).held_us = 10_000_000;
     vec![
-        HONEST_OPERATORS,
-        OTHER_OPERATORS,
-        ("one operator is stale", |it| _ = it.outages.pop()),
-        ("the login is called after the acknowledgement", |it| get_last(it).held_us = 0),
-        ("the session is verified after the repair", |it| {
+        ("operator 1 is only down", Revocation, |it| it.parameters.malicious_count = 0),
+        (OTHER_OPERATORS.0, Revocation, OTHER_OPERATORS.2),
+        ("one operator is stale", Revocation, |it| _ = it.outages.pop()),
+        ("the login is called after the acknowledgement", Revocation, |it| {
+            get_last(it).held_us = 0
+        }),
+        ("the session is verified after the repair", Revocation, |it| {
             it.operations.pop();
             move_last(it, 34);
         }),
@@ -341,9 +397,9 @@ fn build_ignored_lease(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (CHANGE, succeed(2), 1, 3), ALL);
     add_rows(history, 1, (VERIFY, succeed(1), 5, 5), ALL);
     vec![
-        HONEST_OPERATORS,
-        ("the lease has ended", |it| move_last(it, 6)),
-        ("a new login succeeds", |it| get_last(it).action = OLD_LOGIN),
+        ("operator 1 is only down", Revocation, |it| it.parameters.malicious_count = 0),
+        ("the lease has ended", Revocation, |it| move_last(it, 6)),
+        ("a new login succeeds", Revocation, |it| get_last(it).action = OLD_LOGIN),
     ]
 }
 
@@ -351,10 +407,12 @@ fn build_verification_during_write(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (CHANGE, succeed(2), 11, 13), ALL);
     add_rows(history, 1, (VERIFY, Unavailable, 12, 14), ALL);
     vec![
-        ("it starts after the write", |it| move_last(it, 14)),
-        ("it ends before the write", |it| move_last(it, 8)),
-        ("the operators agreed for its last 6 s", |it| get_last(it).end_us = 20_000_000),
-        ("the write keeps the password", |it| {
+        ("it starts after the write", Availability, |it| move_last(it, 14)),
+        ("it ends before the write", Availability, |it| move_last(it, 8)),
+        ("the operators agreed for its last 6 s", Availability, |it| {
+            get_last(it).end_us = 20_000_000
+        }),
+        ("the write keeps the password", Availability, |it| {
             it.operations[0].action = ReplaceCode { password: 0, new_code: 2 };
         }),
     ]
@@ -365,12 +423,14 @@ fn build_ticket_time(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (PROVIDER_RESET, TicketRefused, 40, 41), ALL);
     set_last_ticket(history, 27);
     vec![
-        ("a ticket from 7 s after the write is refused", |it| set_last_ticket(it, 28)),
-        ("a ticket from 6 s before the write works", |it| {
+        ("a ticket from 7 s after the write is refused", Availability, |it| {
+            set_last_ticket(it, 28)
+        }),
+        ("a ticket from 6 s before the write works", Authority, |it| {
             get_last(it).outcome = succeed(3);
             set_last_ticket(it, 14);
         }),
-        ("the write could not have committed", |it| {
+        ("the write could not have committed", Availability, |it| {
             (it.operations[0].action, it.operations[0].outcome) =
                 (Delete { password: 9 }, Abandoned);
         }),
@@ -381,8 +441,8 @@ fn build_uncounted_answers(history: &mut History) -> Vec<Corruption> {
     add_malicious_operator(history);
     add_rows(history, 16, (Guess, Rejected, 10, 10), ALL);
     vec![
-        HONEST_OPERATORS,
-        ("one guess more than twice the open part", |it| {
+        ("operator 1 is only down", GuessLimit, |it| it.parameters.malicious_count = 0),
+        ("one guess more than twice the open part", GuessLimit, |it| {
             add_rows(it, 1, (Guess, Rejected, 9, 9), ALL)
         }),
     ]

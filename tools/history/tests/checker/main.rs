@@ -29,16 +29,9 @@ fn succeed(version: u64) -> Outcome {
 fn build_history(rows: &[Row]) -> History {
     let mut history = History::new(&Settings::default(), Some(0));
     history.operations.extend(rows.iter().map(|&(action, outcome, start_s, end_s)| Operation {
-        account: 7,
-        action,
         outcome,
-        start_us: start_s * 1_000_000,
-        held_us: 0,
         end_us: end_s * 1_000_000,
-        operators: OperatorSet::ALL,
-        has_device_key: false,
-        lacks_owner_key: false,
-        ticket: None,
+        ..Operation::new(7, action, start_s * 1_000_000)
     }));
     history
 }

@@ -36,6 +36,10 @@ fn abandoned_write_explains_no_rejection_of_a_password_that_outlasted_it() {
         &[abandoned, (VERIFY, Rejected, 4, 5), (OLD_LOGIN, succeed(1), 30, 31)],
         &[Validity],
     );
+    assert_broken(
+        &[abandoned, (VERIFY, Rejected, 4, 5), (OLD_LOGIN, succeed(1), 6, 7)],
+        &[Validity],
+    );
     let (change, verify) =
         (Action::Change { password: 0, new_password: 2 }, Action::Verify { generation: 2 });
     assert_broken(&[abandoned, (change, succeed(2), 4, 5), (verify, Rejected, 6, 7)], &[Validity]);

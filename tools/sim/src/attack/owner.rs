@@ -45,18 +45,9 @@ impl Attacker {
             Ok(receipt) => Outcome::Ok { version: receipt.version },
             Err(error) => Outcome::from(&error),
         };
-        self.operations.borrow_mut().push(Operation {
-            account: 0,
-            action: REGISTRATION,
-            outcome,
-            start_us,
-            held_us: 0,
-            end_us: self.workload.get_time_us(),
-            operators: ALL.into(),
-            has_device_key: false,
-            lacks_owner_key: false,
-            ticket: None,
-        });
+        let (operation, end_us) =
+            (Operation::new(0, REGISTRATION, start_us), self.workload.get_time_us());
+        self.operations.borrow_mut().push(Operation { outcome, end_us, ..operation });
         simulation.sleep(PAUSE).await;
         self.run_action(0, LOGIN, ALL).await;
     }

@@ -9,6 +9,7 @@ mod stretch_delay;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use splitpass_crypto::SigningKey;
 use splitpass_history::{Action, Operation, Outcome, PasswordId, Report, TicketUse};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::context::build_owner_proof_input;
-use splitpass_protocol::message::OwnerProof;
+use splitpass_protocol::message::{OwnerProof, Refusal};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD, Timestamp};
 use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
 
@@ -224,7 +225,7 @@ impl Workload {
     /// Runs and records an `action` from [`Self::sample_action`], or a login and its verification.
     /// Dropping the future records it as abandoned.
     pub async fn run_action(&self, caller: Caller, account: usize, action: Action) -> Outcome {
-        let hooks = StretchDelay { duration: caller.stretch_delay, first_end_time: Arc::default() };
+        let hooks = StretchDelay { duration: caller.stretch_delay, ..Default::default() };
         let platform = Arc::new(HookedPlatform { inner: Arc::clone(&caller.platform), hooks });
         let mut config = Simulation::build_client_config(&caller.operators);
         config.refresh_at_login = caller.refresh_at_login;
@@ -264,6 +265,13 @@ impl Workload {
         };
         let operation = &mut recording.operation;
         operation.outcome = outcome;
+        // Setting a password runs Argon2id too, at least once.
+        let sets_password = action.is_write() && !matches!(action, Action::Delete { .. });
+        operation.has_evaluations = match platform.hooks.run_count.load(Ordering::Relaxed) {
+            0 => Some(false),
+            1 => Some(!sets_password),
+            _ => (!sets_password).then_some(true),
+        };
         operation.has_device_key = had_device_key && has_current_key();
         if let (Action::Login { .. }, Outcome::Ok { .. }) = (action, outcome) {
             // No finish request leaves before the first Argon2 run ends.
@@ -336,12 +344,17 @@ impl Workload {
             (guess.request.owner_proof, self.get_device_key(account)),
             (Some(OwnerProof::Device(signature)), Some(key)) if signature == key.sign(&input)
         );
-        guess.request_evaluations(operators).await;
+        let results = guess.request_evaluations(operators).await;
+        let is_refused =
+            results.iter().all(|it| matches!(it, Err(Refusal::Throttled { .. } | Refusal::Busy)));
         let has_output = |subset| guess.compute_oprf_output(subset).is_some();
         let is_decided =
             guess.is_decided() || do_contexts_combine && SUBSETS.into_iter().any(has_output);
-        recording.operation.outcome =
-            if is_decided { Outcome::Rejected } else { Outcome::Unavailable };
+        recording.operation.outcome = match (is_decided, is_refused) {
+            (true, _) => Outcome::Rejected,
+            (false, true) => Outcome::Throttled,
+            (false, false) => Outcome::Unavailable,
+        };
     }
 
     async fn call_client(
@@ -434,19 +447,8 @@ impl Workload {
         action: Action,
         operators: &[OperatorIndex],
     ) -> Recording<'_> {
-        let start_us = self.get_time_us();
-        let operation = Operation {
-            account: account as u64,
-            action,
-            outcome: Outcome::Abandoned,
-            start_us,
-            held_us: 0,
-            end_us: start_us,
-            operators: operators.into(),
-            has_device_key: false,
-            lacks_owner_key: false,
-            ticket: None,
-        };
+        let operation = Operation::new(account as u64, action, self.get_time_us());
+        let operation = Operation { operators: operators.into(), ..operation };
         Recording { workload: self, operation }
     }
 }

@@ -1,5 +1,6 @@
 //! Argon2 runs that take a chosen time.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -8,10 +9,13 @@ use splitpass_crypto::{Argon2Profile, OprfOutput};
 
 use crate::hooks::{PlatformHooks, StretchFuture};
 
+#[derive(Default)]
 pub(super) struct StretchDelay {
     pub(super) duration: Duration,
     /// The monotonic time at which the first delay ended.
     pub(super) first_end_time: Arc<OnceLock<Duration>>,
+    /// The number of runs that have started.
+    pub(super) run_count: AtomicUsize,
 }
 
 impl PlatformHooks for StretchDelay {
@@ -22,6 +26,7 @@ impl PlatformHooks for StretchDelay {
         profile: Argon2Profile,
     ) -> StretchFuture {
         let (inner, first_end_time) = (Arc::clone(inner), Arc::clone(&self.first_end_time));
+        self.run_count.fetch_add(1, Ordering::Relaxed);
         let delay = inner.sleep(self.duration);
         Box::pin(async move {
             delay.await;
