@@ -99,8 +99,9 @@ impl Scheduler {
         for packets in packets.chunks(MAX_RELAY_PACKET_COUNT) {
             let (reply_count, count) = match std::mem::take(&mut awaited_count).min(packets.len()) {
                 _ if conditions.mode == Mode::Lingering => (0, 0),
-                0 => (1, packets.len()),
-                count => (count.min(THRESHOLD), count),
+                // These replace requests whose replies are late, and those replies serve as well.
+                ..THRESHOLD => (1, packets.len()),
+                count => (THRESHOLD, count),
             };
             let (reply_count, awaited_count) = (reply_count as u8, count as u8);
             transmits.push(Transmit::Relay(RelayRequest {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use itertools::Itertools as _;
 use splitpass_client_core::{Carriers, PlatformFuture};
 use splitpass_protocol::message::Refusal;
+use splitpass_protocol::transport::RelayResponse;
 use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
@@ -12,7 +13,11 @@ use crate::support::get_operator;
 
 /// Counts HTTP requests.
 #[derive(Clone, Default)]
-struct PostCounter(Arc<AtomicUsize>);
+struct PostCounter {
+    count: Arc<AtomicUsize>,
+    /// The index of the response that lacks the reply to one finish, as if that were overdue.
+    incomplete_index: Option<usize>,
+}
 
 struct CountingCarriers(Box<dyn Carriers>, PostCounter);
 
@@ -36,8 +41,17 @@ impl Carriers for CountingCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        self.1.0.fetch_add(1, Ordering::Relaxed);
-        self.0.post(url, body)
+        let index = self.1.count.fetch_add(1, Ordering::Relaxed);
+        let response = self.0.post(url, body);
+        if self.1.incomplete_index != Some(index) {
+            return response;
+        }
+        Box::pin(async move {
+            let mut response = RelayResponse::decode(&response.await?).unwrap();
+            let finish_index = response.0.iter().position(|reply| reply.id.counter > 0).unwrap();
+            response.0.remove(finish_index);
+            Ok(response.encode())
+        })
     }
 }
 
@@ -59,7 +73,7 @@ fn login_takes_three_relay_requests_and_finishes_at_every_running_operator() {
         assert!(fixture.measure_login(&client) < 135 * MILLISECOND);
         // The relay responds to the last request before it has forwarded it.
         fixture.advance_time(60 * MILLISECOND);
-        assert_eq!(hooks.0.load(Ordering::Relaxed), 3, "{paused:?}");
+        assert_eq!(hooks.count.load(Ordering::Relaxed), 3, "{paused:?}");
         assert_eq!(fixture.list_receivers(is_finish).len(), 5 - paused.len());
         assert_eq!(fixture.list_attempt_counts(), [0; 5]);
     }
@@ -76,9 +90,23 @@ fn login_takes_two_relay_requests_if_the_first_response_has_every_running_operat
         let config = ClientConfig { relay, ..Default::default() };
         fixture.measure_login(&Client::new(fixture.get_cluster(), Arc::new(platform), config));
         fixture.advance_time(ROUND_TRIP);
-        assert_eq!(hooks.0.load(Ordering::Relaxed), 2, "{crashed:?}");
+        assert_eq!(hooks.count.load(Ordering::Relaxed), 2, "{crashed:?}");
         assert_eq!(fixture.list_receivers(is_finish).len(), 5 - crashed.len());
     }
+}
+
+#[test]
+fn overdue_finish_ends_the_login_without_waiting_for_the_spare_operators() {
+    let fixture = Fixture::new(0);
+    fixture.set_round_trips([10, 20, 35, 60, 60]);
+    let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+    let hooks = PostCounter { incomplete_index: Some(1), ..Default::default() };
+    let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks };
+    let config = ClientConfig { relay, ..Default::default() };
+    let duration =
+        fixture.measure_login(&Client::new(fixture.get_cluster(), Arc::new(platform), config));
+    // Two rounds of 35 ms, and none of 60 ms.
+    assert!(duration < 100 * MILLISECOND, "{duration:?}");
 }
 
 #[test]
