@@ -95,7 +95,8 @@ that length decodes for one row in 16, and a repeated import cannot replace thos
 ## Erasing a salt
 
 `secure_delete` and a checkpoint of the log seemed enough, and passed a test of 20,000 rows. With 400,000 rows of unequal lengths, 192 of 200,000
-deleted salts were still in the file, in space that SQLite leaves behind when it rebalances pages. Version 2 of the table appends each salt to a
+deleted salts were still in the file, in space that SQLite leaves behind when it rebalances pages. That was SQLite 3.40, and
+3.53 left 172; the 3.55 that Rust links left none, but a provider chooses the version in Node.js. Version 2 of the table appends each salt to a
 table whose rows never move, and overwrites it in place. A view with triggers keeps the statements of version 1, so Rust and Node.js read both
 versions with the same code.
 

@@ -72,6 +72,23 @@ test("a hash from Firebase works, and its deletion leaves its salt in no file", 
   assert.ok(!hasSalt());
 });
 
+test("no deleted salt of a large table stays in unused space", async () => {
+  // In version 1 of the table, SQLite 3.53 left about a dozen of these salts.
+  const path = join(createTemporaryDirectory(), "table");
+  options.table.prepare("VACUUM INTO ?").run(path);
+  const table = new DatabaseSync(path);
+  const accounts = await LegacyAccounts.open({ ...options, table });
+  table.exec(`
+    WITH RECURSIVE lines(line) AS (SELECT 1 UNION ALL SELECT line + 1 FROM lines LIMIT 200000)
+    INSERT INTO pending
+      SELECT randomblob(16), printf('%80s', iif(line % 2, 'deleted', 'kept')), 0, line FROM lines;
+    DELETE FROM pending WHERE source = 0 AND line % 2`);
+  await accounts.deleteAccount("nobody");
+  table.close();
+  const bytes = readFileSync(path);
+  assert.deepEqual([bytes.includes(" deleted"), bytes.includes(" kept")], [false, true]);
+});
+
 test("bcrypt reads exactly 72 bytes, and an id may be padded", async () => {
   const { id, password } = VECTORS.find(({ id }) => id.endsWith("300 bytes"));
   await legacy.checkPassword(`\u0085 ${id}\t`, Buffer.from(password).subarray(0, 72));

@@ -173,9 +173,9 @@ mod tests {
             let key: RowKey = std::array::from_fn(|offset| digest.0[offset]);
             (key, Entry::Pending(parameters, Origin { source: 1, line: 2 }))
         };
-        let rows: Vec<_> = (0..60_000).map(build_row).collect();
+        let rows: Vec<_> = (0..20_000).map(build_row).collect();
         table.write_entries(&rows).expect("writes");
-        for moved_count in [30_000, 45_000] {
+        for moved_count in [10_000, 15_000] {
             let moves: Vec<_> =
                 rows[..moved_count].iter().map(|row| (row.0, Entry::Moved)).collect();
             table.write_entries(&moves).expect("writes");
