@@ -42,7 +42,13 @@ forged hints, relay batches and the search for moved nodes.
 | Save the blind with the device's state | With one operator's transcript, that file would test passwords offline. |
 | **Keep a random seed in memory, and derive the blind from it and the password** | Equal passwords give equal elements, others unrelated ones. A verdict discards the seed. A new process is a new attempt. |
 
-A `BTreeMap` for the seeds and three instances of a generic `Exchange` made the npm archive 340,637 bytes. Without both it had 334,793.
+**The first version was unsafe.** Every client kept a seed per account, across passwords. A review by a language model found that one operator
+could then fill an account's limit, record the owner's element, and submit throttled guesses through the same back end until an element
+was equal. Now only a client that one person uses keeps a seed, and another password discards it. For that it keeps a MAC of the password, which
+whoever reads its memory can test. At a shared browser, an operator's accomplice still gets one uncounted comparison per failed login.
+Node.js, the bindings and the command line keep nothing, so each of their tries is an attempt.
+
+A `BTreeMap` for the first version's seeds and three instances of a generic `Exchange` made the npm archive 340,637 bytes. Without both it had 334,793.
 The two were not measured apart.
 
 ## CPU

@@ -70,6 +70,11 @@ export class Host {
     });
   }
 
+  /** Whether this is a browser's page. Node.js and edge runtimes may serve many users. */
+  isPage(): boolean {
+    return !this.carriers.openSocket && "document" in globalThis;
+  }
+
   openSocket(): DatagramSocket | undefined {
     return this.carriers.openSocket?.();
   }

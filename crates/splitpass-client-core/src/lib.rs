@@ -96,6 +96,12 @@ pub struct ClientConfig {
     ///
     /// It suits devices of unknown speed, on which that run alone may exceed `timeout`.
     pub exclude_argon2_from_timeout: bool,
+    /// Whether only the device's own user can submit passwords to this client. Default: `false`.
+    ///
+    /// A password that is repeated after a login without a verdict then keeps its blinded element, so
+    /// an outage costs one attempt. Never set it in a back end: an operator that can submit passwords
+    /// could compare the element of its guess with the user's. See `journal/client-delivery.md`.
+    pub is_single_user: bool,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
@@ -112,6 +118,7 @@ impl Default for ClientConfig {
             operators: OperatorIndex::ALL.to_vec(),
             timeout: Duration::from_secs(10),
             exclude_argon2_from_timeout: false,
+            is_single_user: false,
             password_policy: PasswordPolicy::default(),
             refresh_at_login: true,
             relay: None,
@@ -216,7 +223,12 @@ impl Client {
     #[cfg(not(target_arch = "wasm32"))]
     pub fn for_legacy_accounts(&self) -> Self {
         let (password_policy, refresh_at_login) = (PasswordPolicy::UNRESTRICTED, false);
-        let config = ClientConfig { password_policy, refresh_at_login, ..(*self.config).clone() };
+        let config = ClientConfig {
+            password_policy,
+            refresh_at_login,
+            is_single_user: false,
+            ..(*self.config).clone()
+        };
         Self { storage: None, password_check: None, is_legacy: true, ..self.with_config(config) }
     }
 

@@ -18,9 +18,6 @@ const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most credentials that one client refreshes at a time.
 const MAX_REFRESH_COUNT: usize = 16;
 
-/// The most accounts whose blind seeds one client keeps. The oldest is evicted.
-const MAX_BLIND_SEED_COUNT: usize = 16_384;
-
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
     pub channel_pool: ChannelPool,
@@ -35,7 +32,7 @@ struct State {
     /// For sealed and for unsealed requests.
     next_update_times: [[Duration; OPERATOR_COUNT]; 2],
     refreshing_accounts: Vec<AccountId>,
-    blind_seeds: Vec<(AccountId, SymmetricKey)>,
+    blind_seed: Option<BlindSeed>,
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
@@ -46,16 +43,14 @@ pub(super) struct TaskGuard(Arc<Shared>);
 /// Excludes other refreshes of an account until it is dropped.
 pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
 
-/// Keeps `seed` for the account's next login when it is dropped, which covers cancellation.
+/// A random key that determines the blind, and its MAC over the username and password it is for.
 ///
-/// A seed and a password determine the blinded element, by which operators count attempts. So a
-/// password that is repeated after a login without a verdict is one attempt, and its success removes
-/// the earlier entries. Other passwords get unrelated elements, and the client keeps no password.
-pub(super) struct BlindSeedGuard {
-    pub shared: Arc<Shared>,
-    pub account: AccountId,
-    pub seed: Option<SymmetricKey>,
-}
+/// Operators count attempts by blinded element. So a password that is repeated with its seed is one
+/// attempt, and its success removes the earlier entries. See [`crate::ClientConfig::is_single_user`].
+pub(super) type BlindSeed = (SymmetricKey, Digest);
+
+/// Keeps the seed for the next login when it is dropped, which covers cancellation.
+pub(super) struct BlindSeedGuard(pub Arc<Shared>, pub Option<BlindSeed>);
 
 impl Shared {
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
@@ -137,10 +132,8 @@ impl Shared {
         self.state.lock().clock_correction = correction;
     }
 
-    pub fn take_blind_seed(&self, account: &AccountId) -> Option<SymmetricKey> {
-        let seeds = &mut self.state.lock().blind_seeds;
-        let index = seeds.iter().rposition(|it| it.0 == *account)?;
-        Some(seeds.remove(index).1)
+    pub fn take_blind_seed(&self) -> Option<BlindSeed> {
+        self.state.lock().blind_seed.take()
     }
 
     pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
@@ -188,12 +181,8 @@ impl Drop for TaskGuard {
 
 impl Drop for BlindSeedGuard {
     fn drop(&mut self) {
-        if let Some(seed) = self.seed.take() {
-            let seeds = &mut self.shared.state.lock().blind_seeds;
-            if seeds.len() == MAX_BLIND_SEED_COUNT {
-                seeds.remove(0);
-            }
-            seeds.push((self.account, seed));
+        if let Some(seed) = self.1.take() {
+            self.0.state.lock().blind_seed = Some(seed);
         }
     }
 }

@@ -49,6 +49,7 @@ impl Core {
         let mut config = ClientConfig { relay, transport, ..ClientConfig::default() };
         config.timeout = timeout_ms.map_or(config.timeout, |ms| Duration::from_millis(ms.into()));
         config.exclude_argon2_from_timeout = true;
+        config.is_single_user = host.is_page();
         if let Some(operators) = operators {
             config.operators = (operators.into_iter().map(OperatorIndex::try_from))
                 .collect::<Result<_, _>>()

@@ -26,6 +26,8 @@ extern "C" {
     /// The services of a browser or of Node.js.
     #[derive(Clone)]
     pub type Host;
+    #[wasm_bindgen(method, js_name = isPage)]
+    pub fn is_page(this: &Host) -> bool;
     #[wasm_bindgen(method)]
     fn sleep(this: &Host, duration_ms: f64) -> Task;
     #[wasm_bindgen(method, js_name = reportReply)]

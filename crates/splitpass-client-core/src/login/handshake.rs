@@ -13,6 +13,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::exchange::Exchange;
 use crate::operation::Operation;
+use crate::shared::BlindSeed;
 use crate::{ClientError, PlatformRng};
 
 /// The most Argon2id results that one login keeps: one per subset of three operators.
@@ -25,8 +26,8 @@ pub(super) const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(crate) struct Handshake {
     login: ClientLogin,
-    /// See [`crate::shared::BlindSeedGuard`]. The first use of the handshake takes it.
-    pub(super) blind_seed: Option<SymmetricKey>,
+    /// Present if the client may keep it. The first use of the handshake takes it.
+    pub(super) blind_seed: Option<BlindSeed>,
     /// Whether an earlier operation has used that seed.
     pub(super) is_repetition: bool,
     /// The epoch of each 3DH key in `login`.
@@ -67,9 +68,13 @@ impl Handshake {
         let server_keys = OperatorIndex::ALL
             .map(|operator| cluster.get_operator(operator).get_current_keys().exchange_key);
         let rng = &mut PlatformRng(operation.get_platform());
-        let seed = operation.client.shared.take_blind_seed(&operation.account);
+        const LABEL: &str = "splitpass/2/blind-input";
+        // Another password discards the seed, so an element is compared with at most one guess.
+        let is_single_user = operation.client.config.is_single_user;
+        let seed = is_single_user.then(|| operation.client.shared.take_blind_seed()).flatten();
+        let seed = seed.filter(|(seed, mac)| seed.verify_mac(LABEL, &[oprf_input], mac));
         let is_repetition = seed.is_some();
-        let seed = seed.unwrap_or_else(|| SymmetricKey::generate(rng));
+        let seed = seed.map_or_else(|| SymmetricKey::generate(rng), |it| it.0);
         let (login, exchange) = ClientLogin::start_with_seed(
             oprf_input,
             &cluster.get_id().0,
@@ -78,7 +83,9 @@ impl Handshake {
             peer_key,
             rng,
         )?;
-        let (key_epochs, blind_seed) = (cluster.get_key_epochs(), Some(seed));
+        let blind_seed =
+            is_single_user.then(|| (seed.clone(), seed.compute_mac(LABEL, &[oprf_input])));
+        let key_epochs = cluster.get_key_epochs();
         Ok((Self { login, blind_seed, is_repetition, key_epochs, stretched: Vec::new() }, exchange))
     }
 

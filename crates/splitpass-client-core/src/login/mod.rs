@@ -97,13 +97,13 @@ pub(super) async fn prove_password(
 ) -> Result<Proof, ClientError> {
     operation.priority_token = device.as_ref().and_then(|device| device.priority_token.clone());
     let is_repetition = handshake.is_repetition;
-    let (shared, seed) = (Arc::clone(&operation.client.shared), handshake.blind_seed.take());
-    let mut seed_guard = BlindSeedGuard { shared, account: operation.account, seed };
+    let mut seed_guard =
+        BlindSeedGuard(Arc::clone(&operation.client.shared), handshake.blind_seed.take());
     let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref(), ticket);
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
     if matches!(result, Ok(_) | Err(ClientError::InvalidCredentials)) {
-        seed_guard.seed = None;
+        seed_guard.1 = None;
     }
     match (&result, device) {
         (Ok(proof), Some(device)) => {

@@ -123,6 +123,7 @@ fn short_timeout_does_not_turn_a_wrong_password_into_unavailable() {
 #[test]
 fn password_that_is_repeated_through_an_outage_is_one_attempt_and_its_success_removes_it() {
     let fixture = Fixture::new(5);
+    let client = fixture.configure_client(|config| config.is_single_user = true);
     let shed_at = |operators: &'static [u8]| {
         fixture.intercept_packets(move |network, it| {
             let is_start = get_counter(&it) == 0 || operators.len() > 1;
@@ -134,31 +135,43 @@ fn password_that_is_repeated_through_an_outage_is_one_attempt_and_its_success_re
     };
     shed_at(&[3, 4, 5]);
     for _ in 0..5 {
-        assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+        assert!(matches!(
+            fixture.log_in_with(&client, PASSWORD, None).0,
+            Err(ClientError::Unavailable(_))
+        ));
         fixture.advance_time(6 * TIMEOUT);
     }
     assert_eq!(fixture.list_attempt_counts(), [1, 1, 0, 0, 0]);
     shed_at(&[1]);
-    fixture.measure_login(&fixture.client);
+    fixture.measure_login(&client);
     assert_eq!(fixture.list_attempt_counts(), [0; 5]);
 }
 
 #[test]
-fn blinded_element_is_kept_only_for_the_same_password_and_until_a_verdict() {
+fn blinded_element_is_kept_only_by_a_single_user_for_consecutive_tries_without_a_verdict() {
     let fixture = Fixture::new(6);
-    let get_element = |password, is_refused| {
+    let device = fixture.configure_client(|config| config.is_single_user = true);
+    let get_element = |client: &Client, password, is_refused| {
         fixture.edit_replies(move |_, reply| {
             if is_refused {
-                reply.result = Err(Refusal::Overloaded);
+                reply.result = Err(Refusal::Throttled {
+                    retry_after_s: 60,
+                    version_tag: splitpass_crypto::Digest([0; 32]),
+                });
             }
         });
-        let _ = fixture.log_in(password);
+        let _ = fixture.log_in_with(client, password, None);
         fixture.list_starts()[0].ke1.get_blinded_element()
     };
-    let first = get_element(PASSWORD, true);
-    let other = get_element("wrong", true);
-    assert_ne!(first, other);
-    assert_eq!(get_element(PASSWORD, false), first);
-    assert_ne!(get_element(PASSWORD, false), first);
-    assert_ne!(get_element("wrong", false), get_element("wrong", false));
+    let first = get_element(&device, PASSWORD, true);
+    assert_eq!(get_element(&device, PASSWORD, true), first);
+    assert_ne!(get_element(&device, "wrong", true), first);
+    let second = get_element(&device, PASSWORD, true);
+    assert_ne!(second, first, "an operator could compare any number of guesses with it");
+    assert_eq!(get_element(&device, PASSWORD, false), second);
+    assert_ne!(get_element(&device, PASSWORD, false), second);
+    assert_ne!(get_element(&device, "wrong", false), get_element(&device, "wrong", false));
+    for back_end in [&fixture.client, &device.for_legacy_accounts()] {
+        assert_ne!(get_element(back_end, PASSWORD, true), get_element(back_end, PASSWORD, true));
+    }
 }
