@@ -91,8 +91,8 @@ impl Ticket {
         Ok(Self { claims, signature, holder_key, source: None })
     }
 
-    /// Makes [`Client::reset_with_ticket`] and [`Client::erase`] retry with up to three tickets from
-    /// `source`.
+    /// Makes [`crate::Client::reset_with_ticket`] and [`crate::Client::erase`] retry with up to
+    /// three tickets from `source`.
     #[must_use]
     pub fn with_source(self, source: Arc<dyn TicketSource>) -> Self {
         Self { source: Some(source), ..self }
