@@ -104,6 +104,19 @@ pub(crate) fn bind_datagram_sockets(
     sockets.map_err(|reason| ServerError::Listen { address, reason })
 }
 
+/// Returns whether the peer has closed `socket`, even if its data is still unread.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_closed_by_peer(socket: impl std::os::fd::AsFd) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+}
+
+/// Only Linux reports that.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_closed_by_peer(_socket: impl std::os::fd::AsFd) -> bool {
+    false
+}
+
 /// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.
 pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, ServerError> {
     create_socket(address)
@@ -225,6 +238,24 @@ fn listen(socket: Socket, address: SocketAddr) -> io::Result<std::net::TcpListen
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn detects_a_closed_connection_behind_its_unread_data() {
+        use std::io::Write as _;
+
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(b"data").unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        socket.peek(&mut [0]).unwrap();
+        assert!(!is_closed_by_peer(&socket));
+        drop(client);
+        assert!((0..10_000).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            is_closed_by_peer(&socket)
+        }));
+    }
 
     #[test]
     fn a_second_node_cannot_share_the_client_port() {

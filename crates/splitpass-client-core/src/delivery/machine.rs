@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use splitpass_protocol::NodeId;
 use splitpass_protocol::transport::{
     Cookie, Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket,
 };
+use splitpass_protocol::{NodeId, THRESHOLD};
 
 use super::timers::*;
 use crate::Carrier::{self, Datagram, Https, Relay};
@@ -46,7 +46,8 @@ pub struct Conditions {
     pub mode: Mode,
     /// The longest of this operation, on each carrier that has delivered a reply.
     pub round_trips: PerCarrier<Option<Duration>>,
-    pub has_three_replies: bool,
+    /// The operators that have replied.
+    pub reply_count: usize,
     /// Whether silence probably means shedding: a flooded node sends hints for only a part of it.
     pub is_congested: bool,
     /// Whether three operators, and so an honest one, shed datagrams.
@@ -105,6 +106,8 @@ pub struct Delivery {
     /// The carrier of the last reply.
     pub reply_carrier: Option<Carrier>,
     avoids_relay: bool,
+    /// Whether this is the one operator whose connection shows if the hints are forged.
+    pub(super) tests_hints: bool,
     pub silence: Silence,
 }
 
@@ -177,6 +180,7 @@ impl Delivery {
             pending: None,
             reply_carrier: None,
             avoids_relay: false,
+            tests_hints: false,
             silence: Silence::default(),
         }
     }
@@ -435,12 +439,22 @@ impl Delivery {
     /// Returns when to add a carrier, and the next value of `fallback`.
     fn get_fallback(&self, conditions: &Conditions) -> Option<(Duration, Carrier)> {
         let is_shed = conditions.is_congested
-            || self.silence.is_shed.contains(&true) && !conditions.has_three_replies;
+            || self.silence.is_shed.contains(&true) && conditions.reply_count < THRESHOLD;
         let requests = self.requests.iter().filter(|it| !it.is_superseded);
         let fallbacks =
             requests.filter(|_| conditions.mode == Mode::Blocked).filter_map(|request| {
                 let carrier = self.select_carrier(request)?;
                 let min_delay = match self.iter_carriers(request).find(|next| *next > carrier)? {
+                    // Connections to all would take much of the nodes' capacity, so they wait until
+                    // one has shown that the hints are forged, or until the timeout is near.
+                    Https
+                        if is_shed
+                            && conditions.has_three_hints
+                            && !self.tests_hints
+                            && conditions.round_trips[Https as usize].is_none() =>
+                    {
+                        return Some((self.fallback_time + scale(conditions.timeout, 4, 5), Https));
+                    }
                     Https if is_shed => OVERLOAD_CONNECTION_DELAY,
                     Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
                     Https if carrier == Datagram => BLOCKED_UDP_DELAY,
@@ -506,7 +520,8 @@ impl Delivery {
             (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {
                 timeout = Duration::ZERO
             }
-            (Datagram, _) if is_congested => return None,
+            // Operators serve the same logins, so after two replies the silence is no shedding.
+            (Datagram, _) if is_congested && conditions.reply_count < THRESHOLD - 1 => return None,
             // One early copy, like TCP's tail loss probe, and only if it can shorten the operation.
             (Datagram, _) if is_blocked && count == 1 && timeout_count == 0 => {
                 timeout =

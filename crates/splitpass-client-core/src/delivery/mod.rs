@@ -65,18 +65,28 @@ impl Scheduler {
     /// Draws the conclusions from the packets and requests that the deliveries were given.
     pub fn update_conditions(&mut self, now: Duration) {
         let count = |predicate: fn(&Delivery) -> bool| self.list_operators(predicate).count();
-        let shed_count = count(|it| it.silence.is_shed[Carrier::Datagram as usize]);
+        let is_shed = |it: &Delivery| it.silence.is_shed[Carrier::Datagram as usize];
+        let shed_count = count(is_shed);
         // A relay's hints alone must not slow the direct routes.
         let refusing_count = count(|it| {
             it.silence.is_shed[Carrier::Relay as usize] && it.silence.has_connection_failed
         });
-        let has_three_replies = count(|it| it.reply_carrier.is_some()) >= THRESHOLD;
+        let reply_count = count(|it| it.reply_carrier.is_some());
         let is_settled = count(Delivery::is_settled) >= THRESHOLD;
         self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
-        self.conditions.has_three_replies = has_three_replies;
+        self.conditions.reply_count = reply_count;
         self.conditions.is_congested =
-            !has_three_replies && (shed_count > 0 || refusing_count >= THRESHOLD);
+            reply_count < THRESHOLD && (shed_count > 0 || refusing_count >= THRESHOLD);
         self.conditions.has_three_hints = shed_count >= THRESHOLD;
+        if shed_count >= THRESHOLD && !self.deliveries.iter().any(|it| it.tests_hints) {
+            let index = usize::from(self.conditions.jitter) % shed_count;
+            self.deliveries
+                .iter_mut()
+                .filter(|it| is_shed(it))
+                .skip(index)
+                .take(1)
+                .for_each(|it| it.tests_hints = true);
+        }
     }
 
     /// Advances the deliveries to `now`, and returns what is due.

@@ -26,7 +26,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::config::{RateLimitConfig, require_nonzero};
 pub use self::queue::{BATCH_LENGTH, Counts, Level, Load, REQUEST_LIFETIME, Rank};
-use self::queue::{Outcome, Queue};
+use self::queue::{Outcome, PASS_BATCH_COUNT, Queue};
 pub use self::rate_table::RateTable;
 use self::rate_table::RecentHashes;
 use self::source_limits::SourceLimits;
@@ -40,7 +40,7 @@ const COOKIE_PERIOD: Duration = Duration::from_secs(120);
 const TOKEN_INTERVAL: Duration = Duration::from_secs(2);
 /// A request that has waited this long in the socket has probably been served by three other
 /// operators, so it must not delay those that arrive after the stall.
-const LATE_AGE: Duration = Duration::from_millis(200);
+const LATE_AGE: Duration = Duration::from_millis(100);
 /// Datagrams that wait longer than this in the socket show that its reader has no time to spare.
 const MAX_RECEIVER_LAG: Duration = Duration::from_millis(10);
 /// Arrivals beyond this multiple of the served jobs are a flood, in which an address needs a cookie.
@@ -48,6 +48,8 @@ const MAX_RECEIVER_LAG: Duration = Duration::from_millis(10);
 const FLOOD_FACTOR: u64 = 32;
 /// In a flood, this multiple of the served jobs gets a cookie.
 const COOKIE_FACTOR: u64 = 4;
+/// The connections that a worker without a backlog accepts between two passes.
+const MAX_ACCEPT_COUNT: usize = 64;
 
 /// What an [`Admission`] starts from.
 pub struct AdmissionParameters<'a> {
@@ -228,11 +230,13 @@ impl<T> Admission<T> {
         // A client that has found a low rank can use it once, and once more with a cookie. Whoever
         // sends another's tag first only gives that request another random rank.
         let hash = if self.used_ranks.insert(hash ^ class as u64) { hash } else { request_hash };
+        let is_late = arrival.datagram_age > Some(LATE_AGE);
         let level = match class {
             // Without a backlog the order does not matter, so the token is neither checked nor charged.
             _ if load.has_backlog && self.admit_token(packet, now) => Level::Token,
-            _ if is_copy || arrival.datagram_age > Some(LATE_AGE) => Level::Low,
+            _ if is_copy || is_late && id.counter > 0 => Level::Low,
             SourceClass::Unvalidated if is_flood(load) => Level::Low,
+            _ if is_late => Level::Late,
             _ if id.counter > 0 => Level::Retry,
             _ => Level::First,
         };
@@ -329,6 +333,14 @@ impl<T> Admission<T> {
     /// Returns the queue's measurements.
     pub fn get_load(&self) -> Load {
         self.queue.lock().get_load()
+    }
+
+    /// Returns how many connections a worker may accept between two passes.
+    ///
+    /// Clients connect when a node is slow. The kernel drops their SYNs for far less than a worker
+    /// pays to accept and reset them, which would keep the node slow.
+    pub fn get_accept_limit(&self) -> usize {
+        if self.get_load().has_backlog { PASS_BATCH_COUNT } else { MAX_ACCEPT_COUNT }
     }
 
     /// Returns how many packets a priority token has moved ahead of a backlog.
@@ -431,7 +443,8 @@ impl<T> Admission<T> {
             (rank.hash as u16 as usize + self.node.0.to_offset()) % OPERATOR_COUNT < 3;
         // A relay responds only after three hints, and one message of its link carries many.
         let is_affordable = shed_count <= served_count || origin.class == SourceClass::Relayed;
-        (is_affordable || rank.level <= Level::Token || rank.level == Level::First && is_own_turn)
+        let is_first = matches!(rank.level, Level::First | Level::Late);
+        (is_affordable || rank.level <= Level::Token || is_first && is_own_turn)
             .then_some(Hint::Overloaded)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// The jobs that fill the SIMD lanes. A TLS handshake costs about as much as such a batch.
 pub const BATCH_LENGTH: usize = 8;
 /// The batches that a worker takes at once. More would lengthen every step of a login in progress.
-const PASS_BATCH_COUNT: usize = 4;
+pub(super) const PASS_BATCH_COUNT: usize = 4;
 /// While packets wait too, one batch in this many is a TLS handshake.
 const CONNECTION_PERIOD: usize = 16;
 /// How long a request is of use. By then its client has retransmitted it, or has finished without it.
@@ -45,7 +45,9 @@ pub enum Level {
     First,
     /// A later request, which would sustain an overload if it competed with first requests.
     Retry,
-    /// A copy, a request that has waited in the socket, or one from an unproved address in a flood.
+    /// A first request that has waited in the socket.
+    Late,
+    /// A copy, a retry that has waited in the socket, or one from an unproved address in a flood.
     Low,
     /// A TLS handshake. These have a fixed share.
     Connection,
@@ -159,7 +161,9 @@ impl<T> Queue<T> {
         self.counts.first_arrival_count += u64::from(rank.level <= Level::First);
         let Load { counts, is_overloaded, .. } = self.load;
         // An overload by first requests lasts anyway, and retries improve a user's odds against bots.
-        let is_retry_equal = is_overloaded && counts.first_arrival_count > counts.served_count;
+        // The margin keeps the cost of refusing retries from making it last.
+        let is_retry_equal =
+            is_overloaded && 2 * counts.first_arrival_count > 3 * counts.served_count;
         let level =
             if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
         let is_ranked = is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT;

@@ -24,11 +24,8 @@ use self::proxy::read_proxy_header;
 
 use crate::monitoring::ConnectionResult;
 use crate::server::Server;
-use crate::sockets::{ConnectionPermit, accept_connection};
+use crate::sockets::{ConnectionPermit, accept_connection, is_closed_by_peer};
 
-/// The most connections accepted in one pass through the run queue. It exceeds what a pass serves,
-/// so a backlog forms in the overload queue.
-const MAX_ACCEPTS_PER_PASS: usize = 64;
 /// The first byte of a TLS handshake. No HTTP request begins with it.
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 
@@ -45,7 +42,7 @@ struct Accepted {
 pub(crate) async fn serve_clients(server: Arc<Server>, listener: AsyncFd<TcpListener>) {
     loop {
         tokio::task::unconstrained(async {
-            for _ in 0..MAX_ACCEPTS_PER_PASS {
+            for _ in 0..server.admission.get_accept_limit() {
                 let accept = || listener.async_io(Interest::READABLE, TcpListener::accept);
                 let (socket, address) = accept_connection(accept).await;
                 start_connection(&server, socket, address.ip().to_canonical());
@@ -107,6 +104,10 @@ impl Accepted {
         else {
             return refuse_connection(server, &self.socket, ConnectionResult::RateLimited);
         };
+        // In an overload most clients leave while they wait in the kernel's queue.
+        if is_closed_by_peer(&self.socket) {
+            return refuse_connection(server, &self.socket, ConnectionResult::Abandoned);
+        }
         let peer = Peer { address, is_trusted_proxy: false, is_admitted: true };
         let job = |server: &Arc<Server>, verdict: Verdict| match verdict {
             Ok(_) => self.spawn(server, peer, source_permit),
