@@ -1,105 +1,200 @@
-//! Runs the load model with the rules of release 0.2.0, and with one of them switched at a time.
+//! Runs a scenario of the load model for a range of seeds, and prints a row for each.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
-use splitpass_sim::load::{Interval, Scenario, run_load};
+use splitpass_client_core::Carrier;
+use splitpass_sim::load::{Interval, LoginKind, Report, Scenario, run_load};
 
-type Switch = fn(&mut Scenario);
+/// The period of an overload, and the load around it as a fraction of the capacity.
+const OVERLOAD_S: Range<u64> = 2..22;
+const BASE_UTILIZATION: f64 = 0.6;
+
+/// Runs a scenario of the load model. Times are in milliseconds.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(value_enum)]
+    scenario: Name,
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Sends the logins through a relay.
+    #[arg(long)]
+    relay: bool,
+    /// The load of `overload` and `flood`, as a multiple of the capacity.
+    #[arg(long, default_value_t = 3.0)]
+    factor: f64,
+    /// The cores of each node.
+    #[arg(long, default_value = "1")]
+    cores: std::num::NonZeroUsize,
+    /// Also prints a row for each period of this many seconds.
+    #[arg(long)]
+    interval: Option<std::num::NonZeroU64>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Name {
+    /// One minute at 60% of capacity, without faults.
+    Steady,
+    /// Three minutes at 60% of capacity, with stalls, a paused operator and a slow host.
+    Reference,
+    /// The same with round trips of 250 to 350 ms and 3% loss.
+    Mobile,
+    /// Logins that retry, beyond the capacity.
+    Overload,
+    /// Stuffing attempts beyond the capacity, beside logins at 60% of it.
+    Flood,
+    /// Three operators are paused for 30 s.
+    Outage,
+}
 
 fn main() {
-    let switches: [(&str, Switch); 13] = [
-        ("as released", |_| {}),
-        ("no stalls", |it| it.has_stalls = false),
-        ("no pause", |it| it.faults.retain(|fault| fault.speed > 0.0)),
-        ("no slow host", |it| it.faults.retain(|fault| fault.speed == 0.0)),
-        ("no loss", |it| it.loss = 0.0),
-        ("a backlog is never an overload", |it| it.rules.onset = Duration::MAX),
-        ("one queue for all workers", |it| it.rules.has_shared_queue = true),
-        ("batches have no fixed cost", |it| {
-            it.costs.start += std::mem::take(&mut it.costs.start_batch) / 8.0;
-            it.costs.finish += std::mem::take(&mut it.costs.finish_batch) / 8.0;
-        }),
-        ("first retransmission at 100 ms", |it| it.rules.initial_timeout /= 2),
-        ("no connections", |it| it.rules.has_connections = false),
-        ("no early retries", |it| it.rules.has_early_retries = false),
-        ("a page fault of 0.3 ms per start", |it| {
-            it.rules.read_latency = Duration::from_micros(300)
-        }),
-        ("a page fault of 0.6 ms per start", |it| {
-            it.rules.read_latency = Duration::from_micros(600)
-        }),
-    ];
-    // With an argument, the run imitates the measured peak, and each start waits that many microseconds.
-    let read_latency_us: Option<u64> = std::env::args().nth(1).and_then(|it| it.parse().ok());
-    let is_field = read_latency_us.is_some();
-    println!(
-        "| Switch | p50 | p99 | Floor | Worst 5 s | Floor | Failed | Shed | Worst node | Median CPU | Typo p50 |"
-    );
-    for (name, switch) in switches {
-        let mut rows: Vec<_> = (0..10_u64)
-            .into_par_iter()
-            .map(|seed| {
-                let mut scenario = Scenario { core_count: 4, speed: 0.3, ..Scenario::build_idle() };
-                scenario = scenario.with_reference_schedule(seed);
-                // Three of the four cores have workers.
-                scenario.loads[0].rate *= 0.75;
-                if is_field {
-                    // The measured peak: 3,000 logins/s per node, and steal of 0.4 to 2.2 of 4 cores.
-                    scenario.loads[0].rate = 3115.0;
-                    scenario.faults.truncate(1);
-                    for operator in 0..5 {
-                        let quantile = ((seed * 5 + operator) * 37 % 50) as f64 / 49.0;
-                        let steal = 0.1 * 5.5_f64.powf(2.0 * quantile - 1.0);
-                        scenario = scenario.with_fault(operator as usize, 0..200, 1.0 - steal);
-                    }
-                    scenario.speed = 0.4;
-                    scenario.rules.read_latency =
-                        Duration::from_micros(read_latency_us.unwrap_or(0));
-                }
-                switch(&mut scenario);
-                let report = run_load(&scenario, seed);
-                (0..36)
-                    .map(|index| report.get_interval(5 * index..5 * index + 5))
-                    .collect::<Vec<_>>()
-            })
-            .collect();
-        let (mut latencies, mut floors, mut delays) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut worst, mut worst_floor) = (0.0_f64, 0.0);
-        for index in 0..36 {
-            let merge = |rows: &mut [Vec<Interval>], get: fn(&mut Interval) -> &mut Vec<u32>| {
-                rows.iter_mut()
-                    .flat_map(|it| std::mem::take(get(&mut it[index])))
-                    .collect::<Vec<_>>()
-            };
-            let interval_latencies = merge(&mut rows, |it| &mut it.latencies);
-            let interval_floors = merge(&mut rows, |it| &mut it.floors);
-            let p99 = Interval::compute_quantile(&interval_latencies, 0.99);
-            if p99 > worst {
-                (worst, worst_floor) = (p99, Interval::compute_quantile(&interval_floors, 0.99));
-            }
-            latencies.extend(interval_latencies);
-            floors.extend(interval_floors);
-            delays.extend(merge(&mut rows, |it| &mut it.verdict_delays));
+    let arguments = Arguments::parse();
+    let seeds = arguments.seed..arguments.seed + arguments.count;
+    let run = |seed| {
+        let scenario = build_scenario(&arguments, seed);
+        let report = run_load(&scenario, seed);
+        let (end_s, capacity) = (scenario.get_duration().as_secs(), scenario.compute_capacity());
+        let mut rows = vec![match arguments.scenario {
+            Name::Steady | Name::Reference | Name::Mobile => describe_latency(&report, &scenario),
+            Name::Overload | Name::Flood => describe_overload(&report, OVERLOAD_S, capacity),
+            Name::Outage => describe_overload(&report, 5..35, capacity),
+        }];
+        if let Some(length) = arguments.interval.map(u64::from) {
+            let starts = (0..end_s).step_by(length as usize);
+            rows.extend(starts.map(|start| describe_period(&report, start..start + length)));
+            rows.push(format!("capacity {capacity:.0}/s, {:?}", scenario.faults));
         }
-        let sum = |get: &dyn Fn(&Interval, usize) -> f64| -> Vec<f64> {
-            let nodes = rows.iter().flat_map(|row| (0..5).map(move |operator| (row, operator)));
-            nodes.map(|(row, operator)| row.iter().map(|it| get(it, operator)).sum()).collect()
-        };
-        let packets = sum(&|it, operator| it.packet_counts[operator] as f64);
-        let shed = sum(&|it, operator| it.shed_counts[operator] as f64);
-        let mut cpu_times = sum(&|it, operator| it.cpu_times[operator]);
-        cpu_times.sort_by(f64::total_cmp);
-        println!(
-            "| {name} | {:.0} | {:.0} | {:.0} | {worst:.0} | {worst_floor:.0} | {} | {:.1}% | {:.0}% | {:.0}% | {:.0} |",
-            Interval::compute_quantile(&latencies, 0.5),
-            Interval::compute_quantile(&latencies, 0.99),
-            Interval::compute_quantile(&floors, 0.99),
-            Interval::count_failures(&latencies),
-            100.0 * shed.iter().sum::<f64>() / packets.iter().sum::<f64>(),
-            100.0 * shed.iter().zip(&packets).map(|(a, b)| a / b).fold(0.0, f64::max),
-            cpu_times[25] / if is_field { 0.4 } else { 0.3 } / (4.0 * 180.0 * 1e4),
-            Interval::compute_quantile(&delays, 0.5) + 95.0,
-        );
-    }
+        println!("seed {seed}: {}", rows.join("\n"));
+    };
+    seeds.into_par_iter().for_each(run);
+}
+
+fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
+    let idle = Scenario { core_count: arguments.cores.get(), ..Scenario::build_idle() };
+    let add_base_load = |scenario: Scenario, end_s| {
+        let scenario = scenario.with_load(0..end_s, 0.005, &[(LoginKind::Correct, 1.0)]);
+        let scenario = Scenario::with_carrier(scenario, Carrier::Https);
+        let scenario = scenario.with_peak_load(0..end_s, BASE_UTILIZATION - 0.055);
+        scenario.with_load(0..end_s, 0.05, &[(LoginKind::Returning, 1.0)])
+    };
+    let excess = arguments.factor - BASE_UTILIZATION;
+    let scenario = match arguments.scenario {
+        Name::Steady => idle.with_peak_load(0..60, BASE_UTILIZATION),
+        Name::Reference => idle.with_reference_schedule(seed),
+        Name::Mobile => {
+            let range = Duration::from_millis(250)..Duration::from_millis(350);
+            let round_trips = std::array::from_fn(|_| range.clone());
+            Scenario { round_trips, loss: 0.03, ..idle }.with_reference_schedule(seed)
+        }
+        Name::Overload => add_base_load(idle, 32).with_peak_load(OVERLOAD_S, excess),
+        Name::Flood => {
+            add_base_load(idle, 32).with_load(OVERLOAD_S, excess, &[(LoginKind::Abandoned, 1.0)])
+        }
+        Name::Outage => {
+            (0..3).fold(add_base_load(idle, 55), |it, operator| it.with_fault(operator, 5..35, 0.0))
+        }
+    };
+    scenario.with_carrier(if arguments.relay { Carrier::Relay } else { Carrier::Datagram })
+}
+
+/// The worst period is the one whose p99 is the highest multiple of its limit: 300 ms, or 1.2 times
+/// its floor. Typos count while no node is slow or paused.
+fn describe_latency(report: &Report, scenario: &Scenario) -> String {
+    let end_s = scenario.get_duration().as_secs();
+    let periods: Vec<_> = (0..end_s).step_by(5).map(|it| report.get_interval(it..it + 5)).collect();
+    let describe_worst = |get_floors: fn(&Interval) -> &[u32]| {
+        let values = periods.iter().map(|period| {
+            let [p99, floor] = [&period.latencies, get_floors(period)].map(compute_p99);
+            (p99 / (1.2 * floor).max(300.0), p99, floor)
+        });
+        let (ratio, p99, floor) = values.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+        format!("p99 {p99:.0} floor {floor:.0} ratio {ratio:.2}")
+    };
+    let is_faultless = |second: &u64| {
+        let mut periods = scenario.faults.iter().map(|fault| &fault.period);
+        periods.all(|it| second + 1 < it.start.as_secs() || it.end.as_secs() < *second)
+    };
+    let seconds = (0..end_s).filter(is_faultless).map(|it| report.get_interval(it..it + 1));
+    let delays: Vec<_> = seconds.flat_map(|it| it.verdict_delays).collect();
+    let total = report.get_interval(0..end_s);
+    format!(
+        "failed {} p50 {:.0} p99 {:.0} floor {:.0} by capacity {:.0} | worst 5 s {} | by capacity {} | \
+         shed {:.2}% | typo's delay p50 {:.0} p90 {:.0} p99 {:.0}",
+        Interval::count_failures(&total.latencies),
+        Interval::compute_quantile(&total.latencies, 0.5),
+        compute_p99(&total.latencies),
+        compute_p99(&total.floors),
+        compute_p99(&total.capacity_floors),
+        describe_worst(|it| &it.floors),
+        describe_worst(|it| &it.capacity_floors),
+        compute_percentage(total.shed_counts.iter().sum(), total.packet_counts.iter().sum()),
+        Interval::compute_quantile(&delays, 0.5),
+        Interval::compute_quantile(&delays, 0.9),
+        compute_p99(&delays),
+    )
+}
+
+/// Goodput is that of the overload's second half, when the retries have built up.
+fn describe_overload(report: &Report, period_s: Range<u64>, capacity: f64) -> String {
+    let (overload, half_s) = (
+        report.get_interval(period_s.start + 5..period_s.end - 5),
+        (period_s.end - period_s.start) / 2,
+    );
+    let success_count = report.get_interval(period_s.end - half_s..period_s.end).success_count;
+    let recovery = report.get_interval(period_s.end + 2..u64::MAX);
+    let is_shedding = |start: &u64| report.get_interval(*start..start + 1).shed_counts != [0; 5];
+    let get_success_percentage = |samples: &[u32]| {
+        100.0 - compute_percentage(Interval::count_failures(samples), samples.len())
+    };
+    format!(
+        "goodput {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
+         packets {:.1} connections {:.2} | shedding ends within {} s | from 2 s after: failed {} p99 {:.0}",
+        100.0 * success_count as f64 / half_s as f64 / capacity / SUCCESS_FRACTION,
+        get_success_percentage(&overload.latencies),
+        get_success_percentage(&overload.https_latencies),
+        get_success_percentage(&overload.returning_latencies),
+        compute_p99(&overload.returning_latencies),
+        overload.packet_counts[0] as f64 / overload.operation_count as f64,
+        overload.connection_counts[0] as f64 / overload.operation_count as f64,
+        (period_s.end..period_s.end + 30).rfind(is_shedding).map_or(0, |it| it + 1 - period_s.end),
+        Interval::count_failures(&recovery.latencies),
+        compute_p99(&recovery.latencies),
+    )
+}
+
+/// The part of the peak's operations that have a correct password and finish.
+const SUCCESS_FRACTION: f64 = 0.939;
+
+fn describe_period(report: &Report, period_s: Range<u64>) -> String {
+    let (period, length) =
+        (report.get_interval(period_s.clone()), (period_s.end - period_s.start) as usize);
+    format!(
+        "{:>4} s: p50 {:.0} p99 {:.0} floor {:.0} failed {} | per second: succeeded {} packets {:?} shed {:?} \
+         dropped {:?} connections {:?} CPU% {:?}",
+        period_s.start,
+        Interval::compute_quantile(&period.latencies, 0.5),
+        compute_p99(&period.latencies),
+        compute_p99(&period.floors),
+        Interval::count_failures(&period.latencies),
+        period.success_count / length,
+        period.packet_counts.map(|it| it / length),
+        period.shed_counts.map(|it| it / length),
+        period.drop_counts.map(|it| it / length),
+        period.connection_counts.map(|it| it / length),
+        period.cpu_times.map(|it| it as usize / length / 10_000),
+    )
+}
+
+fn compute_p99(samples: &[u32]) -> f64 {
+    Interval::compute_quantile(samples, 0.99)
+}
+
+fn compute_percentage(count: usize, total_count: usize) -> f64 {
+    100.0 * count as f64 / total_count.max(1) as f64
 }

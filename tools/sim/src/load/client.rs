@@ -1,71 +1,67 @@
-//! A port of the timers of release 0.2.0's client, for datagrams with HTTPS as the fallback.
+//! The rounds of a login with honest operators, around the production [`Scheduler`].
 
 use std::time::Duration;
 
 use rand::RngExt as _;
-use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
+use splitpass_client_core::Carrier;
+use splitpass_client_core::delivery::{Conditions, Mode, Output, RequestKind, Scheduler, Transmit};
+use splitpass_protocol::transport::{ReplyBody, ReplyPacket, RequestPacket};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::LoginKind;
 use super::events::{Event, Packet, Reply, Request, World};
+use super::relay::Relay;
 
-const NEVER: Duration = Duration::MAX;
+/// The values of `splitpass-client-core`.
 const TIMEOUT: Duration = Duration::from_secs(10);
-
-const fn ms(count: u64) -> Duration {
-    Duration::from_millis(count)
-}
+const LINGER_DURATION: Duration = Duration::from_millis(500);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
+const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct Clients {
+    /// `None` once the login has ended.
     logins: Vec<Option<Box<Login>>>,
 }
 
 struct Login {
     id: u32,
     kind: LoginKind,
+    carrier: Carrier,
     start_time: Duration,
+    /// Of the login, and then of its cleanup.
     deadline: Duration,
     shedding_tag: u32,
+    scheduler: Scheduler,
     operators: [Operator; OPERATOR_COUNT],
+    /// Every request so far.
+    packets: Vec<Packet>,
+    relay: Relay,
     /// When three evaluations had arrived.
     search_time: Option<Duration>,
     has_result: bool,
-    has_working_datagrams: bool,
-    settled_since: Option<Duration>,
-    retry_time: Option<Duration>,
-    backoff: Duration,
-    shed_round_count: usize,
+    /// The time of the earliest scheduled [`Event::ClientTimer`].
     timer: Duration,
 }
 
 #[derive(Default)]
 struct Operator {
     round_trip: Duration,
-    measured_round_trip: Option<Duration>,
-    packet: Option<Packet>,
-    request_count: u8,
-    answered_counters: u32,
-    status: Status,
-    send_time: Duration,
-    transmission_count: u32,
-    next_time: Duration,
-    carrier_time: Duration,
-    uses_https: bool,
-    has_posted: bool,
-    next_connection_time: Duration,
-    has_evaluation: bool,
-    has_signature: bool,
-    has_replied: bool,
-    is_shedding: bool,
+    request_count: u32,
+    stage: Stage,
+    has_signed: bool,
+    has_idle_connection: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Status {
+/// What has become of an operator's latest reply to a start.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
     #[default]
-    Answered,
-    /// The timeout and the due time.
-    Outstanding(Duration, Duration),
-    Shed,
+    Unanswered,
+    Reserved,
+    Claimed,
+    Evaluated,
+    Finished,
 }
 
 impl Clients {
@@ -73,254 +69,303 @@ impl Clients {
         &mut self,
         world: &mut World,
         kind: LoginKind,
+        carrier: Carrier,
         round_trips: [Duration; OPERATOR_COUNT],
     ) {
-        let id = self.logins.len() as u32;
         world.report.get_second(world.now).operation_count += 1;
+        let allowed = Carrier::ALL.map(|it| it == carrier || it == Carrier::Https);
+        let conditions =
+            Conditions { jitter: world.rng.random(), timeout: TIMEOUT, ..Default::default() };
         let mut login = Box::new(Login {
-            id,
+            id: self.logins.len() as u32,
             kind,
+            carrier,
             start_time: world.now,
             deadline: world.now + TIMEOUT,
             shedding_tag: world.rng.random(),
+            scheduler: Scheduler::new(world.now, Default::default(), [allowed; 2], conditions),
             operators: round_trips.map(|round_trip| Operator { round_trip, ..Default::default() }),
+            packets: Vec::with_capacity(2 * OPERATOR_COUNT),
+            relay: Relay::default(),
             search_time: None,
             has_result: false,
-            has_working_datagrams: false,
-            settled_since: None,
-            retry_time: None,
-            backoff: ms(20),
-            shed_round_count: 0,
-            timer: NEVER,
+            timer: Duration::MAX,
         });
-        (0..OPERATOR_COUNT).for_each(|operator| login.send(world, operator, Request::Start));
-        login.poll(world);
+        login.submit_requests(world, Request::Start, |_, _| true);
+        login.advance(world);
         self.logins.push((kind != LoginKind::Abandoned).then_some(login));
     }
 
     pub fn handle_reply(&mut self, world: &mut World, packet: Packet, reply: Reply) {
-        let slot = &mut self.logins[packet.login as usize];
-        slot.take_if(|login| {
-            login.handle_reply(world, packet, reply);
-            !login.poll(world)
+        self.logins[packet.login as usize].take_if(|login| {
+            match packet.carrier {
+                Carrier::Relay => login.relay.handle_reply(packet, reply),
+                _ => login.handle_reply(world, packet, reply),
+            }
+            !login.advance(world)
         });
+    }
+
+    /// Returns whether `login` still has its connections open.
+    pub fn is_active(&self, login: u32) -> bool {
+        self.logins[login as usize].is_some()
     }
 
     pub fn handle_timer(&mut self, world: &mut World, login: u32) {
         self.logins[login as usize].take_if(|login| {
             login.timer <= world.now && {
-                login.timer = NEVER;
-                !login.poll(world)
+                login.timer = Duration::MAX;
+                !login.advance(world)
             }
         });
     }
 }
 
 impl Login {
-    fn count(&self, predicate: impl Fn(&Operator) -> bool) -> usize {
-        self.operators.iter().filter(|it| predicate(it)).count()
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.count(|it| it.is_shedding) > 0 && self.count(|it| it.has_replied) < THRESHOLD
-    }
-
-    fn send(&mut self, world: &World, operator: usize, request: Request) {
-        let (now, is_overloaded) = (world.now, self.is_overloaded());
-        let state = &mut self.operators[operator];
-        if state.packet.is_none() {
-            state.carrier_time = now;
-        }
-        state.packet = Some(Packet {
-            login: self.id,
-            operator: operator as u8,
-            counter: state.request_count,
-            request,
-            shedding_tag: self.shedding_tag,
-            has_token: self.kind == LoginKind::Returning,
-            is_connection: false,
-            round_trip: state.round_trip,
-        });
-        let timeout = match state.status {
-            Status::Outstanding(timeout, due_time) if due_time <= now => ms(4000).min(2 * timeout),
-            _ => ms(1000),
+    /// Acts on the replies and the time. Returns whether the login or its cleanup continues.
+    fn advance(&mut self, world: &mut World) -> bool {
+        let now = world.now;
+        let wake_time = loop {
+            self.scheduler.update_conditions(now);
+            self.continue_rounds(world);
+            let wake_time = if self.has_result { Duration::MAX } else { self.handle_timers(world) };
+            if self.has_result && now >= self.deadline {
+                return false;
+            }
+            self.scheduler.conditions.mode =
+                if self.has_result { Mode::Lingering } else { Mode::Blocked };
+            self.transmit_packets(world);
+            let Some(response) = self.relay.poll_response(now) else { break wake_time };
+            self.handle_response(world, &response);
         };
-        state.uses_https &= !is_overloaded || state.has_replied;
-        state.request_count = (state.request_count + 1).min(31);
-        state.status = Status::Outstanding(timeout, now + timeout);
-        (state.send_time, state.next_time, state.transmission_count) = (now, now, 0);
-        state.has_posted = false;
+        let timeouts = [self.scheduler.poll_timeout(), self.relay.poll_timeout(now)];
+        let wake_time = timeouts.into_iter().flatten().fold(wake_time, Duration::min);
+        let awaits_datagram = self.scheduler.deliveries.iter().any(|it| it.awaits_datagram());
+        if wake_time == Duration::MAX && !awaits_datagram {
+            return false;
+        }
+        if wake_time.min(self.deadline) < self.timer {
+            self.timer = wake_time.min(self.deadline);
+            world.schedule(self.timer, Event::ClientTimer(self.id));
+        }
+        true
     }
 
-    fn handle_reply(&mut self, world: &mut World, packet: Packet, reply: Reply) {
-        let (now, state) = (world.now, &mut self.operators[packet.get_operator()]);
-        self.has_working_datagrams |= !packet.is_connection;
-        let is_latest = state.packet.is_some_and(|it| it.counter == packet.counter);
-        match reply {
-            Reply::Overloaded if is_latest => {
-                (state.is_shedding, state.status, state.next_time) = (true, Status::Shed, NEVER);
-            }
-            Reply::Sealed if state.answered_counters & (1 << packet.counter) == 0 => {
-                state.answered_counters |= 1 << packet.counter;
-                (state.has_replied, state.is_shedding) = (true, false);
-                state.next_connection_time = Duration::ZERO;
-                if is_latest {
-                    (state.packet, state.status) = (None, Status::Answered);
-                    let sample = (now - state.send_time).min(ms(475));
-                    let average = state.measured_round_trip;
-                    state.measured_round_trip =
-                        Some(average.map_or(sample, |it| (3 * it + sample) / 4));
-                }
-                state.has_evaluation |= packet.request == Request::Start;
-                state.has_signature |= packet.request == Request::Finish;
-            }
-            _ => return,
+    /// Sends the requests that the replies so far allow.
+    fn continue_rounds(&mut self, world: &mut World) {
+        if !self.has_result && self.count_operators(|it| it.stage != Stage::Unanswered) >= THRESHOLD
+        {
+            self.submit_requests(world, Request::Claim, |it, _| it.stage == Stage::Reserved);
         }
-        if self.search_time.is_none() && self.count(|it| it.has_evaluation) >= THRESHOLD {
-            self.search_time = Some(now);
+        if self.search_time.is_none()
+            && self.count_operators(|it| it.stage == Stage::Evaluated) >= THRESHOLD
+        {
+            self.search_time = Some(world.now);
             if self.kind.is_correct() {
-                self.operators.iter_mut().for_each(|it| it.carrier_time = now);
+                self.scheduler.deliveries.iter_mut().for_each(|it| it.fallback_time = world.now);
             }
         }
         if self.search_time.is_some() && self.kind.is_correct() {
-            for operator in 0..OPERATOR_COUNT {
-                if std::mem::take(&mut self.operators[operator].has_evaluation) {
-                    self.send(world, operator, Request::Finish);
-                }
-            }
+            self.submit_requests(world, Request::Finish, |it, _| it.stage == Stage::Evaluated);
         }
-        if !self.has_result && self.count(|it| it.has_signature) >= THRESHOLD {
-            self.end_login(world, true);
+        if self.count_operators(|it| it.has_signed) < THRESHOLD {
+            return;
+        }
+        let is_relayed = self.scheduler.deliveries.each_ref().map(|it| it.awaits_only_relay());
+        self.submit_requests(world, Request::Confirm, |it, operator| {
+            it.stage == Stage::Reserved || it.stage == Stage::Unanswered && is_relayed[operator]
+        });
+        if !self.has_result {
+            self.record_result(world, true);
         }
     }
 
-    fn end_login(&mut self, world: &mut World, has_verdict: bool) {
-        let slowest = self.operators.iter().map(|it| it.round_trip).max().unwrap_or_default();
-        let latency = has_verdict.then_some(world.now - self.start_time);
-        world.report.record_result(self.kind, self.start_time, latency, slowest);
-        (self.has_result, self.deadline) = (true, world.now + ms(500));
-        if has_verdict && self.kind == LoginKind::Change {
-            for (operator, state) in self.operators.iter().enumerate() {
-                world.send_request(Packet {
-                    login: self.id,
-                    operator: operator as u8,
-                    counter: 0,
-                    request: Request::Write,
-                    shedding_tag: 0,
-                    has_token: false,
-                    is_connection: false,
-                    round_trip: state.round_trip,
+    /// Ends or retries the login if that is due. Returns when to call this again.
+    fn handle_timers(&mut self, world: &mut World) -> Duration {
+        let now = world.now;
+        let verdict_time = self.compute_verdict_time(now);
+        if verdict_time.min(self.deadline) <= now {
+            self.record_result(world, verdict_time <= now);
+            return Duration::MAX;
+        }
+        while self.scheduler.poll_retry_timeout() <= now {
+            if self.scheduler.handle_retry_timeout(now, false, world.rng.random()) {
+                if self.scheduler.deliveries.iter().any(|it| it.silence.is_shed.contains(&true)) {
+                    self.shedding_tag = world.rng.random();
+                }
+                let due_times = OperatorIndex::ALL.map(|it| self.scheduler.get_due_time(it));
+                self.submit_requests(world, Request::Start, |it, operator| {
+                    it.stage != Stage::Evaluated && due_times[operator] <= Some(now)
                 });
             }
         }
+        self.scheduler.poll_retry_timeout().min(verdict_time)
     }
 
-    /// Returns when the login's decisions are next due.
-    fn decide(&mut self, world: &mut World) -> Duration {
-        let now = world.now;
-        let mut verdict_time = NEVER;
-        if let (LoginKind::Typo, Some(time)) = (self.kind, self.search_time) {
-            verdict_time =
-                if self.count(|it| it.has_evaluation) == 5 { now } else { time + ms(1750) };
-        }
-        if verdict_time.min(self.deadline) <= now {
-            self.end_login(world, verdict_time <= now);
-            return NEVER;
-        }
-        let is_settled = self.count(|it| it.status == Status::Answered) >= THRESHOLD;
-        self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
-        if self.retry_time.take_if(|time| *time <= now).is_some() {
-            self.settled_since = self.settled_since.map(|_| now);
-            if self.count(|it| it.status == Status::Shed) > 0 {
-                self.shedding_tag = world.rng.random();
+    /// A password is wrong once every operator has evaluated it or has been silent on every carrier.
+    fn compute_verdict_time(&self, now: Duration) -> Duration {
+        let (LoginKind::Typo, Some(search_time)) = (self.kind, self.search_time) else {
+            return Duration::MAX;
+        };
+        let times = self.operators.iter().zip(&self.scheduler.deliveries).map(|(it, delivery)| {
+            let last_carrier_time = delivery.silence.last_carrier_time.unwrap_or(now);
+            match it.stage {
+                Stage::Evaluated => now,
+                _ if delivery.reply_carrier.is_some() => Duration::MAX,
+                _ => (search_time + SILENCE_TIMEOUT).max(last_carrier_time + LAST_CARRIER_TIMEOUT),
             }
-            for operator in 0..OPERATOR_COUNT {
-                let state = &self.operators[operator];
-                let is_due = !matches!(state.status, Status::Outstanding(_, time) if time > now);
-                if is_due && !state.has_evaluation {
-                    self.send(world, operator, Request::Start);
-                }
-            }
-            return self.decide(world).min(verdict_time);
-        }
-        let due_times = self.operators.iter().filter_map(|it| match it.status {
-            Status::Outstanding(_, time) => Some(time),
-            _ => None,
         });
-        let mut stall_time = due_times.min().unwrap_or(now);
-        if world.scenario.rules.has_early_retries {
-            stall_time = stall_time.min(self.settled_since.map_or(NEVER, |time| time + ms(100)));
-        }
-        if self.retry_time.is_none() && stall_time <= now {
-            let lacks_quorum = self.count(|it| it.status == Status::Shed) > 2;
-            self.backoff = self.backoff.max(if lacks_quorum { ms(320) } else { ms(0) });
-            let mut backoff = self.backoff.min(ms(1000));
-            if lacks_quorum && self.is_overloaded() {
-                backoff = ms([640, 4000, 8000][self.shed_round_count.min(2)]);
-                if self.count(|it| it.is_shedding) < THRESHOLD {
-                    backoff = backoff.min(ms(2000));
-                }
-                self.shed_round_count += 1;
-            }
-            self.retry_time = Some(now + backoff.mul_f32(world.rng.random_range(0.5..1.0)));
-            self.backoff = 2 * self.backoff.min(ms(1000));
-        }
-        self.retry_time.unwrap_or(stall_time).min(verdict_time)
+        times.max().unwrap_or(now)
     }
 
-    /// Sends what is due. Returns whether the login still has work.
-    fn poll(&mut self, world: &mut World) -> bool {
-        let (now, rules) = (world.now, &world.scenario.rules);
-        let mut next_time = if self.has_result { NEVER } else { self.decide(world) };
-        if self.has_result && (now >= self.deadline || self.count(|it| it.packet.is_some()) == 0) {
-            return false;
+    fn record_result(&mut self, world: &mut World, has_verdict: bool) {
+        let slowest = self.operators.iter().map(|it| it.round_trip).max().unwrap_or_default();
+        let latency = has_verdict.then_some(world.now - self.start_time);
+        world.report.record_result((self.kind, self.carrier), self.start_time, latency, slowest);
+        (self.has_result, self.deadline) = (true, world.now + LINGER_DURATION);
+        if has_verdict && self.kind == LoginKind::Change {
+            for start in &self.packets[..OPERATOR_COUNT] {
+                world.send_request(world.now, Packet { request: Request::Write, ..*start });
+            }
         }
-        let (is_overloaded, has_three_replies) =
-            (self.is_overloaded(), self.count(|it| it.has_replied) >= THRESHOLD);
-        for state in &mut self.operators {
-            let Some(packet) = state.packet else { continue };
-            if state.next_time <= now {
-                if is_overloaded && !state.has_replied && state.transmission_count > 0 {
-                    (state.status, state.next_time) = (Status::Shed, NEVER);
-                } else {
-                    let timeout = state
-                        .measured_round_trip
-                        .map_or(rules.initial_timeout, |it| 2 * it + ms(50));
-                    state.next_time = now + timeout * (1 << state.transmission_count.min(5));
-                    state.transmission_count += 1;
-                    world.send_request(packet);
+    }
+
+    fn count_operators(&self, predicate: impl Fn(&Operator) -> bool) -> usize {
+        self.operators.iter().filter(|it| predicate(it)).count()
+    }
+
+    /// Submits `request` for each operator whose state and offset `is_selected` accepts.
+    fn submit_requests(
+        &mut self,
+        world: &World,
+        request: Request,
+        is_selected: impl Fn(&Operator, usize) -> bool,
+    ) {
+        let packet_count = self.packets.len();
+        for (operator, state) in self.operators.iter_mut().enumerate() {
+            if !is_selected(state, operator) {
+                continue;
+            }
+            let packet = Packet {
+                login: self.id,
+                operator: operator as u8,
+                counter: state.request_count,
+                request,
+                shedding_tag: self.shedding_tag,
+                proof_time: (self.kind == LoginKind::Returning).then(|| world.get_wall_time()),
+                has_cookie: false,
+                carrier: Carrier::Datagram,
+                is_handshake: false,
+                follows_handshake: false,
+                round_trip: state.round_trip,
+            };
+            let (stage, kind) = match request {
+                Request::Start => (Stage::Unanswered, RequestKind::Awaited),
+                Request::Claim => (Stage::Claimed, RequestKind::Awaited),
+                Request::Finish => (Stage::Finished, RequestKind::Awaited),
+                Request::Confirm | Request::Write => (Stage::Finished, RequestKind::Notification),
+            };
+            (state.stage, state.request_count) = (stage, state.request_count + 1);
+            self.packets.push(packet);
+            let Scheduler { deliveries, conditions, .. } = &mut self.scheduler;
+            let header = Some(packet.build_header());
+            deliveries[operator].submit_request(world.now, kind, header, false, conditions);
+        }
+        if self.packets.len() > packet_count {
+            self.scheduler.update_conditions(world.now);
+        }
+    }
+
+    fn transmit_packets(&mut self, world: &mut World) {
+        for transmit in self.scheduler.poll_transmits(world.now) {
+            match transmit {
+                Transmit::Direct(carrier, header) => {
+                    let (mut packet, mut time) = (self.find_packet(&header, carrier), world.now);
+                    let state = &mut self.operators[packet.get_operator()];
+                    if carrier == Carrier::Https && !std::mem::take(&mut state.has_idle_connection)
+                    {
+                        // TCP's handshake precedes the one that the node sees.
+                        (packet.is_handshake, time) = (true, time + packet.round_trip);
+                    }
+                    world.send_request(time, packet);
+                }
+                Transmit::Relay(request) => {
+                    let packets = request.packets.iter().map(|header| {
+                        let packet = self.find_packet(header, Carrier::Relay);
+                        let round_trip = packet.round_trip + world.scenario.relay_round_trip;
+                        Packet { round_trip, ..packet }
+                    });
+                    let (packets, awaited_count) =
+                        (packets.collect(), request.awaited_count.into());
+                    self.relay.post_packets(
+                        world,
+                        packets,
+                        awaited_count,
+                        request.reply_count.into(),
+                    );
                 }
             }
-            next_time = next_time.min(state.next_time);
-            if self.has_result || state.has_posted || !rules.has_connections {
-                continue;
-            }
-            let silence = match () {
-                () if state.uses_https => ms(0),
-                () if is_overloaded || state.is_shedding && !has_three_replies => ms(2000),
-                () if self.has_working_datagrams => ms(600),
-                () => ms(250),
-            };
-            let time = (state.carrier_time + silence).max(state.next_connection_time);
-            if time > now {
-                next_time = next_time.min(time);
-                continue;
-            }
-            if state.is_shedding || is_overloaded {
-                state.next_connection_time = now + ms(4000);
-            } else {
-                state.uses_https = true;
-            }
-            state.has_posted = true;
-            // TCP and TLS take two round trips before the request is sent.
-            let packet = Packet { is_connection: true, ..packet };
-            world.schedule(now + packet.round_trip * 5 / 2, Event::Request(packet));
         }
-        next_time = next_time.min(self.deadline);
-        if next_time < self.timer {
-            self.timer = next_time;
-            world.schedule(next_time, Event::ClientTimer(self.id));
+    }
+
+    fn find_packet(&self, header: &RequestPacket, carrier: Carrier) -> Packet {
+        let key = (header.operator.to_offset(), header.get_id().counter);
+        let packet = self.packets.iter().find(|it| (it.get_operator(), it.counter) == key);
+        let packet = packet.expect("the scheduler returns only submitted packets");
+        Packet { carrier, has_cookie: header.cookie.is_some(), ..*packet }
+    }
+
+    fn handle_response(&mut self, world: &mut World, response: &[(Packet, Option<Reply>)]) {
+        for (packet, reply) in response.iter().filter_map(|it| Some(it.0).zip(it.1)) {
+            self.handle_reply(world, packet, reply);
         }
-        true
+        if response.iter().any(|it| matches!(it.1, Some(Reply::Answer | Reply::Reservation))) {
+            for (packet, _) in response {
+                let delivery = &mut self.scheduler.deliveries[packet.get_operator()];
+                delivery.handle_response(
+                    world.now,
+                    Carrier::Relay,
+                    packet.build_header().get_id(),
+                    None,
+                );
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, world: &mut World, packet: Packet, reply: Reply) {
+        let (id, Scheduler { deliveries, conditions, .. }) =
+            (packet.build_header().get_id(), &mut self.scheduler);
+        let (delivery, state) =
+            (&mut deliveries[packet.get_operator()], &mut self.operators[packet.get_operator()]);
+        let body = match reply {
+            Reply::Answer | Reply::Reservation => ReplyBody::Sealed(Vec::new()),
+            Reply::Hint(hint) => ReplyBody::Hint(hint),
+            Reply::Connected => {
+                return world.send_request(
+                    world.now,
+                    Packet { is_handshake: false, follows_handshake: true, ..packet },
+                );
+            }
+            Reply::SynTimeout => return world.send_request(world.now, packet),
+            Reply::Reset => {
+                delivery.handle_response(world.now, Carrier::Https, id, Some("reset"));
+                return;
+            }
+        };
+        state.has_idle_connection |= packet.carrier == Carrier::Https;
+        let reply_packet = ReplyPacket { id, body };
+        let output =
+            delivery
+                .handle_packet(world.now, packet.carrier, reply_packet, conditions, |_| Some(()));
+        match (output, packet.request, reply) {
+            (Some(Output::Reply(..)), Request::Finish, _) => state.has_signed = true,
+            (Some(Output::Reply(..)), Request::Start | Request::Claim, Reply::Answer) => {
+                state.stage = Stage::Evaluated;
+            }
+            (Some(Output::Reply(..)), Request::Start, _) if state.stage == Stage::Unanswered => {
+                state.stage = Stage::Reserved;
+            }
+            _ => {}
+        }
     }
 }

@@ -2,27 +2,28 @@
 
 use std::time::Duration;
 
-/// The jobs in one SIMD batch.
-const LANE_COUNT: usize = 8;
+use splitpass_node::admission::BATCH_LENGTH;
 
 /// Processor time in microseconds, unless the name says otherwise.
 #[derive(Clone, Debug)]
 pub struct Costs {
     /// Reading a datagram and its header.
     pub receive: f64,
+    /// A datagram or a SYN that the kernel drops because a queue is full.
+    pub overflow: f64,
     /// Sending a datagram.
     pub send: f64,
     /// Putting a thread to sleep and waking it.
     pub wake_up: f64,
-    /// The key exchanges and evaluations of up to eight starts, apart from `start`.
-    pub start_batch: f64,
-    /// Each start in a batch.
-    pub start: f64,
-    /// The signatures of up to eight finishes, apart from `finish`.
-    pub finish_batch: f64,
-    /// Each finish in a batch.
-    pub finish: f64,
-    /// Opening a request that needs no batch: a duplicate, a confirmation or a release.
+    /// A start's key exchange, which opens its channel.
+    pub key_exchange: BatchCost,
+    /// A start's evaluation, with the node's logic and the store's read.
+    pub evaluation: BatchCost,
+    /// A finish.
+    pub signature: BatchCost,
+    /// Verifying the three signatures of a confirmation.
+    pub confirmation: f64,
+    /// A request that needs no batch: a duplicate or a reservation.
     pub other_request: f64,
     /// One group commit.
     pub commit: f64,
@@ -38,36 +39,45 @@ pub struct Costs {
     pub commit_interval: Duration,
 }
 
+/// The cost of work that is computed in SIMD lanes.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchCost {
+    /// For each batch, whether or not it is full.
+    pub per_batch: f64,
+    /// For each job in it.
+    pub per_job: f64,
+}
+
 impl Costs {
-    /// A Zen 5 core with AVX-512 IFMA. `journal/load-model.md` names the source of each figure.
-    pub const IFMA: Self = Self {
-        receive: 4.0,
-        send: 6.0,
+    /// A vCPU with AVX-512 IFMA that shares its core. `journal/load-model.md` has the sources.
+    pub const VIRTUAL_MACHINE: Self = Self {
+        receive: 3.7,
+        overflow: 1.5,
+        send: 7.5,
         wake_up: 15.0,
-        start_batch: 65.0,
-        start: 45.0,
-        finish_batch: 7.0,
-        finish: 18.0,
-        other_request: 3.0,
-        commit: 110.0,
-        change: 1000.0,
-        connection: 80.0,
-        handshake: 150.0,
+        key_exchange: BatchCost { per_batch: 60.0, per_job: 12.0 },
+        evaluation: BatchCost { per_batch: 70.0, per_job: 82.0 },
+        signature: BatchCost { per_batch: 14.0, per_job: 31.0 },
+        confirmation: 50.0,
+        other_request: 6.0,
+        commit: 180.0,
+        change: 2100.0,
+        connection: 30.0,
+        handshake: 400.0,
         sync_latency: Duration::from_micros(1400),
         commit_interval: Duration::from_millis(3),
     };
 
-    /// Returns the cost of computing these numbers of starts and finishes together.
-    pub(super) fn sum_batches(&self, start_count: usize, finish_count: usize) -> f64 {
-        self.start_batch * start_count.div_ceil(LANE_COUNT) as f64
-            + self.start * start_count as f64
-            + self.finish_batch * finish_count.div_ceil(LANE_COUNT) as f64
-            + self.finish * finish_count as f64
-    }
-
     /// Returns the cost of one start and one finish in full batches, with their packets.
     pub(super) fn get_round_costs(&self) -> [f64; 2] {
-        [self.sum_batches(LANE_COUNT, 0), self.sum_batches(0, LANE_COUNT)]
-            .map(|cost| cost / LANE_COUNT as f64 + self.receive + self.send)
+        let get_share = |cost: BatchCost| cost.sum_jobs(BATCH_LENGTH) / BATCH_LENGTH as f64;
+        [get_share(self.key_exchange) + get_share(self.evaluation), get_share(self.signature)]
+            .map(|cost| cost + self.receive + self.send)
+    }
+}
+
+impl BatchCost {
+    pub(super) fn sum_jobs(self, job_count: usize) -> f64 {
+        self.per_batch * job_count.div_ceil(BATCH_LENGTH) as f64 + self.per_job * job_count as f64
     }
 }

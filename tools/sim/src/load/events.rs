@@ -1,15 +1,22 @@
 //! Virtual time, the event queue and the network.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt as _, SeedableRng as _};
-use splitpass_protocol::OPERATOR_COUNT;
+use splitpass_client_core::Carrier;
+use splitpass_crypto::EncapsulatedKey;
+use splitpass_protocol::transport::{Hint, RequestBody, RequestPacket, SealedRequest};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 
 use super::node::NodeEvent;
 use super::{Report, Scenario};
+
+/// Every operator's only node.
+pub(super) const NODE_ID: NodeId = NodeId(1);
+const BUCKET_NS: u64 = 1_000_000;
 
 /// What clients and nodes share.
 pub(super) struct World<'a> {
@@ -17,10 +24,14 @@ pub(super) struct World<'a> {
     pub now: Duration,
     pub rng: Xoshiro256PlusPlus,
     pub report: Report,
-    /// The time in nanoseconds, and the index in `events`.
-    queue: BinaryHeap<Reverse<(u64, usize)>>,
-    events: Vec<Event>,
-    free_indices: Vec<usize>,
+    /// The events of each millisecond after the current one, with their times in nanoseconds.
+    buckets: VecDeque<Vec<(u64, Event)>>,
+    /// The end of the current millisecond, in nanoseconds.
+    bucket_end_ns: u64,
+    /// The events of the current millisecond. One heap of all events would take a fifth of a run.
+    events: Vec<(u64, Event)>,
+    /// The time and the index in `events` of those that are pending.
+    heap: BinaryHeap<Reverse<(u64, usize)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,11 +50,17 @@ pub(super) struct Packet {
     /// Also identifies the channel.
     pub login: u32,
     pub operator: u8,
-    pub counter: u8,
+    pub counter: u32,
     pub request: Request,
     pub shedding_tag: u32,
-    pub has_token: bool,
-    pub is_connection: bool,
+    /// When the client proved its priority token, if it has one.
+    pub proof_time: Option<Timestamp>,
+    pub has_cookie: bool,
+    pub carrier: Carrier,
+    /// Whether this is only the handshake of a connection, on which the request is to follow.
+    pub is_handshake: bool,
+    /// Whether it is the first request of its connection, which the node has admitted.
+    pub follows_handshake: bool,
     /// The client's round trip to the operator, without jitter.
     pub round_trip: Duration,
 }
@@ -51,16 +68,26 @@ pub(super) struct Packet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Request {
     Start,
+    /// A start that claims its reservation.
+    Claim,
     Finish,
-    /// One operator's part in a password change. It has no reply.
+    Confirm,
+    /// One operator's part in a password change. It bypasses admission and has no reply.
     Write,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reply {
-    Sealed,
-    Overloaded,
+    /// The sealed reply that the request asks for.
+    Answer,
+    /// A sealed reply to a start, without the evaluation.
+    Reservation,
+    Hint(Hint),
+    /// The TLS handshake has succeeded.
+    Connected,
     Reset,
+    /// The accept queue was full, and it is time for the client's kernel to repeat the SYN.
+    SynTimeout,
 }
 
 impl<'a> World<'a> {
@@ -70,27 +97,39 @@ impl<'a> World<'a> {
             now: Duration::ZERO,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             report: Report::default(),
-            queue: BinaryHeap::new(),
+            buckets: VecDeque::new(),
+            bucket_end_ns: 0,
             events: Vec::new(),
-            free_indices: Vec::new(),
+            heap: BinaryHeap::new(),
         }
     }
 
     pub fn schedule(&mut self, time: Duration, event: Event) {
-        let index = self.free_indices.pop().unwrap_or(self.events.len());
-        match self.events.get_mut(index) {
-            Some(slot) => *slot = event,
-            None => self.events.push(event),
-        }
-        self.queue.push(Reverse((time.max(self.now).as_nanos() as u64, index)));
+        let time_ns = time.max(self.now).as_nanos() as u64;
+        let Some(offset_ns) = time_ns.checked_sub(self.bucket_end_ns) else {
+            self.heap.push(Reverse((time_ns, self.events.len())));
+            return self.events.push((time_ns, event));
+        };
+        let index = (offset_ns / BUCKET_NS) as usize;
+        self.buckets.resize_with(self.buckets.len().max(index + 1), Vec::new);
+        self.buckets[index].push((time_ns, event));
     }
 
     /// Advances the time to the earliest event, and returns that.
     pub fn pop_event(&mut self) -> Option<Event> {
-        let Reverse((time_ns, index)) = self.queue.pop()?;
+        while self.heap.is_empty() {
+            self.events = self.buckets.pop_front()?;
+            self.bucket_end_ns += BUCKET_NS;
+            let events = self.events.iter().enumerate();
+            self.heap.extend(events.map(|(index, (time_ns, _))| Reverse((*time_ns, index))));
+        }
+        let Reverse((time_ns, index)) = self.heap.pop()?;
         self.now = Duration::from_nanos(time_ns);
-        self.free_indices.push(index);
-        Some(self.events[index])
+        Some(self.events[index].1)
+    }
+
+    pub fn get_wall_time(&self) -> Timestamp {
+        Timestamp(0) + self.now
     }
 
     pub fn draw_round_trips(&mut self) -> [Duration; OPERATOR_COUNT] {
@@ -105,8 +144,8 @@ impl<'a> World<'a> {
         (round_trip + scale_duration(self.scenario.jitter, self.rng.random())) / 2
     }
 
-    pub fn send_request(&mut self, packet: Packet) {
-        self.transmit(self.now, packet, Event::Request(packet));
+    pub fn send_request(&mut self, time: Duration, packet: Packet) {
+        self.transmit(time, packet, Event::Request(packet));
     }
 
     pub fn send_reply(&mut self, time: Duration, packet: Packet, reply: Reply) {
@@ -114,7 +153,7 @@ impl<'a> World<'a> {
     }
 
     fn transmit(&mut self, time: Duration, packet: Packet, event: Event) {
-        let is_reliable = packet.is_connection || packet.request == Request::Write;
+        let is_reliable = packet.carrier == Carrier::Https || packet.request == Request::Write;
         if is_reliable || self.rng.random::<f64>() >= self.scenario.loss {
             let delay = self.draw_delay(packet.round_trip);
             self.schedule(time + delay, event);
@@ -125,6 +164,27 @@ impl<'a> World<'a> {
 impl Packet {
     pub fn get_operator(&self) -> usize {
         self.operator.into()
+    }
+
+    /// Returns the production packet, without a ciphertext, a cookie or a proof.
+    pub fn build_header(&self) -> RequestPacket {
+        let mut key = [0; 32];
+        key[..4].copy_from_slice(&self.login.to_le_bytes());
+        key[4] = self.operator;
+        let body = RequestBody::Sealed(SealedRequest {
+            key_epoch: 0,
+            shedding_tag: self.shedding_tag,
+            encapsulated_key: EncapsulatedKey(key),
+            counter: self.counter,
+            ciphertext: Vec::new(),
+        });
+        let operator = OperatorIndex::ALL[self.get_operator()];
+        RequestPacket { operator, node: NODE_ID, cookie: None, priority: None, body }
+    }
+
+    /// Returns whether `other` is the same request of the same login, on any carrier.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        (self.operator, self.counter) == (other.operator, other.counter)
     }
 }
 

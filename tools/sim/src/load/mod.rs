@@ -1,13 +1,15 @@
 //! The load model: one node per operator, on modelled processors, socket buffers and disks.
 //!
-//! Work takes virtual time from [`Costs`], and no cryptography runs, so that a million logins take
-//! seconds. `docs/internals/benchmarks.md` has the commands.
+//! The nodes run the production [admission](splitpass_node::admission), and the clients the production
+//! [delivery](splitpass_client_core::delivery). Cryptography is replaced by its [cost](Costs), and the
+//! login and the relay by their timing. `docs/internals/benchmarks.md` has the commands.
 
 mod client;
 mod costs;
 mod events;
 mod host;
 mod node;
+mod relay;
 mod report;
 mod scenario;
 
@@ -17,20 +19,20 @@ use rand::RngExt as _;
 use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
 
 use self::client::Clients;
-pub use self::costs::Costs;
+pub use self::costs::{BatchCost, Costs};
 use self::events::{Event, World};
 use self::host::Host;
 use self::node::Node;
 pub use self::report::{Interval, Report};
-pub use self::scenario::{Fault, Load, LoginKind, Rules, Scenario};
+pub use self::scenario::{Fault, Load, LoginKind, PEAK_MIX, Scenario};
 
 /// Runs `scenario` until its last login has ended. Equal arguments give equal reports.
 pub fn run_load(scenario: &Scenario, seed: u64) -> Report {
     let world = &mut World::new(scenario, seed);
     let mut nodes: [Node; OPERATOR_COUNT] = std::array::from_fn(|operator| {
-        Node::new(operator, Host::new(scenario, operator, seed), scenario)
+        Node::new(world, operator, Host::new(scenario, operator, seed))
     });
-    let mut clients = Clients::default();
+    let (mut clients, capacity) = (Clients::default(), scenario.compute_capacity());
     for (index, load) in scenario.loads.iter().enumerate() {
         world.schedule(load.period.start, Event::Arrival(index));
     }
@@ -46,13 +48,12 @@ pub fn run_load(scenario: &Scenario, seed: u64) -> Report {
                 let (kind, round_trips) =
                     (load.draw_kind(&mut world.rng), world.draw_round_trips());
                 if kind.is_correct() {
-                    let floor = compute_floor(world, &nodes, round_trips);
-                    world.report.record_floor(world.now, floor);
+                    record_floors(world, &nodes, round_trips, load.rate / capacity);
                 }
-                clients.begin_login(world, kind, round_trips);
+                clients.begin_login(world, kind, load.carrier, round_trips);
             }
             Event::Request(packet) => nodes[packet.get_operator()].receive_packet(world, packet),
-            Event::Node(operator, event) => nodes[operator].handle_event(world, event),
+            Event::Node(operator, event) => nodes[operator].handle_event(world, &clients, event),
             Event::Reply(packet, reply) => clients.handle_reply(world, packet, reply),
             Event::ClientTimer(login) => clients.handle_timer(world, login),
         }
@@ -60,18 +61,44 @@ pub fn run_load(scenario: &Scenario, seed: u64) -> Report {
     std::mem::take(&mut world.report)
 }
 
-/// Returns the latency of a login that begins now, if no packet were lost and a node that runs
-/// answered at once, however slow it is. No implementation of two rounds can do better.
+/// Records [`Interval::floors`] and [`Interval::capacity_floors`] for a login that begins now.
+fn record_floors(
+    world: &mut World,
+    nodes: &[Node; OPERATOR_COUNT],
+    round_trips: [Duration; OPERATOR_COUNT],
+    utilization: f64,
+) {
+    let (now, mut resume_times) = (world.now, [Duration::ZERO; OPERATOR_COUNT]);
+    let floor = compute_floor(world, nodes, round_trips, resume_times);
+    for fault in
+        world.scenario.faults.iter().filter(|it| it.speed > 0.0 && it.period.contains(&now))
+    {
+        if world.rng.random::<f64>() > fault.speed / utilization {
+            resume_times[fault.operator] = fault.period.end;
+        }
+    }
+    let capacity_floor = match resume_times.iter().all(Duration::is_zero) {
+        true => floor,
+        false => compute_floor(world, nodes, round_trips, resume_times),
+    };
+    let second = world.report.get_second(now);
+    second.floors.push(floor.as_micros() as u32);
+    second.capacity_floors.push(capacity_floor.as_micros() as u32);
+}
+
+/// Returns the latency of two rounds if no packet is lost, and each node answers at once while it
+/// runs, from its element of `resume_times` on.
 fn compute_floor(
     world: &mut World,
     nodes: &[Node; OPERATOR_COUNT],
     round_trips: [Duration; OPERATOR_COUNT],
+    resume_times: [Duration; OPERATOR_COUNT],
 ) -> Duration {
     let (mut reply_times, mut quorum_time) = ([world.now; OPERATOR_COUNT], world.now);
     for _round in 0..2 {
         for (operator, time) in reply_times.iter_mut().enumerate() {
             let arrival_time = quorum_time.max(*time) + world.draw_delay(round_trips[operator]);
-            *time = nodes[operator].host.skip_stall(arrival_time)
+            *time = nodes[operator].host.skip_stall(arrival_time.max(resume_times[operator]))
                 + world.draw_delay(round_trips[operator]);
         }
         quorum_time = *reply_times.clone().select_nth_unstable(THRESHOLD - 1).1;

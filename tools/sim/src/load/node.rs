@@ -1,232 +1,313 @@
-//! A port of the admission of release 0.2.0: a socket and a queue for each worker.
+//! A node's receiver thread, workers and channels, around the production [`Admission`].
 
-use std::collections::{BTreeMap, VecDeque};
-use std::hash::{DefaultHasher, Hash as _, Hasher as _};
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
-use super::Scenario;
-use super::events::{Event, Packet, Reply, Request, World};
+use rand::RngExt as _;
+use splitpass_client_core::Carrier;
+use splitpass_crypto::SymmetricKey;
+use splitpass_node::admission::{
+    Admission, AdmissionParameters, Arrival, Now, Origin, PacketResult, REQUEST_LIFETIME,
+    RateLimitConfig, Rejection, SourceClass,
+};
+use splitpass_protocol::transport::PriorityKey;
+use splitpass_protocol::{AccountId, AttemptId, OperatorIndex};
+
+use super::client::Clients;
+use super::events::{Event, NODE_ID, Packet, Reply, Request, World};
 use super::host::Host;
 
-/// A buffer of 8 MiB holds about this many datagrams.
-const SOCKET_CAPACITY: usize = 3600;
-const MAX_QUEUE_LENGTH: usize = 8192;
-const PASS_BUDGET: usize = 8;
-const BURST_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_PASS_DURATION: Duration = Duration::from_millis(25);
-const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// The level (token, ordinary, retry, handshake), the hash and the order of arrival.
-type Key = (u8, u64, u64);
+/// The datagrams in four sockets of 8 MiB, at the 2,304 bytes that Linux charges for each.
+const SOCKET_CAPACITY: usize = 4 * 3640;
+/// Of each worker's listener.
+const ACCEPT_QUEUE_CAPACITY: usize = 4096;
+const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The receiver's least time slice in microseconds.
+const TIME_SLICE: f64 = 3000.0;
+/// How long the receiver waits for a datagram while jobs are queued.
+const POLL_TIMEOUT: Duration = Duration::from_millis(1);
+/// The defaults of `node.toml`.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(60);
+const BATCH_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub(super) enum NodeEvent {
+    Receive,
+    Accept,
+    /// The worker with this index takes its next pass.
     Pass(usize),
 }
 
 pub(super) struct Node {
     pub host: Host,
     operator: usize,
-    workers: Vec<Worker>,
-    queues: Vec<Queue>,
-    /// By login: a bit for each counter that was served.
-    channels: Vec<u32>,
-    /// The served and the shed first requests, retries and handshakes of this interval.
-    counts: [[f32; 2]; 3],
-    served_fractions: [f32; 3],
-    hint_fraction: f32,
-    has_excess_demand: bool,
-    measurement_time: Duration,
-}
-
-#[derive(Default)]
-struct Worker {
-    is_scheduled: bool,
-    next_poll_time: Duration,
-}
-
-#[derive(Default)]
-struct Queue {
+    admission: Admission<Packet>,
+    priority_key: PriorityKey,
+    /// With their arrival times.
     socket: VecDeque<(Duration, Packet)>,
-    jobs: BTreeMap<Key, Packet>,
-    /// Of packets, and of handshakes.
-    arrivals: [VecDeque<(Duration, Key)>; 2],
-    arrival_count: u64,
-    pass_time: Option<Duration>,
-    backlog_duration: Duration,
+    accept_queue: VecDeque<Packet>,
+    /// Whether a [`NodeEvent::Accept`] is scheduled.
+    is_accepting: bool,
+    /// What the kernel has spent on overflows since the node last ran.
+    overflow_cost: f64,
+    /// What the workers have spent since the receiver last ran.
+    worker_cost: f64,
+    /// Whether the receiver waits for a datagram, and so has no [`NodeEvent::Receive`] scheduled.
+    is_receiver_idle: bool,
+    /// By login.
+    channels: Vec<Channel>,
+}
+
+/// A bit for each of the first counters. A channel with no bit set does not exist.
+#[derive(Clone, Copy, Default)]
+struct Channel {
+    served_counters: u32,
+    reserved_counters: u32,
 }
 
 impl Node {
-    pub fn new(operator: usize, host: Host, scenario: &Scenario) -> Self {
-        let worker_count = (scenario.core_count - 1).max(1);
-        let queue_count = if scenario.rules.has_shared_queue { 1 } else { worker_count };
+    pub fn new(world: &mut World, operator: usize, host: Host) -> Self {
+        let enumeration_key = &SymmetricKey::from_bytes(&[1; 32]);
+        let admission = Admission::new(AdmissionParameters {
+            node: (OperatorIndex::ALL[operator], NODE_ID),
+            enumeration_key,
+            local_key: world.rng.random(),
+            // Each client has an address of its own, so none would reach a limit.
+            rate_limit: &RateLimitConfig { enabled: false, ..Default::default() },
+            worker_count: world.scenario.core_count,
+            overload_timeout: OVERLOAD_TIMEOUT,
+            batch_delay: BATCH_DELAY,
+        });
         Self {
             host,
             operator,
-            workers: (0..worker_count).map(|_| Worker::default()).collect(),
-            queues: (0..queue_count).map(|_| Queue::default()).collect(),
+            admission,
+            priority_key: PriorityKey::new(enumeration_key),
+            socket: VecDeque::new(),
+            accept_queue: VecDeque::new(),
+            is_accepting: false,
+            overflow_cost: 0.0,
+            worker_cost: 0.0,
+            is_receiver_idle: true,
             channels: Vec::new(),
-            counts: Default::default(),
-            served_fractions: [1.0; 3],
-            hint_fraction: 1.0,
-            has_excess_demand: false,
-            measurement_time: Duration::ZERO,
         }
     }
 
     pub fn receive_packet(&mut self, world: &mut World, packet: Packet) {
-        let index = packet.login as usize % self.workers.len();
-        let capacity = SOCKET_CAPACITY * self.workers.len() / self.queues.len();
-        let queue_count = self.queues.len();
-        let socket = &mut self.queues[index % queue_count].socket;
-        if socket.len() < capacity {
-            socket.push_back((world.now, packet));
+        let second = world.report.get_second(world.now);
+        let is_full = if packet.is_handshake {
+            second.connection_counts[self.operator] += 1;
+            self.accept_queue.len() == ACCEPT_QUEUE_CAPACITY * world.scenario.core_count
+        } else {
+            second.packet_counts[self.operator] += usize::from(packet.request != Request::Write);
+            second.drop_counts[self.operator] += usize::from(self.socket.len() == SOCKET_CAPACITY);
+            self.socket.len() == SOCKET_CAPACITY
+        };
+        if is_full {
+            if self.host.skip_stall(world.now) == world.now {
+                self.overflow_cost += world.scenario.costs.overflow;
+            }
+            if packet.is_handshake {
+                world.send_reply(world.now + SYN_TIMEOUT, packet, Reply::SynTimeout);
+            }
+            return;
         }
-        let worker = &mut self.workers[index];
-        if !std::mem::replace(&mut worker.is_scheduled, true) {
-            let cost = world.scenario.costs.wake_up;
-            let time = self.host.run_work(world.now, cost).max(worker.next_poll_time);
-            let time = self.host.skip_stall(time);
-            world.report.get_second(time).cpu_times[self.operator] += cost;
-            worker.next_poll_time = time + POLL_INTERVAL;
-            world.schedule(time, Event::Node(self.operator, NodeEvent::Pass(index)));
+        if packet.is_handshake {
+            self.accept_queue.push_back(packet);
+            if !std::mem::replace(&mut self.is_accepting, true) {
+                self.wake_thread(world, world.now, NodeEvent::Accept);
+            }
+            return;
+        }
+        self.socket.push_back((world.now, packet));
+        if std::mem::take(&mut self.is_receiver_idle) {
+            self.wake_thread(world, world.now, NodeEvent::Receive);
         }
     }
 
-    pub fn handle_event(&mut self, world: &mut World, NodeEvent::Pass(index): NodeEvent) {
-        let (now, costs, rules) = (world.now, &world.scenario.costs, &world.scenario.rules);
-        let queue_index = index % self.queues.len();
-        let mut queue = std::mem::take(&mut self.queues[queue_index]);
-        if queue.socket.is_empty() && queue.jobs.is_empty() {
-            self.workers[index].is_scheduled = false;
-            self.queues[queue_index] = queue;
+    pub fn handle_event(&mut self, world: &mut World, clients: &Clients, event: NodeEvent) {
+        match event {
+            NodeEvent::Receive => self.run_receiver(world),
+            NodeEvent::Accept => self.accept_connections(world, clients),
+            NodeEvent::Pass(worker_index) => self.run_pass(world, worker_index),
+        }
+    }
+
+    fn run_receiver(&mut self, world: &mut World) {
+        let (costs, is_socket_empty) = (&world.scenario.costs, self.socket.is_empty());
+        // A fair scheduler gives the receiver as much time as the workers have had.
+        let max_cost = std::mem::take(&mut self.worker_cost).max(TIME_SLICE * world.scenario.speed);
+        let mut cost = 0.0;
+        while cost < max_cost
+            && let Some((arrival_time, packet)) = self.socket.pop_front()
+        {
+            let age = world.now - arrival_time;
+            cost += match packet {
+                // A node that has missed a write repairs it later, in its idle time.
+                Packet { request: Request::Write, .. } if age > REQUEST_LIFETIME => 0.0,
+                Packet { request: Request::Write, .. } => costs.change,
+                _ => costs.receive + self.admit_packet(world, packet, age),
+            };
+        }
+        let end_time = self.run_work(world, cost);
+        self.wake_workers(world, end_time);
+        if !self.socket.is_empty() {
+            world.schedule(end_time, Event::Node(self.operator, NodeEvent::Receive));
+        } else if !is_socket_empty {
+            let time = end_time + self.admission.get_load().batch_delay;
+            self.wake_thread(world, time, NodeEvent::Receive);
+        } else if self.admission.count_jobs() > 0 {
+            self.wake_thread(world, end_time + POLL_TIMEOUT, NodeEvent::Receive);
+        } else {
+            self.is_receiver_idle = true;
+        }
+    }
+
+    /// Accepts the connections of one pass through each worker's run queue.
+    fn accept_connections(&mut self, world: &mut World, clients: &Clients) {
+        let mut cost = 0.0;
+        for _ in 0..self.admission.get_accept_limit() * world.scenario.core_count {
+            let Some(packet) = self.accept_queue.pop_front() else { break };
+            cost += world.scenario.costs.connection;
+            if clients.is_active(packet.login) {
+                cost += self.admit_packet(world, packet, Duration::ZERO);
+            }
+        }
+        self.worker_cost += cost;
+        let end_time = self.run_work(world, cost);
+        self.wake_workers(world, end_time);
+        self.is_accepting = !self.accept_queue.is_empty();
+        if self.is_accepting {
+            world.schedule(end_time, Event::Node(self.operator, NodeEvent::Accept));
+        }
+    }
+
+    /// Returns the cost of the refusal, if there is one.
+    fn admit_packet(&mut self, world: &mut World, packet: Packet, age: Duration) -> f64 {
+        let now = Now { monotonic_time: world.now, wall_time: world.get_wall_time() };
+        let class = match packet.carrier {
+            Carrier::Relay => SourceClass::Relayed,
+            Carrier::Datagram if !packet.has_cookie => SourceClass::Unvalidated,
+            Carrier::Datagram | Carrier::Https => SourceClass::Validated,
+        };
+        let origin = Origin { address: IpAddr::V4(Ipv4Addr::from_bits(packet.login)), class };
+        let rank = if packet.is_handshake {
+            Ok(self.admission.admit_connection(origin.address, now).expect("no limit applies").0)
+        } else {
+            let mut header = packet.build_header();
+            if let Some(time) = packet.proof_time {
+                let account =
+                    AccountId(std::array::from_fn(|it| packet.login.to_le_bytes()[it % 4]));
+                let token = self.priority_key.issue(&account, &AttemptId([0; 32]), time);
+                header.priority = token.prove(&header, time);
+            }
+            let datagram_age = (packet.carrier != Carrier::Https).then_some(age);
+            let has_channel =
+                packet.follows_handshake || self.get_channel(packet).served_counters != 0;
+            self.admission.admit_packet(&header, Arrival { origin, datagram_age, has_channel }, now)
+        };
+        match rank.map(|rank| self.admission.enqueue(rank, origin, packet, world.now)) {
+            Err(rejection) => self.reject_packet(world, packet, rejection),
+            Ok(Some((packet, Err(rejection)))) => self.reject_packet(world, packet, rejection),
+            Ok(_) => 0.0,
+        }
+    }
+
+    fn run_pass(&mut self, world: &mut World, worker_index: usize) {
+        let (costs, jobs) =
+            (&world.scenario.costs, self.admission.take_pass(worker_index, world.now));
+        if jobs.is_empty() {
             return;
         }
-        self.end_interval(now);
-        let (mut served, mut shed, mut cost) = (Vec::new(), Vec::new(), 0.0);
-        let is_overloaded = queue.backlog_duration >= rules.onset;
-        for (arrival_time, packet) in queue.socket.drain(..queue.socket.len().min(1024)) {
-            let second = world.report.get_second(now);
-            second.packet_counts[self.operator] += 1;
-            second.connection_count += usize::from(packet.is_connection);
-            cost += if packet.is_connection { costs.connection } else { costs.receive };
-            if self.channels.len() <= packet.login as usize {
-                self.channels.resize(packet.login as usize + 1, 0);
-            }
-            let has_channel = self.channels[packet.login as usize] != 0;
-            if !has_channel && arrival_time + BURST_TIMEOUT < now {
-                continue;
-            }
-            let is_continuation = packet.request != Request::Start || packet.counter < 4;
-            if packet.request == Request::Write
-                || has_channel && is_continuation && !packet.is_connection
-            {
-                served.push(packet);
-                continue;
-            }
-            let level = match packet {
-                Packet { is_connection: true, .. } => 3,
-                Packet { has_token: true, .. } => 0,
-                _ if packet.counter > 0 && !self.has_excess_demand => 2,
-                _ => 1,
+        let (mut cost, mut key_exchange_count, mut signature_count) = (0.0, 0, 0);
+        let (mut replies, mut evaluations) = (Vec::new(), Vec::new());
+        for (packet, verdict) in jobs {
+            let permit = match verdict {
+                Ok(permit) => permit,
+                Err(rejection) => {
+                    cost += self.reject_packet(world, packet, rejection);
+                    continue;
+                }
             };
-            let mut hasher = DefaultHasher::new();
-            (packet.shedding_tag, now.as_secs() / 2).hash(&mut hasher);
-            queue.arrival_count += 1;
-            let key = (level, hasher.finish(), queue.arrival_count);
-            if is_overloaded
-                && (1..=2).contains(&level)
-                && key.1 as f32 / u64::MAX as f32 > 2.0 * self.served_fractions[level as usize - 1]
-            {
-                shed.push((key, packet));
+            cost += costs.send;
+            if packet.is_handshake {
+                cost += costs.handshake;
+                replies.push((packet, Reply::Connected));
                 continue;
             }
-            queue.jobs.insert(key, packet);
-            queue.arrivals[usize::from(packet.is_connection)].push_back((now, key));
-            if queue.jobs.len() > MAX_QUEUE_LENGTH {
-                shed.extend(queue.jobs.pop_last());
+            let (channel, bit) = (self.get_channel(packet), 1 << (packet.counter % u32::BITS));
+            key_exchange_count += usize::from(channel.served_counters == 0);
+            let is_duplicate = channel.served_counters & bit != 0;
+            channel.served_counters |= bit;
+            if !is_duplicate && packet.request == Request::Start && permit.needs_reservation {
+                channel.reserved_counters |= bit;
             }
-        }
-        let mut pass_cost = 0;
-        while pass_cost < PASS_BUDGET
-            && let Some((_, packet)) = queue.jobs.pop_first()
-        {
-            self.counts[get_class(&packet)][0] += 1.0;
-            pass_cost += if packet.is_connection { PASS_BUDGET } else { 1 };
-            cost += if packet.is_connection { costs.handshake } else { 0.0 };
-            served.push(packet);
-        }
-        let pass_duration = queue.pass_time.replace(now).map_or(Duration::ZERO, |time| now - time);
-        queue.backlog_duration += pass_duration.min(MAX_PASS_DURATION);
-        if queue.jobs.is_empty() {
-            (queue.pass_time, queue.backlog_duration) = (None, Duration::ZERO);
-            queue.arrivals.iter_mut().for_each(VecDeque::clear);
-        }
-        let is_overloaded = queue.backlog_duration >= rules.onset;
-        let timeout = if is_overloaded { rules.overload_timeout } else { BURST_TIMEOUT };
-        for (arrivals, timeout) in queue.arrivals.iter_mut().zip([timeout, BURST_TIMEOUT]) {
-            let count = arrivals.partition_point(|(time, _)| *time + timeout <= now);
-            shed.extend(arrivals.drain(..count).filter_map(|it| queue.jobs.remove_entry(&it.1)));
-        }
-        self.queues[queue_index] = queue;
-
-        let (mut replies, mut starts, mut finish_count) = (Vec::new(), Vec::new(), 0);
-        for ((level, hash, _), packet) in shed {
-            self.counts[get_class(&packet)][1] += 1.0;
-            let shed_count = &mut world.report.get_second(now).shed_counts[self.operator];
-            *shed_count += usize::from(!packet.is_connection);
-            let position = (f32::from(hash as u16) / 65_536.0 + self.operator as f32 / 5.0).fract();
-            match level {
-                3 => replies.push((packet, Reply::Reset)),
-                1.. if packet.counter > 0 && self.hint_fraction < 1.0 => {}
-                1.. if position >= self.hint_fraction.max(0.6) => {}
-                _ => replies.push((packet, Reply::Overloaded)),
-            }
-        }
-        for packet in served {
-            let (channel, bit) =
-                (&mut self.channels[packet.login as usize], 1 << (packet.counter % 32));
+            let is_reserved = channel.reserved_counters & bit != 0;
             match packet.request {
-                Request::Write => cost += costs.change,
-                _ if *channel & bit != 0 => {
-                    cost += costs.other_request;
-                    replies.push((packet, Reply::Sealed));
+                _ if is_duplicate || is_reserved => cost += costs.other_request,
+                Request::Start | Request::Claim => {
+                    evaluations.push(packet);
+                    continue;
                 }
-                Request::Start => starts.push(packet),
-                Request::Finish => {
-                    finish_count += 1;
-                    replies.push((packet, Reply::Sealed));
-                }
+                Request::Finish => signature_count += 1,
+                Request::Confirm => cost += costs.confirmation,
+                Request::Write => unreachable!("a write is never queued"),
             }
-            *channel |= if packet.request == Request::Write { 0 } else { bit };
+            replies.push((packet, if is_reserved { Reply::Reservation } else { Reply::Answer }));
         }
-        cost += costs.sum_batches(starts.len(), finish_count);
-        cost += costs.send * (replies.len() + starts.len()) as f64;
-        world.report.get_second(now).cpu_times[self.operator] += cost;
-        let end_time = self.host.run_work(now, cost) + rules.read_latency * starts.len() as u32;
-        let end_time = self.host.skip_stall(end_time);
-        if !starts.is_empty() {
-            let time = self.host.join_commit(now, costs).max(end_time);
-            starts.into_iter().for_each(|packet| world.send_reply(time, packet, Reply::Sealed));
+        cost += costs.key_exchange.sum_jobs(key_exchange_count)
+            + costs.evaluation.sum_jobs(evaluations.len())
+            + costs.signature.sum_jobs(signature_count);
+        self.worker_cost += cost;
+        // The evaluations are computed while their attempts are synced.
+        let commit_time =
+            (!evaluations.is_empty()).then(|| self.host.join_commit(world.now, costs));
+        let end_time = self.run_work(world, cost);
+        for packet in evaluations {
+            world.send_reply(end_time.max(commit_time.unwrap_or_default()), packet, Reply::Answer);
         }
         replies.into_iter().for_each(|(packet, reply)| world.send_reply(end_time, packet, reply));
-        world.schedule(end_time, Event::Node(self.operator, NodeEvent::Pass(index)));
+        world.schedule(end_time, Event::Node(self.operator, NodeEvent::Pass(worker_index)));
     }
 
-    fn end_interval(&mut self, now: Duration) {
-        if now < self.measurement_time + MEASUREMENT_INTERVAL {
-            return;
+    /// Returns the cost of the hint, if there is one.
+    fn reject_packet(&self, world: &mut World, packet: Packet, rejection: Rejection) -> f64 {
+        if packet.is_handshake {
+            world.send_reply(world.now, packet, Reply::Reset);
+            return 0.0;
         }
-        self.measurement_time = now;
-        let counts @ [first, retries, _] = std::mem::take(&mut self.counts);
-        self.served_fractions = counts.map(|[served, shed]| 1.0 - shed / (served + shed + 1.0));
-        let [served_count, shed_count] = [0, 1].map(|index| first[index] + retries[index]);
-        self.hint_fraction = (served_count + 1.0) / (shed_count + 1.0);
-        self.has_excess_demand = first[0] + first[1] > 1.5 * served_count;
+        let second = world.report.get_second(world.now);
+        match rejection.result {
+            PacketResult::Stale => second.drop_counts[self.operator] += 1,
+            _ => second.shed_counts[self.operator] += 1,
+        }
+        let Some(hint) = rejection.hint else { return 0.0 };
+        world.send_reply(world.now, packet, Reply::Hint(hint));
+        world.scenario.costs.send
     }
-}
 
-fn get_class(packet: &Packet) -> usize {
-    if packet.is_connection { 2 } else { usize::from(packet.counter > 0) }
+    fn get_channel(&mut self, packet: Packet) -> &mut Channel {
+        let index = packet.login as usize;
+        self.channels.resize(self.channels.len().max(index + 1), Channel::default());
+        &mut self.channels[index]
+    }
+
+    fn wake_workers(&mut self, world: &mut World, time: Duration) {
+        while let Some(worker_index) = self.admission.poll_worker(world.now) {
+            self.wake_thread(world, time, NodeEvent::Pass(worker_index));
+        }
+    }
+
+    /// Schedules `event` for when its thread runs, at `time` or later.
+    fn wake_thread(&mut self, world: &mut World, time: Duration, event: NodeEvent) {
+        let time = self.run_work(world, world.scenario.costs.wake_up).max(time);
+        world.schedule(self.host.skip_stall(time), Event::Node(self.operator, event));
+    }
+
+    fn run_work(&mut self, world: &mut World, cost: f64) -> Duration {
+        let cost = cost + std::mem::take(&mut self.overflow_cost);
+        world.report.get_second(world.now).cpu_times[self.operator] += cost / world.scenario.speed;
+        self.host.run_work(world.now, cost)
+    }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use splitpass_client_core::Carrier;
 use splitpass_protocol::OPERATOR_COUNT;
 
 use super::LoginKind;
@@ -23,20 +24,27 @@ pub struct Interval {
     pub latencies: Vec<u32>,
     /// Of those with a priority token.
     pub returning_latencies: Vec<u32>,
-    /// The best latency that the schedule allows each correct login.
+    /// Of those whose only carrier is HTTPS.
+    pub https_latencies: Vec<u32>,
+    /// The latency of each correct login if no packet were lost, and a running node answered at
+    /// once, however slow it is.
     pub floors: Vec<u32>,
+    /// The same if a slow node answered only a random part of the logins, up to its capacity.
+    pub capacity_floors: Vec<u32>,
     /// For each typo, the time of its verdict beyond a round trip to the slowest operator.
     pub verdict_delays: Vec<u32>,
     /// The logins that succeeded in this period, whenever they began.
     pub success_count: usize,
     /// The operations that began.
     pub operation_count: usize,
-    /// The packets that each node received, and those that it shed.
+    /// The packets that arrived at each node.
     pub packet_counts: [usize; OPERATOR_COUNT],
-    /// See `packet_counts`.
+    /// The packets that each node shed.
     pub shed_counts: [usize; OPERATOR_COUNT],
-    /// The connections that all nodes received.
-    pub connection_count: usize,
+    /// The packets that each node dropped because they were too old, or because its socket was full.
+    pub drop_counts: [usize; OPERATOR_COUNT],
+    /// The connection attempts that arrived at each node, with repeated SYNs.
+    pub connection_counts: [usize; OPERATOR_COUNT],
     /// The processor time of each node.
     pub cpu_times: [f64; OPERATOR_COUNT],
 }
@@ -49,14 +57,17 @@ impl Report {
         for second in seconds.skip(period_s.start as usize) {
             total.latencies.extend(&second.latencies);
             total.returning_latencies.extend(&second.returning_latencies);
+            total.https_latencies.extend(&second.https_latencies);
             total.floors.extend(&second.floors);
+            total.capacity_floors.extend(&second.capacity_floors);
             total.verdict_delays.extend(&second.verdict_delays);
             total.success_count += second.success_count;
             total.operation_count += second.operation_count;
-            total.connection_count += second.connection_count;
             for operator in 0..OPERATOR_COUNT {
                 total.packet_counts[operator] += second.packet_counts[operator];
                 total.shed_counts[operator] += second.shed_counts[operator];
+                total.drop_counts[operator] += second.drop_counts[operator];
+                total.connection_counts[operator] += second.connection_counts[operator];
                 total.cpu_times[operator] += second.cpu_times[operator];
             }
         }
@@ -71,14 +82,10 @@ impl Report {
         &mut self.seconds[index]
     }
 
-    pub(super) fn record_floor(&mut self, start_time: Duration, floor: Duration) {
-        self.get_second(start_time).floors.push(floor.as_micros() as u32);
-    }
-
     /// `latency` is `None` if the operation timed out.
     pub(super) fn record_result(
         &mut self,
-        kind: LoginKind,
+        (kind, carrier): (LoginKind, Carrier),
         start_time: Duration,
         latency: Option<Duration>,
         slowest_round_trip: Duration,
@@ -92,6 +99,9 @@ impl Report {
         second.latencies.push(convert(latency));
         if kind == LoginKind::Returning {
             second.returning_latencies.push(convert(latency));
+        }
+        if carrier == Carrier::Https {
+            second.https_latencies.push(convert(latency));
         }
         if let Some(latency) = latency {
             self.get_second(start_time + latency).success_count += 1;

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use splitpass_client_core::Carrier;
 use splitpass_protocol::OPERATOR_COUNT;
 
 use super::Costs;
 
 /// The operations per second of `peak.toml`. Its 30,000 logins include 3% typos, 1% unknown usernames
 /// and 0.5% abandoned ones. A botnet's guess never finishes.
-const PEAK_MIX: [(LoginKind, f64); 4] = [
+pub const PEAK_MIX: [(LoginKind, f64); 4] = [
     (LoginKind::Correct, 28_650.0 + 100.0),
     (LoginKind::Typo, 1_200.0),
     (LoginKind::Abandoned, 150.0 + 555.0),
@@ -39,27 +40,8 @@ pub struct Scenario {
     pub has_stalls: bool,
     /// Pauses and slow periods.
     pub faults: Vec<Fault>,
-    /// The rules of release 0.2.0 that can be switched.
-    pub rules: Rules,
-}
-
-/// The suspects for the tail of release 0.2.0.
-#[derive(Clone, Debug)]
-pub struct Rules {
-    /// How long a job waits in an overload.
-    pub overload_timeout: Duration,
-    /// How long a backlog lasts before it is an overload.
-    pub onset: Duration,
-    /// Whether all workers take from one queue.
-    pub has_shared_queue: bool,
-    /// Whether a silent operator gets a connection.
-    pub has_connections: bool,
-    /// The retransmission timeout before the first reply.
-    pub initial_timeout: Duration,
-    /// Whether a stalled login sends new starts.
-    pub has_early_retries: bool,
-    /// How long each start blocks its worker in a page fault.
-    pub read_latency: Duration,
+    /// The round trip between a client and its relay.
+    pub relay_round_trip: Duration,
 }
 
 /// Operations that arrive at a constant mean rate.
@@ -71,6 +53,8 @@ pub struct Load {
     pub rate: f64,
     /// The relative frequency of each kind.
     pub mix: Vec<(LoginKind, f64)>,
+    /// The clients' first carrier. They fall back to HTTPS.
+    pub carrier: Carrier,
 }
 
 /// What a client does.
@@ -111,18 +95,10 @@ impl Scenario {
             loss: 0.001,
             core_count: 1,
             speed: 1.0,
-            costs: Costs::IFMA,
+            costs: Costs::VIRTUAL_MACHINE,
             has_stalls: false,
             faults: Vec::new(),
-            rules: Rules {
-                overload_timeout: Duration::from_millis(60),
-                onset: Duration::from_millis(200),
-                has_shared_queue: false,
-                has_connections: true,
-                initial_timeout: Duration::from_millis(200),
-                has_early_retries: true,
-                read_latency: Duration::ZERO,
-            },
+            relay_round_trip: Duration::from_millis(8),
         }
     }
 
@@ -154,7 +130,19 @@ impl Scenario {
         mix: &[(LoginKind, f64)],
     ) -> Self {
         let rate = utilization * self.compute_capacity();
-        self.loads.push(Load { period: convert_seconds(period_s), rate, mix: mix.to_vec() });
+        self.loads.push(Load {
+            period: convert_seconds(period_s),
+            rate,
+            mix: mix.to_vec(),
+            carrier: Carrier::Datagram,
+        });
+        self
+    }
+
+    /// Gives the clients of the loads so far that use datagrams another first carrier.
+    pub fn with_carrier(mut self, carrier: Carrier) -> Self {
+        let loads = self.loads.iter_mut().filter(|load| load.carrier == Carrier::Datagram);
+        loads.for_each(|load| load.carrier = carrier);
         self
     }
 

@@ -5,6 +5,7 @@ mod client;
 mod formats;
 mod harness;
 mod ingress;
+mod load;
 mod login;
 mod recovery;
 mod support;

@@ -1,0 +1,109 @@
+//! Admission and delivery together, in the load model.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use splitpass_client_core::Carrier;
+use splitpass_sim::load::{Fault, Interval, LoginKind, Report, Scenario, run_load};
+
+const ALL_SECONDS: Range<u64> = 0..u64::MAX;
+
+/// Slow cores need fewer logins for the same utilization.
+fn build_scenario() -> Scenario {
+    Scenario { speed: 0.5, ..Scenario::build_idle() }
+}
+
+fn convert_milliseconds(period_ms: Range<u64>) -> Range<Duration> {
+    Duration::from_millis(period_ms.start)..Duration::from_millis(period_ms.end)
+}
+
+/// Checks that the logins of `period_s` all succeed, with a p99 of at most 300 ms.
+#[track_caller]
+fn assert_normal_service(report: &Report, period_s: Range<u64>) {
+    let latencies = report.get_interval(period_s).latencies;
+    assert!(latencies.len() > 1000);
+    assert_eq!(Interval::count_failures(&latencies), 0);
+    let p99 = Interval::compute_quantile(&latencies, 0.99);
+    assert!(p99 <= 300.0, "p99 is {p99} ms");
+}
+
+/// Three times the capacity for 16 s, of which 1% has only HTTPS and 2% a priority token.
+fn run_overload() -> (Report, f64) {
+    let scenario = (build_scenario().with_load(0..16, 0.03, &[(LoginKind::Correct, 1.0)]))
+        .with_carrier(Carrier::Https)
+        .with_load(0..16, 0.06, &[(LoginKind::Returning, 1.0)])
+        .with_peak_load(0..16, 2.91);
+    (run_load(&scenario, 1), scenario.compute_capacity())
+}
+
+#[test]
+fn the_seed_determines_every_latency() {
+    let scenario = Scenario { has_stalls: true, ..build_scenario() }.with_peak_load(0..2, 0.6);
+    let list_latencies = |seed| run_load(&scenario, seed).get_interval(ALL_SECONDS).latencies;
+    assert!(list_latencies(1) == list_latencies(1));
+    assert!(list_latencies(1) != list_latencies(2));
+}
+
+#[test]
+fn stalls_and_a_burst_within_the_capacity_of_a_second_shed_nothing() {
+    let scenario = Scenario { has_stalls: true, ..build_scenario() };
+    let mut scenario = scenario.with_peak_load(0..10, 0.6).with_peak_load(0..1, 0.9);
+    scenario.loads[1].period = convert_milliseconds(7000..7350);
+    let period = convert_milliseconds(2000..2500);
+    scenario.faults.push(Fault { operator: 0, period, speed: 0.0 });
+    let total = run_load(&scenario, 1).get_interval(ALL_SECONDS);
+    assert_eq!((total.shed_counts, Interval::count_failures(&total.latencies)), ([0; 5], 0));
+}
+
+#[test]
+fn shedding_ends_within_two_seconds_of_a_pause_or_a_slow_host_at_80_percent() {
+    for speed in [0.0, 0.5] {
+        let scenario = build_scenario().with_peak_load(0..12, 0.8).with_fault(0, 1..6, speed);
+        let report = run_load(&scenario, 1);
+        let total = report.get_interval(ALL_SECONDS);
+        assert!(total.shed_counts[0] + total.drop_counts[0] > 1000);
+        assert_eq!(Interval::count_failures(&total.latencies), 0);
+        let recovery = report.get_interval(8..u64::MAX);
+        assert_eq!([recovery.shed_counts, recovery.drop_counts], [[0; 5]; 2], "speed {speed}");
+    }
+}
+
+/// The logins that the flood has delayed exceed the spare capacity, so their retries are shed for longer.
+#[test]
+fn new_logins_are_served_within_two_seconds_of_a_flood_at_80_percent() {
+    let scenario = build_scenario().with_peak_load(0..12, 0.8);
+    let report = run_load(&scenario.with_load(1..5, 3.0, &[(LoginKind::Abandoned, 1.0)]), 1);
+    assert!(report.get_interval(1..5).shed_counts[0] > 10_000);
+    assert_normal_service(&report, 7..12);
+}
+
+#[test]
+fn new_logins_are_served_within_two_seconds_of_an_outage_of_three_operators() {
+    let scenario = build_scenario().with_peak_load(0..20, 0.6);
+    let scenario = (0..3).fold(scenario, |it, operator| it.with_fault(operator, 0..12, 0.0));
+    let report = run_load(&scenario, 1);
+    let outage = report.get_interval(10..12);
+    assert!(outage.packet_counts[0] <= 11 * outage.operation_count, "{}", outage.packet_counts[0]);
+    assert_normal_service(&report, 14..20);
+}
+
+#[test]
+fn in_an_overload_retries_and_connections_leave_most_of_the_capacity_to_logins() {
+    let (report, capacity) = run_overload();
+    // From 10 s on, as many logins time out as begin. A repeated SYN counts as a connection.
+    let Interval { operation_count, packet_counts, connection_counts, success_count, .. } =
+        report.get_interval(11..16);
+    let [packet_count, connection_count] =
+        [packet_counts[0], connection_counts[0]].map(|it| it as f64 / operation_count as f64);
+    assert!(packet_count <= 4.0 && connection_count <= 4.0, "{packet_count}, {connection_count}");
+    assert!(success_count as f64 >= 0.6 * 5.0 * capacity, "{success_count} at {capacity}/s");
+    let latencies = report.get_interval(ALL_SECONDS).returning_latencies;
+    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
+}
+
+#[test]
+fn in_an_overload_clients_that_have_only_https_get_a_share() {
+    let latencies = run_overload().0.get_interval(2..6).https_latencies;
+    let success_count = latencies.len() - Interval::count_failures(&latencies);
+    assert!(success_count * 50 > latencies.len(), "{success_count} of {}", latencies.len());
+}
