@@ -40,14 +40,27 @@ the header would remove this limit and identify liars, for credentials that late
 | A helper that sends a substitute for a missing share exposes another's | A helper answers only for lists of which it has every share. |
 | Masks must bind the pair's indices and the sealed shares | They bind the pair and the digest of the whole state. |
 | A majority of the four sets is wrong, because one liar is in three | All four must agree. A dispute accuses nobody and holds up only its own account. |
-| Store a share from three helpers as unverified | Not done. Two shares from one set of three agree even when wrong, so the mark could never be cleared. The administrators' consent stands in for it. |
+| Store a share from three helpers as unverified | First rejected, because consent seemed to cover it. That was wrong: see the review of the code. |
 | An abort or a resharding would drop a share whose key is erased | Adoption keeps it, and an operator's nodes hand shares to each other. |
 | The nonce of a stored share derives from the sealed one | Recovered shares get random nonces. |
 | Seal to the transport key, which retirement erases | Done. |
 | Former operators keep valid shares and the enumeration key | In the threat model, the runbook and the signing prompt. |
 | Totals per operator do not give the holders per account | The commands are stricter instead: they refuse if any other operator lacks any share. |
-| Any user could deal shares that do not open, and so raise alerts | Those have their own status, `Invalid`, which is the change in store format 3. |
+| Any user could deal shares that do not open, and so raise alerts | Those have their own status, `Invalid`, in store format 3. |
 | Refuse a whole partition until its recovery ends, to hide which accounts exist | Not done: a blocked recovery would take the operator out for all accounts, and a cluster that had replaced three operators would stop at its upgrade. A node refuses the same fraction of unknown names instead. |
+
+## The review of the code
+
+Another model read the code, and found no attack on the four-helper check.
+
+| Finding | Result |
+|---|---|
+| An honest operator that recovers a spliced credential from three helpers becomes a fourth point on its polynomial. The check then passes for any requester, for good. | Such a share is stored as `Unverified`, and helps only with consent. |
+| A data directory from before a replacement reports shares that the new storage key cannot decrypt | The node samples its shares at the start, and refuses to run. Marking them missing would destroy them after a mix-up of key files. |
+| One badly dealt account forces `--accept-share-loss`, which disables the whole check | The option takes a count. |
+| A previous owner deleted its shares after a failed read, or for a new owner on 0.2.0 that lacks their key | It keeps them. |
+| The consent does not name the absent operator | Not changed. The three that consent determine it. |
+| Two replacements that are applied at the same moment both pass; a stale operator may erase the key of a record that it has yet to fetch | Not changed. Three holders remain in the first case, and four helpers in the second. |
 
 ## Testing secrecy
 

@@ -122,8 +122,7 @@ impl Proposal {
                     )
                 });
                 let summary = format!(
-                    "operator {} is replaced by the entry with fingerprint {}, which will get that \
-                     operator's share of every account",
+                    "operator {}, with its share of every account, passes to the entry with fingerprint {}",
                     update.operator,
                     crate::ceremony::compute_fingerprint(&entry.keys, &entry.nodes)
                 );

@@ -10,7 +10,7 @@ use splitpass_crypto::Share;
 use splitpass_node::records::LoginRecord;
 use splitpass_protocol::store::{Store, Table};
 use splitpass_store::{DiskStore, StoreOptions};
-use splitpass_testkit::{ClusterOptions, CommandOutput, TestCluster, run_command};
+use splitpass_testkit::{ClusterOptions, CommandOutput, TestCluster, run_command, wait_until};
 
 const PASSWORD: &str = "tulip anchor nine";
 
@@ -19,7 +19,8 @@ fn run_bench(arguments: &str) -> CommandOutput {
     run_command(command.args(arguments.split_whitespace()), "")
 }
 
-/// Returns a stopped cluster that has logged a registration and each kind of login at trace level.
+/// Returns a stopped cluster that has logged a registration, each kind of login and a recovery of
+/// shares at trace level.
 fn create_breached_cluster() -> TestCluster {
     let environment = vec![("SPLITPASS_LOG".to_owned(), "trace".to_owned())];
     let cluster = TestCluster::start_with(ClusterOptions { environment, ..Default::default() });
@@ -29,6 +30,15 @@ fn create_breached_cluster() -> TestCluster {
     for operators in ["1,2,3", "1,4,5"] {
         cluster.login_through(operators, "alice", PASSWORD).assert_result("ok");
     }
+    for step in [&["prepare"][..], &["activate"], &["retire", "--immediately"], &["erase"]] {
+        cluster.run_operator(2, &[&["rotate"], step].concat()).assert_success();
+    }
+    cluster.wipe_node(2, 1);
+    cluster.start_node(2, 1);
+    wait_until("operator 2 has recovered its share", || {
+        let metrics = cluster.with_node(2, 1, |process| process.fetch_page("/metrics"));
+        metrics.contains("splitpass_recovered_shares_total 1\n")
+    });
     (1..=5).for_each(|operator| assert!(cluster.stop_node(operator, 1).success()));
     let dictionary = format!("a mistyped password\nthe first password\n{PASSWORD}\nnever tried");
     fs::write(cluster.build_path("dictionary"), dictionary).unwrap();

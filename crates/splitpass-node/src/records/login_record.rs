@@ -47,10 +47,18 @@ pub struct LoginCredential {
 /// What a node has of its operator's share of one credential. See [`ShareStatus`].
 #[derive(Clone)]
 pub(crate) enum LocalShare {
-    /// The share under the storage key.
-    Encrypted(Vec<u8>),
+    Held(EncryptedShare),
     Missing,
     Invalid,
+}
+
+/// A share under its operator's storage key.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct EncryptedShare {
+    /// As in [`LoginCredential::encrypted_share`].
+    pub ciphertext: Vec<u8>,
+    /// False if it derives from a recovery with only three helpers.
+    pub is_verified: bool,
 }
 
 impl BorshSerialize for LoginRecord {
@@ -78,8 +86,8 @@ impl LoginCredential {
     }
 }
 
-impl LocalShare {
-    /// Encrypts `share` under the storage key. One `nonce` must never have two different shares.
+impl EncryptedShare {
+    /// Encrypts a verified `share`. One `nonce` must never have two different shares.
     pub(crate) fn encrypt(
         keys: &OperatorKeys,
         account: &AccountId,
@@ -90,9 +98,17 @@ impl LocalShare {
         let associated_data = build_associated_data(account, credential_digest);
         let key = keys.get_storage_key();
         let ciphertext = key.encrypt_with_nonce(nonce, &associated_data, &*share.to_bytes());
-        Self::Encrypted([&nonce[..], &ciphertext].concat())
+        Self { ciphertext: [&nonce[..], &ciphertext].concat(), is_verified: true }
     }
 
+    /// Returns the share in the rows of one record, whose status is `status`.
+    pub(crate) fn from_rows(status: Option<ShareStatus>, login: LoginRecord) -> Option<Self> {
+        let is_verified = matches!(status, Some(ShareStatus::Opened { .. }));
+        Some(Self { ciphertext: login.account?.encrypted_share?, is_verified })
+    }
+}
+
+impl LocalShare {
     /// Returns what a share is if it is sealed to `key_epoch` and `keys` do not open it.
     ///
     /// The client is at fault only if it named an epoch that does not exist, or the node has the
@@ -111,10 +127,10 @@ impl LocalShare {
         header: &CredentialHeader,
         operator: OperatorIndex,
     ) -> ShareStatus {
+        let key_epoch = header.key_epochs[operator.to_offset()];
         match self {
-            Self::Encrypted(_) => {
-                ShareStatus::Opened { key_epoch: header.key_epochs[operator.to_offset()] }
-            }
+            Self::Held(share) if share.is_verified => ShareStatus::Opened { key_epoch },
+            Self::Held(_) => ShareStatus::Unverified { key_epoch },
             Self::Missing => ShareStatus::Unreadable,
             Self::Invalid => ShareStatus::Invalid,
         }
@@ -122,7 +138,7 @@ impl LocalShare {
 
     pub(super) fn into_ciphertext(self) -> Option<Vec<u8>> {
         match self {
-            Self::Encrypted(ciphertext) => Some(ciphertext),
+            Self::Held(share) => Some(share.ciphertext),
             Self::Missing | Self::Invalid => None,
         }
     }
@@ -160,7 +176,10 @@ pub(crate) fn reencrypt_shares(
                     let hash =
                         compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, context]);
                     let nonce = std::array::from_fn(|offset| hash.0[offset]);
-                    LocalShare::encrypt(keys, credentials[index].0, &digest, &share, &nonce)
+                    let account = credentials[index].0;
+                    LocalShare::Held(EncryptedShare::encrypt(
+                        keys, account, &digest, &share, &nonce,
+                    ))
                 }
                 _ => LocalShare::from_failure(cluster, keys, key_epoch),
             };

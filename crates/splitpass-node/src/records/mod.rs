@@ -21,7 +21,7 @@ use splitpass_protocol::store::StoreError;
 pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
 pub use self::feed::{FeedCursor, FeedPage};
 pub use self::history::{History, ProviderWrites};
-pub use self::login_record::{LoginCredential, LoginRecord};
+pub use self::login_record::{EncryptedShare, LoginCredential, LoginRecord};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
 pub use self::shares::StateId;
 pub(crate) use self::signatures::SignatureChecks;
@@ -50,6 +50,7 @@ pub(crate) struct Counters {
 
 impl State {
     pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        shares::check_storage_key(parameters)?;
         let index = storage::Index::load(parameters)?;
         Ok(Self {
             index,

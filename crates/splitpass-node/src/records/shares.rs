@@ -3,13 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 use splitpass_protocol::AccountId;
+use splitpass_protocol::encoding::decode;
 use splitpass_protocol::store::{StoreError, Table};
 
 use super::login_record::{LocalShare, reencrypt_shares};
-use super::storage::{RecordBatch, RecordRow, read_record};
+use super::storage::{RecordBatch, RecordRow, parse_key, read_record};
 use super::summary::ShareStatus;
-use super::{LoginCredential, LoginRecord};
-use crate::Node;
+use super::{EncryptedShare, LoginCredential, LoginRecord};
+use crate::{Node, NodeParameters};
+
+const SAMPLED_ROW_COUNT: usize = 64;
 
 /// Names one dealing of shares.
 ///
@@ -23,10 +26,34 @@ pub struct StateId {
     pub digest: Digest,
 }
 
-/// Returns both rows of the record, if it has the state `id` and neither is corrupt.
-pub(crate) fn find_rows(node: &Node, id: &StateId) -> Option<(RecordRow, LoginRecord)> {
+/// Fails if the store was written under another storage key, as before the operator was replaced.
+///
+/// The node would otherwise report shares that it cannot decrypt, and never recover them.
+pub(super) fn check_storage_key(parameters: &NodeParameters) -> Result<(), StoreError> {
+    // Corrupt rows have their own repair.
+    let rows = parameters.store.scan(Table::Logins, &[0; 32], &[0xff; 32], SAMPLED_ROW_COUNT);
+    for (key, value) in rows.unwrap_or_default() {
+        let (account, login): (_, LoginRecord) = (AccountId(parse_key(&key)?), decode(&value)?);
+        if let Some(credential) = login.account.filter(|it| it.encrypted_share.is_some())
+            && credential.decrypt_share(&parameters.keys, &account).is_none()
+        {
+            return Err(StoreError::Unavailable(
+                "the storage key in operator.key does not decrypt the stored shares; if the operator \
+                 was replaced since they were written, start with an empty data directory"
+                    .to_owned(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the status of the share and the login row of the record, if it has the state `id`.
+pub(crate) fn read_login(
+    node: &Node,
+    id: &StateId,
+) -> Result<Option<(Option<ShareStatus>, LoginRecord)>, StoreError> {
     let _guard = node.lock_account(&id.account);
-    read_rows(node, id).ok()?
+    Ok(read_rows(node, id)?.map(|(row, login)| (row.get_share_status(), login)))
 }
 
 /// The caller holds the account's lock.
@@ -109,7 +136,7 @@ pub(super) fn keep_held_share(
     }
     // A row that is lost to corruption must not prevent its own repair.
     let held_login: LoginRecord = node.store.read(Table::Logins, &account.0).ok()??;
-    let share = LocalShare::Encrypted(held_login.account?.encrypted_share?);
+    let share = LocalShare::Held(EncryptedShare::from_rows(held.get_share_status(), held_login)?);
     let (mut row, mut login) = (row.clone(), login.clone());
     row.set_share(node, &mut login, share);
     Some((row, login))

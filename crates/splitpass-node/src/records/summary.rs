@@ -49,6 +49,9 @@ pub(crate) enum ShareStatus {
     Unreadable,
     /// The client dealt no share that this operator's keys could open.
     Invalid,
+    /// As `Opened`, but recovered from three helpers, or from a share that was. It may be wrong, or
+    /// make a spliced credential look consistent, so it helps no recovery without consent.
+    Unverified { key_epoch: u32 },
 }
 
 pub(crate) fn get_bucket(account: &AccountId) -> u16 {

@@ -182,8 +182,9 @@ impl Node {
         }
         for (status, count) in index.sum_ranges(&ranges).share_counts {
             match status {
-                ShareStatus::Opened { key_epoch } => {
-                    statistics.account_counts_by_key_epoch.insert(key_epoch, count.into());
+                ShareStatus::Opened { key_epoch } | ShareStatus::Unverified { key_epoch } => {
+                    *statistics.account_counts_by_key_epoch.entry(key_epoch).or_default() +=
+                        u64::from(count);
                 }
                 ShareStatus::Unreadable | ShareStatus::Invalid => {
                     statistics.unreadable_share_count += u64::from(count);

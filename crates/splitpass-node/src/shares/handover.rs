@@ -10,15 +10,16 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{NodeId, Partition};
 
-use super::pass::list_missing_states;
+use super::pass::{list_missing_states, sum_partition};
 use super::requester::store_in_chunks;
 use super::session::check_states;
 use super::{BATCH_TIMEOUT, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST};
 use crate::peer::build_variant_error;
 use crate::records::login_record::LocalShare;
-use crate::records::shares::find_rows;
-use crate::records::{LoginCredential, StateId};
+use crate::records::shares::read_login;
+use crate::records::summary::ShareStatus;
+use crate::records::{EncryptedShare, LoginCredential, StateId};
 use crate::{Node, PeerError};
 
 /// The timeout for a whole partition. What was copied before it passes is kept.
@@ -36,19 +37,18 @@ pub(crate) async fn copy_shares(
     {
         after = Some(last.account);
         let request = PeerRequest::GetEncryptedShares(states.clone());
-        let ciphertexts = match call_own_node(node, source, request, BATCH_TIMEOUT).await? {
-            Some(PeerResponse::EncryptedShares(list)) if list.len() == states.len() => list,
-            Some(_) => return Err(build_variant_error()),
-            None => break,
+        let shares = match call_own_node(node, source, request, BATCH_TIMEOUT).await? {
+            PeerResponse::EncryptedShares(shares) if shares.len() == states.len() => shares,
+            _ => return Err(build_variant_error()),
         };
-        let shares = std::iter::zip(states, ciphertexts).filter_map(|(id, it)| Some((id, it?)));
-        let shares: Vec<_> = shares.collect();
-        let stored_count = store_in_chunks(node, &shares, |account, credential, ciphertext| {
-            let encrypted_share = Some(ciphertext.clone());
+        let shares: Vec<_> =
+            std::iter::zip(states, shares).filter_map(|(id, it)| Some((id, it?))).collect();
+        let stored_count = store_in_chunks(node, &shares, |account, credential, share| {
+            let encrypted_share = Some(share.ciphertext.clone());
             match (LoginCredential { encrypted_share, ..credential.clone() })
                 .decrypt_share(&keys, account)
             {
-                Some(_) => LocalShare::Encrypted(ciphertext.clone()),
+                Some(_) => LocalShare::Held(share.clone()),
                 None => LocalShare::Missing,
             }
         });
@@ -65,10 +65,25 @@ pub(crate) async fn hand_over_shares(
     owner: &NodeAddress,
 ) -> Result<(), PeerError> {
     let request = PeerRequest::TakeShares { partition, source: node.id };
-    match call_own_node(node, owner, request, HANDOVER_TIMEOUT).await? {
-        Some(PeerResponse::Done) | None => Ok(()),
-        Some(_) => Err(build_variant_error()),
+    match call_own_node(node, owner, request, HANDOVER_TIMEOUT).await {
+        Ok(PeerResponse::Done) => Ok(()),
+        Ok(_) => Err(build_variant_error()),
+        // The owner runs release 0.2.0, and has opened the shares itself.
+        Err(PeerError::Refused(Refusal::InvalidRequest(_))) if has_all_keys(node, partition) => {
+            Ok(())
+        }
+        Err(error) => Err(error),
     }
+}
+
+/// Returns whether the operator's keys open each share that this node holds of `partition`.
+fn has_all_keys(node: &Node, partition: Partition) -> bool {
+    let keys = node.get_keys();
+    sum_partition(node, partition).share_counts.keys().all(|status| match status {
+        ShareStatus::Opened { key_epoch } => keys.get_sealing_key(*key_epoch).is_some(),
+        ShareStatus::Unverified { .. } => false,
+        ShareStatus::Unreadable | ShareStatus::Invalid => true,
+    })
 }
 
 pub(super) async fn take_shares(
@@ -80,8 +95,10 @@ pub(super) async fn take_shares(
     if partition.0 >= cluster.get_settings().partition_count || !node.is_serving(partition) {
         return Err(Refusal::NotReady(format!("partition {} is not served", partition.0)));
     }
-    // A removed node has no address, and its administrator was told whether it may be deleted.
-    if let Some(address) = cluster.get_operator(node.operator).get_node(source) {
+    if sum_partition(node, partition).count_missing_shares() > 0 {
+        let address = cluster.get_operator(node.operator).get_node(source);
+        let address =
+            address.ok_or_else(|| Refusal::NotReady(format!("node {} is removed", source.0)))?;
         let result = copy_shares(node, partition, address).await;
         result.map_err(|error| Refusal::NotReady(error.to_string()))?;
     }
@@ -89,32 +106,25 @@ pub(super) async fn take_shares(
     Ok(PeerResponse::Done)
 }
 
-pub(super) async fn read_ciphertexts(
+pub(super) async fn read_encrypted_shares(
     node: &Node,
     states: &[StateId],
 ) -> Result<PeerResponse, Refusal> {
     check_states(states)?;
-    let (mut ciphertexts, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
+    let (mut shares, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
     for id in states {
-        let rows = find_rows(node, id);
-        ciphertexts.push(rows.and_then(|(_, login)| login.account?.encrypted_share));
+        let login = read_login(node, id)?;
+        shares.push(login.and_then(|(status, login)| EncryptedShare::from_rows(status, login)));
         pacer.add_cost(2 * ROW_COST).await;
     }
-    Ok(PeerResponse::EncryptedShares(ciphertexts))
+    Ok(PeerResponse::EncryptedShares(shares))
 }
 
-/// Returns `None` if the node runs release 0.2.0, whose keys open every share that it has.
 async fn call_own_node(
     node: &Node,
     address: &NodeAddress,
     request: PeerRequest,
     timeout: Duration,
-) -> Result<Option<PeerResponse>, PeerError> {
-    match node
-        .call_node(node.operator, address, &crate::PeerRequest::Shares(request), timeout)
-        .await
-    {
-        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Ok(None),
-        result => result.map(Some),
-    }
+) -> Result<PeerResponse, PeerError> {
+    node.call_node(node.operator, address, &crate::PeerRequest::Shares(request), timeout).await
 }

@@ -13,8 +13,18 @@ use super::{Batch, Holding, PeerResponse, Session, SignedProof};
 use crate::Node;
 use crate::pacer::{Pacer, QUORUM_COST, ROW_COST};
 use crate::records::StateId;
-use crate::records::shares::find_rows;
+use crate::records::shares::read_login;
 use crate::records::summary::ShareStatus;
+
+/// What a helper has of a list of states.
+struct Shares {
+    /// Only those with which it may help.
+    shares: Vec<Share>,
+    /// One element per share.
+    is_verified: Vec<bool>,
+    /// One element per state.
+    holdings: Vec<Holding>,
+}
 
 pub(super) async fn prove_shares(
     node: &Node,
@@ -22,7 +32,7 @@ pub(super) async fn prove_shares(
     batch: &Batch,
 ) -> Result<PeerResponse, Refusal> {
     let (session, keys) = (open_session(node, requester, batch)?, node.get_keys());
-    let (shares, holdings) = read_shares(node, &keys, &batch.states).await;
+    let Shares { shares, holdings, .. } = read_shares(node, &keys, requester, &batch.states).await;
     Ok(match shares.len() == batch.states.len() {
         true => PeerResponse::Proof(session.prove_shares(&keys, &shares)),
         false => PeerResponse::Holdings(holdings),
@@ -46,7 +56,8 @@ pub(super) async fn contribute_terms(
     {
         return Err(Refusal::InvalidProof);
     }
-    let (shares, _) = read_shares(node, &keys, &batch.states).await;
+    let Shares { shares, is_verified, .. } =
+        read_shares(node, &keys, requester, &batch.states).await;
     if shares.len() < batch.states.len() {
         return Err(Refusal::NotReady("a state has changed since the proof".to_owned()));
     }
@@ -68,9 +79,9 @@ pub(super) async fn contribute_terms(
 
     let (account_count, first_account) = (shares.len(), batch.states[0].account);
     node.shares.contributed_count.fetch_add(account_count as u64, Ordering::Relaxed);
-    let is_verified = batch.absent.is_none();
-    tracing::info!(target: "audit", %requester, account_count, %first_account, is_verified, "helped to recover shares");
-    Ok(PeerResponse::Terms(sealed))
+    let has_consent = has_consent(node, requester);
+    tracing::info!(target: "audit", %requester, account_count, %first_account, has_consent, "helped to recover shares");
+    Ok(PeerResponse::Terms { sealed, is_verified })
 }
 
 fn open_session(node: &Node, requester: OperatorIndex, batch: &Batch) -> Result<Session, Refusal> {
@@ -78,9 +89,8 @@ fn open_session(node: &Node, requester: OperatorIndex, batch: &Batch) -> Result<
     if !session.recovery.get_helpers().contains(&node.operator) {
         return Err(Refusal::InvalidRequest(format!("operator {} is not a helper", node.operator)));
     }
-    let consent_expiry = node.shares.consent_expiries.lock()[requester.to_offset()];
     if let Some(absent) = batch.absent
-        && node.environment.get_monotonic_time() >= consent_expiry
+        && !has_consent(node, requester)
     {
         return Err(Refusal::NotReady(format!(
             "a recovery without operator {absent} needs `splitpass operator allow-recovery {requester}`"
@@ -93,26 +103,37 @@ fn open_session(node: &Node, requester: OperatorIndex, batch: &Batch) -> Result<
     Ok(session)
 }
 
-/// Returns the shares that this node has of `states`, and what it has of each.
+fn has_consent(node: &Node, requester: OperatorIndex) -> bool {
+    node.environment.get_monotonic_time()
+        < node.shares.consent_expiries.lock()[requester.to_offset()]
+}
+
 async fn read_shares(
     node: &Node,
     keys: &OperatorKeys,
+    requester: OperatorIndex,
     states: &[StateId],
-) -> (Vec<Share>, Vec<Holding>) {
-    let (mut shares, mut holdings) =
-        (Vec::with_capacity(states.len()), Vec::with_capacity(states.len()));
-    let mut pacer = Pacer::for_bulk_work(node);
+) -> Shares {
+    // A reallocation would leave copies of the shares in freed memory.
+    let shares = Vec::with_capacity(states.len());
+    let mut result = Shares { shares, is_verified: Vec::new(), holdings: Vec::new() };
+    let (has_consent, mut pacer) = (has_consent(node, requester), Pacer::for_bulk_work(node));
     for id in states {
-        let rows = find_rows(node, id);
-        let status = rows.as_ref().and_then(|(row, _)| row.get_share_status());
-        let share = rows.and_then(|(_, login)| login.account?.decrypt_share(keys, &id.account));
-        holdings.push(match (&share, status) {
-            (Some(_), _) => Holding::Share,
-            (None, Some(ShareStatus::Invalid)) => Holding::InvalidShare,
+        // A corrupt row concerns only its own account.
+        let (status, login) = read_login(node, id).ok().flatten().unwrap_or_default();
+        let share =
+            login.account.and_then(|credential| credential.decrypt_share(keys, &id.account));
+        result.holdings.push(match (share, status) {
+            (_, Some(ShareStatus::Invalid)) => Holding::InvalidShare,
+            (_, Some(ShareStatus::Unverified { .. })) if !has_consent => Holding::UnverifiedShare,
+            (Some(share), _) => {
+                result.shares.push(share);
+                result.is_verified.push(matches!(status, Some(ShareStatus::Opened { .. })));
+                Holding::Share
+            }
             (None, _) => Holding::Nothing,
         });
-        shares.extend(share);
         pacer.add_cost(2 * ROW_COST).await;
     }
-    (shares, holdings)
+    result
 }

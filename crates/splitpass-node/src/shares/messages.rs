@@ -6,7 +6,7 @@ use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::ShareCounts;
-use crate::records::StateId;
+use crate::records::{EncryptedShare, StateId};
 
 /// The most accounts in one request. The largest response to it has 400 kB.
 pub const MAX_BATCH_SIZE: usize = 2048;
@@ -43,10 +43,15 @@ pub enum PeerResponse {
     Proof(SignedProof),
     /// One element per state in the batch.
     Holdings(Vec<Holding>),
-    /// The helper's terms for all states in the batch, sealed to the requester's transport key.
-    Terms(Vec<u8>),
-    /// For each state, the share under the operator's storage key if the node has it.
-    EncryptedShares(Vec<Option<Vec<u8>>>),
+    /// See [`PeerRequest::Contribute`].
+    Terms {
+        /// The helper's terms for all states, sealed to the requester's transport key.
+        sealed: Vec<u8>,
+        /// For each state, the [`EncryptedShare::is_verified`] of the helper's own share.
+        is_verified: Vec<bool>,
+    },
+    /// For each state, the share if the node has it.
+    EncryptedShares(Vec<Option<EncryptedShare>>),
     /// The request has taken effect.
     Done,
 }
@@ -78,4 +83,6 @@ pub enum Holding {
     Nothing,
     /// This state, whose client dealt it no valid share.
     InvalidShare,
+    /// An unverified share, and no consent to help the requester with it.
+    UnverifiedShare,
 }

@@ -100,7 +100,8 @@ impl Node {
         }
     }
 
-    /// Consents to helping `requester` as one of only three helpers, which cannot check each other.
+    /// Consents to helping `requester` as one of only three helpers, which cannot check each other, and
+    /// with shares that derive from such a recovery.
     ///
     /// The consent ends after [`LOSS_CONSENT_LIFETIME`] or at a restart.
     pub fn allow_unverified_recovery(&self, requester: OperatorIndex) {
@@ -131,7 +132,9 @@ pub(super) async fn handle_peer_request(
             let reason = format!("operator {sender} is not operator {}", node.operator);
             Err(Refusal::InvalidRequest(reason))
         }
-        PeerRequest::GetEncryptedShares(states) => handover::read_ciphertexts(node, &states).await,
+        PeerRequest::GetEncryptedShares(states) => {
+            handover::read_encrypted_shares(node, &states).await
+        }
         PeerRequest::TakeShares { partition, source } => {
             handover::take_shares(node, partition, source).await
         }

@@ -14,7 +14,7 @@ use crate::Node;
 use crate::pacer::{Pacer, ROW_COST};
 use crate::records::shares::reopen_share;
 use crate::records::storage::RecordRow;
-use crate::records::summary::ShareStatus;
+use crate::records::summary::{Bucket, ShareStatus};
 use crate::records::{BucketRange, StateId};
 
 /// The partitions that are recovered at once. Each holds one batch, about 4 MB, in memory.
@@ -88,15 +88,18 @@ pub(super) async fn list_missing_states(
     Ok(states)
 }
 
+/// Returns the total of the buckets of `partition`.
+pub(super) fn sum_partition(node: &Node, partition: Partition) -> Bucket {
+    node.records.index.sum_ranges(&[get_range(node, partition)])
+}
+
 fn get_range(node: &Node, partition: Partition) -> BucketRange {
     BucketRange::from_partition(partition, node.get_cluster().get_settings().partition_count)
 }
 
 fn list_incomplete_partitions(node: &Node) -> Vec<Partition> {
     let mut partitions = node.list_served_partitions();
-    partitions.retain(|partition| {
-        node.records.index.sum_ranges(&[get_range(node, *partition)]).count_missing_shares() > 0
-    });
+    partitions.retain(|partition| sum_partition(node, *partition).count_missing_shares() > 0);
     partitions
 }
 

@@ -13,7 +13,7 @@ use crate::pacer::{Pacer, ROW_COST};
 use crate::peer::{build_response_error, build_variant_error};
 use crate::records::login_record::LocalShare;
 use crate::records::shares::store_shares;
-use crate::records::{LoginCredential, StateId};
+use crate::records::{EncryptedShare, LoginCredential, StateId};
 use crate::{NetworkError, Node, PeerError};
 
 /// The shares that are stored under one hold of the partition's lock, for which logins may wait.
@@ -81,28 +81,34 @@ impl Requester<'_> {
         let calls = helpers.iter().map(|helper| call_helper(self.node, *helper, batch, &request));
         let (state_count, mut proofs, mut holdings) = (batch.states.len(), Vec::new(), Vec::new());
         for (helper, response) in std::iter::zip(helpers, join_all(calls).await) {
-            let reason = match response {
+            let find_lacking = |list: &[Holding]| list.iter().position(|it| *it != Holding::Share);
+            let (list, index, reason) = match response {
                 Ok(PeerResponse::Proof(signed)) if session.is_signed_by(*helper, &signed) => {
                     proofs.push(signed);
                     continue;
                 }
                 Ok(PeerResponse::Holdings(list))
-                    if list.len() == state_count && list.iter().any(|it| *it != Holding::Share) =>
+                    if list.len() == state_count && find_lacking(&list).is_some() =>
                 {
-                    holdings.push((*helper, list));
-                    "it lacks its own share, or has another version".to_owned()
+                    let index = find_lacking(&list).unwrap_or_default();
+                    let reason = describe_holding(list[index]).to_owned();
+                    (list, index, reason)
                 }
                 response => {
-                    holdings.push((*helper, vec![Holding::Nothing; state_count]));
                     let error = || build_response_error("expected a proof under the current keys");
-                    response.err().unwrap_or_else(error).to_string()
+                    (
+                        vec![Holding::Nothing; state_count],
+                        0,
+                        response.err().unwrap_or_else(error).to_string(),
+                    )
                 }
             };
-            let index = holdings
-                .last()
-                .and_then(|(_, list)| list.iter().position(|it| *it != Holding::Share));
-            let account = batch.states[index.unwrap_or_default()].account;
-            self.outcome.failure = Some((account, format!("operator {helper}: {reason}")));
+            holdings.push((*helper, list));
+            // The reason why four helpers were too few comes first, and says more.
+            if batch.absent.is_none() || self.outcome.failure.is_none() {
+                let reason = format!("operator {helper}: {reason}");
+                self.outcome.failure = Some((batch.states[index].account, reason));
+            }
         }
 
         if !holdings.is_empty() {
@@ -158,29 +164,39 @@ impl Requester<'_> {
     ) -> Result<(), PeerError> {
         let (node, keys) = (self.node, self.node.get_keys());
         let transport_key = &keys.get_current(&session.cluster).1.transport_key;
-        let terms_length = session.recovery.get_terms_length();
+        let (state_count, terms_length) = (batch.states.len(), session.recovery.get_terms_length());
         let request = crate::PeerRequest::Shares(PeerRequest::Contribute(batch.clone(), proofs));
         let fetch_terms = async |helper: OperatorIndex| {
-            let PeerResponse::Terms(sealed) = call_helper(node, helper, batch, &request).await?
+            let PeerResponse::Terms { sealed, is_verified } =
+                call_helper(node, helper, batch, &request).await?
             else {
                 return Err(build_variant_error());
             };
-            let terms = transport_key.open(&session.build_associated_data(helper), &sealed).ok();
-            terms.filter(|terms| terms.len() == batch.states.len() * terms_length).ok_or_else(
-                || build_response_error(&format!("the terms of operator {helper} do not open")),
-            )
+            match transport_key.open(&session.build_associated_data(helper), &sealed) {
+                Ok(terms)
+                    if terms.len() == state_count * terms_length
+                        && is_verified.len() == state_count =>
+                {
+                    Ok((terms, is_verified))
+                }
+                _ => Err(build_response_error(&format!(
+                    "the terms of operator {helper} do not open"
+                ))),
+            }
         };
         let helpers = session.recovery.get_helpers().iter().copied();
-        let terms = try_join_all(helpers.map(&fetch_terms)).await?;
+        let responses = try_join_all(helpers.map(&fetch_terms)).await?;
 
         let (mut shares, mut disputed_accounts) =
             (Vec::with_capacity(batch.states.len()), Vec::new());
         let mut pacer = Pacer::for_bulk_work(node);
         for (index, id) in batch.states.iter().enumerate() {
-            let select = |terms| &<[u8]>::split_at(terms, index * terms_length).1[..terms_length];
-            match session.recovery.combine_terms(&Vec::from_iter(terms.iter().map(|it| select(it))))
-            {
-                Some(share) => shares.push((*id, share)),
+            let terms =
+                responses.iter().map(|(terms, _)| &terms[index * terms_length..][..terms_length]);
+            let is_verified =
+                batch.absent.is_none() && responses.iter().all(|(_, flags)| flags[index]);
+            match session.recovery.combine_terms(&Vec::from_iter(terms)) {
+                Some(share) => shares.push((*id, (share, is_verified))),
                 None => disputed_accounts.push(id.account),
             }
             pacer.add_cost(ROW_COST).await;
@@ -188,11 +204,19 @@ impl Requester<'_> {
         if let Some(account) = disputed_accounts.first() {
             self.report_dispute(*account, disputed_accounts.len());
         }
-        let stored_count = store_in_chunks(node, &shares, |account, credential, share| {
-            // The nonce of an opened share would repeat if this one were wrong.
-            let nonce = node.environment.generate_bytes();
-            LocalShare::encrypt(&keys, account, &credential.credential_digest, share, &nonce)
-        });
+        let stored_count =
+            store_in_chunks(node, &shares, |account, credential, (share, is_verified)| {
+                // The nonce of an opened share would repeat if this one were wrong.
+                let nonce = node.environment.generate_bytes();
+                let share = EncryptedShare::encrypt(
+                    &keys,
+                    account,
+                    &credential.credential_digest,
+                    share,
+                    &nonce,
+                );
+                LocalShare::Held(EncryptedShare { is_verified: *is_verified, ..share })
+            });
         let stored_count = stored_count.await.map_err(Refusal::from)?;
         node.shares.recovered_count.fetch_add(stored_count as u64, Ordering::Relaxed);
         self.outcome.resolved_count += stored_count;
@@ -205,6 +229,17 @@ impl Requester<'_> {
         self.dispute_count += 1;
         self.node.shares.dispute_count.fetch_add(account_count as u64, Ordering::Relaxed);
         self.outcome.failure = Some((first_account, reason.to_owned()));
+    }
+}
+
+fn describe_holding(holding: Holding) -> &'static str {
+    match holding {
+        Holding::Share => "it has its share",
+        Holding::Nothing => "it lacks its own share, or has another version",
+        Holding::InvalidShare => "the account's client dealt it an invalid share",
+        Holding::UnverifiedShare => {
+            "its share is unverified, so it must run `splitpass operator allow-recovery`"
+        }
     }
 }
 

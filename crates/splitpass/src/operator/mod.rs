@@ -58,7 +58,7 @@ enum OperatorCommand {
         #[arg(long)]
         yes: bool,
     },
-    /// Help another operator recover its shares although a second one lacks its own or is gone
+    /// Help another operator recover its shares from only three operators, or from unverified shares
     AllowRecovery {
         /// The operator that lacks shares
         #[arg(value_parser = crate::setup::parse_operator)]

@@ -21,10 +21,10 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The option that overrides [`Self::check_operators`].
 #[derive(clap::Args)]
 pub struct ShareLossOption {
-    /// Go on although operators lack shares or do not answer. A password is lost for good once
-    /// fewer than three operators have a share of it
-    #[arg(long)]
-    accept_share_loss: bool,
+    /// Go on although up to COUNT shares are missing. Without a COUNT, also if operators do not answer.
+    /// A password is lost for good once fewer than three operators have a share of it
+    #[arg(long, value_name = "COUNT", require_equals = true)]
+    accept_share_loss: Option<Option<u64>>,
 }
 
 impl ShareLossOption {
@@ -42,7 +42,7 @@ impl ShareLossOption {
             operators.contains(operator) && !cluster.list_partitions(*operator, node.id).is_empty()
         });
         let results = fetch_share_counts(directory, &targets).await;
-        let (mut findings, mut has_missing_shares) = (Vec::new(), false);
+        let (mut findings, mut total_count, mut has_failure) = (Vec::new(), 0_u64, false);
         for operator in operators {
             let (mut missing_count, mut failure) = (0, None);
             for ((_, node), result) in targets.iter().zip(&results).filter(|it| it.0.0 == operator)
@@ -56,11 +56,12 @@ impl ShareLossOption {
                 }
             }
             if missing_count > 0 {
-                has_missing_shares = true;
                 findings.push(format!(
                     "operator {operator} lacks its share of {missing_count} accounts"
                 ));
             }
+            total_count = total_count.saturating_add(missing_count);
+            has_failure |= failure.is_some();
             findings.extend(failure.map(|failure| {
                 format!(
                     "operator {operator} may lack its share of any account ({})",
@@ -72,15 +73,18 @@ impl ShareLossOption {
             return Ok(());
         }
         let findings = findings.join("; ");
-        if self.accept_share_loss {
+        let is_accepted =
+            |limit: Option<u64>| limit.is_none_or(|it| total_count <= it && !has_failure);
+        if self.accept_share_loss.is_some_and(is_accepted) {
             eprintln!("warning: {findings}");
             return Ok(());
         }
+        let count = if has_failure { String::new() } else { format!("={total_count}") };
         let message = format!(
             "{action} could lose passwords: {findings}. Repeat the command when `splitpass status` \
-             shows those operators ready, or add --accept-share-loss"
+             shows those operators ready, or add --accept-share-loss{count}"
         );
-        ensure!(has_missing_shares, Unavailable(message));
+        ensure!(total_count > 0, Unavailable(message));
         bail!(message)
     }
 }
@@ -97,7 +101,8 @@ pub(super) async fn allow_recovery(
     println!(
         "Four helpers check each other, and three cannot. A dishonest helper could give operator \
          {requester} wrong shares unnoticed. If operator {requester} is dishonest, it could search \
-         offline for an earlier password of an account that it has written."
+         offline for a password of any account that it has written. Its shares stay unverified until \
+         their accounts are refreshed, and it must give this consent before they help another operator."
     );
     println!("If the fourth operator is only down, wait for it instead.");
     ensure!(is_confirmed, "not allowed; to allow the recovery, repeat the command with --yes");

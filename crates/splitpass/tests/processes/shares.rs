@@ -16,7 +16,10 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     register_accounts(&cluster);
     replace_operator(&cluster, 5);
     // Until operator 5 runs, nobody can count its shares.
-    propose_replacement(&cluster, 4, &[]).assert_error("operator 5 may lack its share of any");
+    for options in [&[][..], &["--accept-share-loss=100"]] {
+        propose_replacement(&cluster, 4, options)
+            .assert_error("operator 5 may lack its share of any");
+    }
     cluster.kill_operator(4);
     cluster.start_node(5, 1);
 
@@ -30,7 +33,8 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     propose_replacement(&cluster, 4, &[]).assert_error(refusal);
     ROTATION_STEPS.iter().for_each(|step| _ = administer(&cluster, 5, step));
     cluster.run_operator(5, &["rotate", "erase"]).assert_error(refusal);
-    propose_replacement(&cluster, 4, &["--accept-share-loss"]).assert_success();
+    propose_replacement(&cluster, 4, &["--accept-share-loss=2"]).assert_error("share-loss=3");
+    propose_replacement(&cluster, 4, &["--accept-share-loss=3"]).assert_success();
 
     cluster.run_operator(1, &["allow-recovery", "5"]).assert_error("--yes");
     (1..=3).for_each(|helper| _ = administer(&cluster, helper, &["allow-recovery", "5", "--yes"]));

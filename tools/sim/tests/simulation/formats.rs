@@ -23,7 +23,6 @@ use splitpass_sim::guesser::SUBSETS;
 use splitpass_sim::{Disk, DiskImage, Simulation};
 use splitpass_store::{DiskStore, StoreOptions};
 
-const ARCHIVE: &str = "version-1/cluster.tar.gz";
 const PASSWORD: &str = "tulip anchor nine";
 
 #[test]
@@ -66,14 +65,19 @@ fn device_state_fixture_is_unchanged() {
 
 /// Covers what samples cannot: the store's files, row keys, hashes, signatures and key derivations.
 #[test]
-fn cluster_fixture_opens_and_serves_its_accounts() {
-    if is_updating(ARCHIVE) {
+fn cluster_fixture_of_each_version_opens_and_serves_its_accounts() {
+    (1..=splitpass_store::FORMAT_VERSION).for_each(check_cluster_fixture);
+}
+
+fn check_cluster_fixture(version: u32) {
+    let archive = format!("version-{version}/cluster.tar.gz");
+    if is_updating(&archive) {
         let directory = tempfile::tempdir().unwrap();
         write_cluster(directory.path());
-        run_tar("--create", directory.path());
+        run_tar("--create", &archive, directory.path());
     }
     let directory = tempfile::tempdir().unwrap();
-    run_tar("--extract", directory.path());
+    run_tar("--extract", &archive, directory.path());
     let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
     let simulation = Simulation::new(1);
     let names = simulation.list_nodes();
@@ -82,9 +86,11 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
     for name in &names {
         let keys = OperatorKeys::from_file_text(&read_text(&format!("{}.key", name.operator)));
         let keys = Arc::new(keys.unwrap());
-        let key = keys.get_transport_key(0).unwrap().get_public_key();
-        let change = OperatorChange::AddTransportKey { key_epoch: 0, key };
-        cluster = cluster.change_own_entry(&keys, change).unwrap();
+        if version == 1 {
+            let key = keys.get_transport_key(0).unwrap().get_public_key();
+            let change = OperatorChange::AddTransportKey { key_epoch: 0, key };
+            cluster = cluster.change_own_entry(&keys, change).unwrap();
+        }
         simulation.set_keys(&keys);
     }
     simulation.set_cluster(Arc::new(cluster));
@@ -107,7 +113,10 @@ fn cluster_fixture_opens_and_serves_its_accounts() {
     simulation.get_cluster().verify_quorum(&token.decode().unwrap(), KeyPolicy::Active).unwrap();
     let device_bytes = fs::read(directory.path().join("device")).unwrap();
     let mut device = DeviceState::decode(&device_bytes).unwrap();
-    assert_eq!((device_bytes[0], &device.priority_token), (1, &None));
+    assert_eq!(
+        (device_bytes[0] == 1, device.priority_token.is_none()),
+        (version == 1, version == 1)
+    );
     let request = SessionRequest::default();
     simulation.block_on(async {
         simulation.wait_until_ready().await;
@@ -199,8 +208,8 @@ fn copy_rows(store: &dyn Store) -> WriteBatch {
     WriteBatch(Table::ALL.into_iter().flat_map(list_mutations).collect())
 }
 
-fn run_tar(action: &str, directory: &Path) {
+fn run_tar(action: &str, archive: &str, directory: &Path) {
     let mut command = Command::new("tar");
-    command.args([action, "--gzip", "--file"]).arg(get_path(ARCHIVE)).arg(".");
+    command.args([action, "--gzip", "--file"]).arg(get_path(archive)).arg(".");
     assert!(command.current_dir(directory).status().unwrap().success());
 }

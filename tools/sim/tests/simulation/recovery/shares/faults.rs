@@ -153,7 +153,7 @@ fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() 
             let response = network.transmit(call);
             async move {
                 let response: Result<_, Refusal> = decode(&response.await?).unwrap();
-                let Ok(shares::PeerResponse::Terms(sealed)) = response else {
+                let Ok(shares::PeerResponse::Terms { sealed, is_verified }) = response else {
                     panic!("{response:?}")
                 };
                 let associated_data = session.build_associated_data(get_operator(liar));
@@ -165,7 +165,7 @@ fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() 
                 }
                 let rng = &mut ChaCha8Rng::seed_from_u64(0);
                 let sealed = seal(&session.recipient, &associated_data, &terms, rng).unwrap();
-                Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms(sealed))))
+                Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms { sealed, is_verified })))
             }
             .boxed()
         });

@@ -225,6 +225,16 @@ fn an_operator_that_has_erased_its_old_key_rebuilds_a_partition_of_several_batch
 }
 
 #[test]
+#[should_panic(expected = "does not decrypt the stored shares")]
+fn a_backup_from_before_a_replacement_does_not_start() {
+    let fixture = Fixture::new(0, 1);
+    let backup = fixture.get_disk(get_name(5)).copy_image();
+    fixture.replace_operator(get_operator(5));
+    fixture.replace_disk(get_name(5), backup, StoreOrigin::Suspect);
+    fixture.start(get_name(5));
+}
+
+#[test]
 fn an_abort_keeps_a_share_whose_key_is_erased() {
     let fixture = Fixture::new(0, 1);
     fixture.rotate_and_erase_keys();
@@ -244,10 +254,21 @@ fn three_helpers_recover_shares_only_while_each_consents() {
     fixture.advance_time(2 * MINUTE);
     assert_eq!([4, 5].map(|operator| fixture.count_missing_shares(operator)), [20; 2]);
 
-    // Operator 4 then has four helpers again.
+    // Operator 4 then has four helpers again, but one has unverified shares.
     fixture.allow_recovery(&[3], 5);
+    fixture.advance_time(2 * MINUTE);
+    assert_eq!([4, 5].map(|operator| fixture.count_missing_shares(operator)), [20, 0]);
+    fixture.allow_recovery(&[5], 4);
     fixture.wait_for_recovery();
     assert!(fixture.has_dealt_shares(4) && fixture.has_dealt_shares(5));
+
+    // The shares of operator 4 derive from unverified ones, and so need its consent in turn.
+    fixture.allow_recovery(&[5], 1);
+    fixture.replace_and_wait(1);
+    assert_eq!(fixture.count_missing_shares(1), 20);
+    fixture.allow_recovery(&[4], 1);
+    fixture.wait_for_recovery();
+    assert!(fixture.has_dealt_shares(1));
 }
 
 #[test]

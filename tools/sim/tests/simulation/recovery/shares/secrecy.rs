@@ -107,7 +107,7 @@ fn collect_terms(
 ) -> Vec<Result<Vec<u8>, Refusal>> {
     let request = shares::PeerRequest::Contribute(batch.clone(), proofs.to_vec());
     let contribute = |helper| match send_request(fixture, (requester, helper), request.clone())? {
-        PeerResponse::Terms(sealed) => Ok(sealed),
+        PeerResponse::Terms { sealed, .. } => Ok(sealed),
         response => panic!("expected terms, got {response:?}"),
     };
     list_helpers(requester, batch).into_iter().map(contribute).collect()
@@ -140,7 +140,7 @@ fn record_transfers(fixture: &Fixture) -> Arc<Mutex<Vec<Transfer>>> {
         let (log, response) = (Arc::clone(&log), network.transmit(call));
         async move {
             let bytes = response.await?;
-            if let Ok(Ok::<_, Refusal>(PeerResponse::Terms(sealed))) = decode(&bytes) {
+            if let Ok(Ok::<_, Refusal>(PeerResponse::Terms { sealed, .. })) = decode(&bytes) {
                 log.lock().push(Transfer { requester, helper, batch, sealed });
             }
             Ok(bytes)
@@ -231,24 +231,57 @@ fn two_operators_cannot_derive_a_key_from_their_state_and_all_recoveries_but_thr
     assert!(span.0.len() < ACCOUNT_COUNT && span.contains(&keys));
 }
 
-/// Operators 1 and 5 register a deleted name again, with its old header and the old sealed share of
-/// operator 2. They choose zero as every other share.
-#[test]
-fn a_spliced_credential_reveals_no_share_of_the_earlier_one() {
-    let mut fixture = Fixture::new(0, 1);
+/// Registers a deleted name again, with its old header and the old sealed share of operator 2. Every
+/// other share is zero. Returns the new record.
+fn splice_credential(fixture: &mut Fixture) -> [Record; 1] {
     let tombstone = fixture.certify(&fixture.records[0], Some(&WriteValue::Delete([0; 16])));
     let Registration { account, mut value, .. } = fixture.registrations.remove(0);
     let zeros = [(); 5].map(|()| Share::from_bytes(&[0; Share::LENGTH]).unwrap());
     fixture.reseal_shares(&account, get_credential(&mut value), &zeros, &[1, 3, 4, 5]);
     let records = [fixture.certify(&tombstone, Some(&value))];
     fixture.offer_records(&records);
+    records
+}
 
+/// Honest operator 5 recovers from operators 2, 3 and 4, so that those four lie on one polynomial.
+#[test]
+fn an_unverified_share_stays_so_and_does_not_make_a_spliced_credential_pass() {
+    let mut fixture = Fixture::new(0, 1);
+    let batch = build_batch(&splice_credential(&mut fixture), None);
+    drop_peer_requests(&fixture, |_, receiver, _| receiver == get_name(1));
+    fixture.allow_recovery(&[2, 3, 4], 5);
+    fixture.replace_and_wait(5);
+    fixture.network.clear_interceptor();
+    assert_eq!(fixture.count_missing_shares(5), 0);
+    let get_holding = |name| {
+        let request = encode(&PeerRequest::Shares(shares::PeerRequest::Prove(batch.clone())));
+        let node = fixture.get_node(name);
+        match decode(&fixture.block_on(node.handle_peer_request(get_operator(1), &request)))
+            .unwrap()
+        {
+            Ok::<_, Refusal>(PeerResponse::Holdings(holdings)) => holdings[0],
+            response => panic!("expected holdings, got {response:?}"),
+        }
+    };
+    assert_eq!(get_holding(get_name(5)), shares::Holding::UnverifiedShare);
+
+    // The status moves to another node with the share.
+    add_node(&fixture, NodeName::new(5, 2), &[2]);
+    fixture.advance_time(MINUTE);
+    assert_eq!(get_holding(NodeName::new(5, 2)), shares::Holding::UnverifiedShare);
+}
+
+/// Operators 1 and 5 collude.
+#[test]
+fn a_spliced_credential_reveals_no_share_of_the_earlier_one() {
+    let mut fixture = Fixture::new(0, 1);
+    let (account, records) = (fixture.records[0].account, splice_credential(&mut fixture));
+    let zeros = [Share::from_bytes(&[0; Share::LENGTH]).unwrap()];
     let batch = build_batch(&records, None);
     let (session, proofs) =
         (open_session(&fixture, 1, &batch), collect_proofs(&fixture, 1, &batch).unwrap());
     // The coalition's own proofs of zero would be consistent with those of operators 3 and 4.
-    let prove_zero =
-        |signer| session.prove_shares(&fixture.get_keys(get_operator(signer)), &zeros[..1]);
+    let prove_zero = |signer| session.prove_shares(&fixture.get_keys(get_operator(signer)), &zeros);
     let forged = [prove_zero(5), proofs[1], proofs[2], proofs[3]];
     for proofs in [&proofs[..], &forged, &proofs[..3], &[]] {
         assert_eq!(
