@@ -186,6 +186,20 @@ condition somewhere in the checker, tied to no stated limit, and tested only by 
 | Attempts without a device key that fill the owner's part | They fill only the shared parts |
 | A refused ticket beside an outage, and `TicketRefused` without a ticket | Neither |
 
+A second model then read the checker, and its findings narrowed it again:
+
+| Still excused | Now |
+|---|---|
+| A timeout, if any outage touched three operators in the last 6 s | Any 6 s of the operation with a quorum oblige the cluster |
+| A lockout for as long as refused guesses kept coming | A guess that all operators refused, or a login without three evaluations, claims no entry |
+| Entries until their expiry at an operator that missed any write | Only after a reset; otherwise until its repair |
+| Any number of wrong passwords that were evaluated and reported as `unavailable` | They count towards the guess bound |
+
+The first version passed seeds 0 to 3,999. The second failed 4 of the same seeds, each by an error of mine: I let a pending reset hide the rule
+for a wrong password beside a falsely throttling operator (93, 419, 617), and denied that a reset can delay a change into an outage (2329). No
+seed showed a fault of the product. Of the 21 excuses, the first version's 4,000 seeds needed 13. The rest describe stated limits that need a rare
+coincidence.
+
 Working out the bound of 10 for a rebuilt node found a fault in the node: see [attempts-across-versions.md](attempts-across-versions.md).
 
 One excuse has no bound. `permit_all_refusals` marks all operators as faulty, for a load generator that does not know the faults. Its

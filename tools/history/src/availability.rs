@@ -43,10 +43,14 @@ impl Account<'_> {
                 !needs_capacity
                     || self.has_capacity(*operator, operation, operation.has_device_key, 0)
             };
+            // Of the writes that were sent, precedence stops only a deletion.
+            let is_authorized = operation.outcome == Outcome::Unknown
+                && interval.end_us == operation.end_us
+                && !matches!(operation.action, Action::Delete { .. });
+            let overlaps =
+                |it: &Interval| it.start_us <= interval.end_us && interval.start_us <= it.end_us;
             working.count() >= THRESHOLD
-                && !precedences
-                    .iter()
-                    .any(|it| it.start_us <= interval.end_us && interval.start_us <= it.end_us)
+                && (is_authorized || !precedences.iter().any(overlaps))
                 && working.iter().filter(can_serve).count() >= THRESHOLD
         };
         operation.action != Action::Guess && self.iter_intervals(operation).any(must_serve_in)
@@ -154,13 +158,8 @@ impl Account<'_> {
     fn list_precedences(&self, operation: &Operation) -> Vec<Interval> {
         let is_by_password = operation.action.is_write() && operation.action.is_attempt();
         // Precedence withholds authorizations, but no evaluation.
-        // Of the writes that were sent, it stops only a deletion.
-        let may_wait = match (operation.action, operation.outcome) {
-            (_, Outcome::Throttled) => false,
-            (Action::Delete { .. }, _) => true,
-            (_, Outcome::Unknown) => false,
-            (action, _) => is_by_password || matches!(action, Action::Reset { .. }),
-        };
+        let may_wait = operation.outcome != Outcome::Throttled
+            && (is_by_password || matches!(operation.action, Action::Reset { .. }));
         let is_stronger = |reset: &&Operation| {
             reset.start_us <= operation.end_us
                 && (reset.action.is_by_provider()

@@ -83,6 +83,18 @@ fn only_a_recent_reset_permits_a_refused_change() {
 }
 
 #[test]
+fn change_that_a_reset_delays_into_an_outage_may_have_no_result() {
+    for (reset_start_s, expected) in [(38, vec![]), (20, vec![Availability])] {
+        let reset = Reset { recovery_code: 0, new_password: 3 };
+        let rows =
+            [(reset, Abandoned, reset_start_s, reset_start_s + 8), (CHANGE, Unknown, 41, 55)];
+        let mut history = build_history(&rows);
+        add_outages(&mut history, &[1, 2, 3], Unreachable, 48, 60);
+        assert_eq!(list_broken_promises(history), expected);
+    }
+}
+
+#[test]
 fn throttling_needs_a_full_open_part() {
     assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
     let mut history = build_guesses(ALL);
