@@ -41,7 +41,7 @@ run_real_time_tests() {
     run_job sdk sdk/scripts/test --no-build
     run_job login apps/login/scripts/test --no-build
     run_job installed-demo sdk/scripts/test-install --no-build
-    # It counts every timeout as a violation, so no other test may run beside it.
+    # Its seven nodes would delay the other tests.
     run_job chaos run_rust_tests "$chaos_filter"
 }
 

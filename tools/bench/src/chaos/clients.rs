@@ -48,6 +48,8 @@ pub(super) const MAX_POOLED_CONNECTION_COUNT: usize = 2 * MAX_OPERATION_COUNT;
 pub(super) const MAX_FRESH_CONNECTION_COUNT: usize = MAX_OPERATION_COUNT / 2;
 /// The number of accounts whose final logins run at once.
 const FINAL_LOGIN_CONCURRENCY: usize = 64;
+/// Only a node or a relay that has stopped serving a carrier lets a final login time out.
+pub(super) const FINAL_LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 const TICK_COUNT_PER_S: u32 = 100;
 
@@ -139,7 +141,8 @@ impl Clients {
         updates.abort();
     }
 
-    /// Finds each account's password, then uses it on each subset of three operators.
+    /// Finds each account's password, then uses it on each subset of three operators. The accounts
+    /// take turns with the carriers.
     pub(super) async fn log_in_on_all_subsets(self: Arc<Self>) {
         eprintln!("{} us: logging in on all ten subsets", get_time().as_micros());
         if let Err(error) = self.updater.update_cluster().await {
@@ -151,6 +154,13 @@ impl Clients {
                 // Isolated nodes decide no write, so each refresh would only hold five connections.
                 let build_caller = |operators: &_| Caller {
                     refresh_at_login: false,
+                    timeout: Some(FINAL_LOGIN_TIMEOUT),
+                    relay: clients.relay_url.clone().filter(|_| account % 3 == 1),
+                    transport: match account % 3 {
+                        1 if clients.relay_url.is_some() => Some(Carrier::Relay),
+                        2 => Some(Carrier::Https),
+                        _ => None,
+                    },
                     ..clients.build_caller(operators)
                 };
                 clients.workload.log_in_on_subsets(account, &SUBSETS, build_caller).await;

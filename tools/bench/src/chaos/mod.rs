@@ -9,6 +9,7 @@ mod cluster_versions;
 mod faults;
 mod log_tail;
 mod network;
+mod timeouts;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -54,6 +55,11 @@ pub struct Arguments {
     /// Run only this part of the operations and of the rate, counting from 0.
     #[arg(long, value_name = "INDEX/COUNT", default_value_t = Shard::WHOLE, requires = "cluster")]
     shard: Shard,
+    /// Record each timeout that no fault explains as an outage, for a machine that may starve the nodes.
+    ///
+    /// Every other refusal, and a timeout of the final logins, is still a violation.
+    #[arg(long, conflicts_with = "cluster")]
+    permit_timeouts: bool,
     /// Write every operation and outage, for `check`. A name that ends in .gz selects gzip.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -64,6 +70,9 @@ struct Summary {
     seed: u64,
     fault_counts: BTreeMap<Fault, u32>,
     outcome_counts: BTreeMap<String, u64>,
+    /// With `--permit-timeouts`, how many timeouts were permitted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timeout_count: Option<usize>,
     #[serde(flatten)]
     report: Report,
 }
@@ -87,6 +96,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let clients = Clients::new(&cluster_path, &key_path, relay_url, &arguments)?;
     let clients = Arc::new(clients);
     let mut history = run_phases(&runtime, &clients, injector.as_ref(), seed);
+    let timeout_count = arguments.permit_timeouts.then(|| timeouts::add_outages(&mut history));
     if let Some(path) = &arguments.history {
         save_history(&history, path)?;
     }
@@ -97,6 +107,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         seed,
         fault_counts: injector.as_ref().map(FaultInjector::count_faults).unwrap_or_default(),
         outcome_counts: history.count_outcomes(),
+        timeout_count,
         report: check(&mut history),
     };
     clients.workload.explain_violations(&mut summary.report);
