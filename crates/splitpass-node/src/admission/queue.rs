@@ -1,7 +1,7 @@
 //! The jobs that await a worker: their order, their batches, and when they are shed.
 //!
 //! The queue sheds only in an overload, which is a backlog that has grown for a whole second in which
-//! the workers ran. A stall adds its backlog at once, so it is none. See `journal/overload-control.md`.
+//! the workers ran, or has lasted that long and lets first requests expire. A stall adds its backlog at once, so it is none. See `journal/overload-control.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,6 +10,8 @@ use std::time::Duration;
 pub const BATCH_LENGTH: usize = 8;
 /// The batches that a worker takes at once. More would lengthen every step of a login in progress.
 pub(super) const PASS_BATCH_COUNT: usize = 4;
+/// Exceeds the duration of a pass. Workers that take none for this long are stalled or blocked.
+const STALL_DURATION: Duration = Duration::from_millis(5);
 /// While packets wait too, one batch in this many is a TLS handshake.
 const CONNECTION_PERIOD: usize = 16;
 /// How long a request is of use. By then its client has retransmitted it, or has finished without it.
@@ -97,6 +99,8 @@ pub(super) struct Queue<T> {
     packets: Lane<T>,
     connections: Lane<T>,
     is_worker_awake: Vec<bool>,
+    /// When a worker was last woken or last took a pass.
+    activity_time: Duration,
     overload_timeout: Duration,
     max_batch_delay: Duration,
     sequence_number: u64,
@@ -132,6 +136,7 @@ impl<T> Queue<T> {
             packets: build_lane(),
             connections: build_lane(),
             is_worker_awake: vec![false; worker_count],
+            activity_time: Duration::ZERO,
             overload_timeout,
             max_batch_delay,
             sequence_number: 0,
@@ -186,7 +191,7 @@ impl<T> Queue<T> {
         lane.jobs.pop_last().map(|(_, (_, rank, job))| (rank, job, Outcome::Shed))
     }
 
-    /// Returns a worker to wake, if those that are awake have more than a pass each to take.
+    /// Returns a worker to wake, if those that are awake have stalled, or have more than a pass each to take.
     ///
     /// The lowest is preferred, so that the load fills the batches and caches of few workers.
     pub(super) fn poll_worker(&mut self, now: Duration) -> Option<usize> {
@@ -199,8 +204,11 @@ impl<T> Queue<T> {
             + self.connections.jobs.len();
         let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
         let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
-        self.is_worker_awake[index] = batch_count > PASS_BATCH_COUNT * awake_count;
-        self.is_worker_awake[index].then_some(index)
+        let running_count = if now > self.activity_time + STALL_DURATION { 0 } else { awake_count };
+        (batch_count > PASS_BATCH_COUNT * running_count).then(|| {
+            (self.is_worker_awake[index], self.activity_time) = (true, now);
+            index
+        })
     }
 
     /// Removes a worker's next jobs, and those that have waited too long. If there are none, the worker
@@ -211,7 +219,9 @@ impl<T> Queue<T> {
         now: Duration,
     ) -> Vec<(Rank, T, Outcome)> {
         self.end_interval_if_due(now);
+        self.activity_time = now;
         let Load { is_overloaded, batch_delay, .. } = self.load;
+        let is_backlog_lasting = self.backlog_interval_count > OVERLOAD_INTERVAL_COUNT;
         let (mut jobs, outcome) =
             (Vec::new(), if is_overloaded { Outcome::Shed } else { Outcome::Expired });
         let timeout = if is_overloaded { self.overload_timeout } else { REQUEST_LIFETIME };
@@ -221,7 +231,9 @@ impl<T> Queue<T> {
             (&mut self.connections, REQUEST_LIFETIME),
         ] {
             while let Some((rank, job)) = lane.pop_expired(now, timeout) {
-                self.counts.shed_count += u64::from(is_overloaded);
+                // An overload in pulses does not grow in every interval, but it lets requests expire.
+                self.counts.shed_count +=
+                    u64::from(is_overloaded || is_backlog_lasting && rank.level <= Level::First);
                 jobs.push((rank, job, outcome));
             }
         }

@@ -371,6 +371,27 @@ fn a_busy_node_fills_batches_and_wakes_a_second_worker_only_for_a_second_pass() 
 }
 
 #[test]
+fn a_stalled_worker_delays_a_job_by_at_most_five_milliseconds() {
+    let mut worker = Worker::new(0);
+    worker.submit_starts(1);
+    let poll_worker = |time_ms: u32| worker.admission.poll_worker(time_ms * MILLISECOND);
+    assert_eq!([0, 5, 6].map(poll_worker), [Some(0), None, Some(1)]);
+}
+
+#[test]
+fn an_overload_in_pulses_is_detected() {
+    let mut worker = Worker::new(0);
+    for _ in 0..4 {
+        worker.run_passes(600, |it| it.submit_starts(3 * CAPACITY));
+        if worker.count_verdicts(|_, verdict| has_hint(verdict)) > 0 {
+            return;
+        }
+        worker.run_passes(200, |_| {});
+    }
+    panic!("no packet got a hint");
+}
+
+#[test]
 fn all_tokens_of_an_account_share_one_rate_which_copies_do_not_use() {
     let mut worker = Worker::new(0);
     worker.submit_starts(CAPACITY);
