@@ -501,7 +501,7 @@ impl Delivery {
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Https, _)
-                if is_congested
+                if (is_congested || self.silence.is_shed[Relay as usize])
                     && !request.is_large
                     && let Some((_, time)) =
                         self.silence.connection.filter(|it| it.0 == request.packet.node) =>
