@@ -8,9 +8,8 @@ use rayon::prelude::*;
 use splitpass_client_core::Carrier;
 use splitpass_sim::load::{Interval, LoginKind, Report, Scenario, run_load};
 
-/// The period of an overload, and the load around it as a fraction of the capacity.
+/// The period of an overload.
 const OVERLOAD_S: Range<u64> = 2..22;
-const BASE_UTILIZATION: f64 = 0.6;
 
 /// Runs a scenario of the load model. Times are in milliseconds.
 #[derive(Parser)]
@@ -29,6 +28,12 @@ struct Arguments {
     /// The load of `overload` and `flood`, as a multiple of the capacity.
     #[arg(long, default_value_t = 3.0)]
     factor: f64,
+    /// The load outside an overload, as a fraction of the capacity.
+    #[arg(long, default_value_t = 0.6)]
+    utilization: f64,
+    /// The speed of the cores, relative to the table of costs.
+    #[arg(long, default_value_t = 1.0)]
+    speed: f64,
     /// The cores of each node.
     #[arg(long, default_value = "1")]
     cores: std::num::NonZeroUsize,
@@ -39,15 +44,15 @@ struct Arguments {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Name {
-    /// One minute at 60% of capacity, without faults.
+    /// One minute without faults.
     Steady,
-    /// Three minutes at 60% of capacity, with stalls, a paused operator and a slow host.
+    /// Three minutes with stalls, a paused operator and a slow host.
     Reference,
     /// The same with round trips of 250 to 350 ms and 3% loss.
     Mobile,
     /// Logins that retry, beyond the capacity.
     Overload,
-    /// Stuffing attempts beyond the capacity, beside logins at 60% of it.
+    /// Stuffing attempts beyond the capacity, beside ordinary logins.
     Flood,
     /// Three operators are paused for 30 s.
     Outage,
@@ -55,6 +60,11 @@ enum Name {
 
 fn main() {
     let arguments = Arguments::parse();
+    let Arguments { factor, utilization, speed, .. } = arguments;
+    assert!(
+        speed >= 0.1 && 0.1 <= utilization && utilization < factor,
+        "expected --speed >= 0.1 and 0.1 <= --utilization < --factor"
+    );
     let seeds = arguments.seed..arguments.seed + arguments.count;
     let run = |seed| {
         let scenario = build_scenario(&arguments, seed);
@@ -76,21 +86,26 @@ fn main() {
 }
 
 fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
-    let idle = Scenario { core_count: arguments.cores.get(), ..Scenario::build_idle() };
+    let idle = Scenario {
+        core_count: arguments.cores.get(),
+        speed: arguments.speed,
+        ..Scenario::build_idle()
+    };
     let add_base_load = |scenario: Scenario, end_s| {
         let scenario = scenario.with_load(0..end_s, 0.005, &[(LoginKind::Correct, 1.0)]);
         let scenario = Scenario::with_carrier(scenario, Carrier::Https);
-        let scenario = scenario.with_peak_load(0..end_s, BASE_UTILIZATION - 0.055);
+        let scenario = scenario.with_peak_load(0..end_s, arguments.utilization - 0.055);
         scenario.with_load(0..end_s, 0.05, &[(LoginKind::Returning, 1.0)])
     };
-    let excess = arguments.factor - BASE_UTILIZATION;
+    let excess = arguments.factor - arguments.utilization;
     let scenario = match arguments.scenario {
-        Name::Steady => idle.with_peak_load(0..60, BASE_UTILIZATION),
-        Name::Reference => idle.with_reference_schedule(seed),
+        Name::Steady => idle.with_peak_load(0..60, arguments.utilization),
+        Name::Reference => idle.with_reference_schedule(seed, arguments.utilization),
         Name::Mobile => {
             let range = Duration::from_millis(250)..Duration::from_millis(350);
             let round_trips = std::array::from_fn(|_| range.clone());
-            Scenario { round_trips, loss: 0.03, ..idle }.with_reference_schedule(seed)
+            Scenario { round_trips, loss: 0.03, ..idle }
+                .with_reference_schedule(seed, arguments.utilization)
         }
         Name::Overload => add_base_load(idle, 32).with_peak_load(OVERLOAD_S, excess),
         Name::Flood => {

@@ -102,15 +102,15 @@ impl Scenario {
         }
     }
 
-    /// Adds three minutes at 60% of capacity with stalls. One operator is paused for the second
+    /// Adds three minutes of load with stalls. One operator is paused for the second
     /// minute, and another runs at half speed for 20 s. `seed` selects both, and the time of the latter.
-    pub fn with_reference_schedule(mut self, seed: u64) -> Self {
+    pub fn with_reference_schedule(mut self, seed: u64, utilization: f64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let paused = rng.random_range(0..OPERATOR_COUNT);
         let slow = (paused + rng.random_range(1..OPERATOR_COUNT)) % OPERATOR_COUNT;
         let slow_start = rng.random_range(0..=160);
         self.has_stalls = true;
-        self.with_peak_load(0..180, 0.6).with_fault(paused, 60..120, 0.0).with_fault(
+        self.with_peak_load(0..180, utilization).with_fault(paused, 60..120, 0.0).with_fault(
             slow,
             slow_start..slow_start + 20,
             0.5,
