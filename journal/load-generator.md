@@ -89,3 +89,33 @@ its connections to the other four. The client now closes those at once, after wh
 
 The default Argon2id profile runs its four lanes in parallel, which takes a small generator's cores from all other
 clients. The sample of such clients now shares one thread of the lowest priority, so its latency is an upper bound.
+
+## Delay and loss
+
+The kernel had no `netem`. A proxy would cost two more system calls per packet, and could not give each client its own round trips. So the
+generator wraps the client's carriers, and holds each request for the whole round trip. TCP is only approximated: two round trips for the
+handshake, and 200 ms for a lost segment. A slow host is `SIGSTOP` and `SIGCONT` in slices of 2 ms, because a competing busy loop would take
+half of a core only from a node that wants more than half.
+
+## The lag hid saturation
+
+Runs had a p99 of 400 to 650 ms with a lag under 10 ms, while the relay saw no late reply. Tokio starts a task from another thread ahead of a
+worker's own queue, so operations began on time and their replies waited. An operation now yields once before it begins. Runs that had shown
+a lag of 7 ms then showed 13 to 68.
+
+## What is left of the generator's CPU
+
+With the rebuilt client, a relayed login with a new connection costs the generator 1,600 to 1,700 us, against 2,160 to 2,360 for 0.2.0 on the
+same busy machine. In the profile, the generator's own code (schedule, history and report) is 0.3% and Tokio 3%. The login's and the
+verifier's cryptography is 46%, TLS and HTTP about 15%, and the kernel 11%. So I changed nothing in the history or the report.
+
+## Several relays
+
+The generator stands for a load balancer, and repeats no request, so the client's own recovery is what a run measures. The first version
+tried a failed relay with one login a second. With 150 generators that would have been 0.5% of the logins, so it sends an empty request.
+
+## Session checks
+
+`scripts/measure-peak datagram --rate 600 --duration 12`, alternately without and with `--session-check-rate 3000`, twice each. A node's
+CPU per login rose from 387 to 776 us and from 369 to 752 us. So a check costs each operator 77 us, at a load where its SIMD batches are
+mostly empty, and the checking client about 170 us.

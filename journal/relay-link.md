@@ -64,3 +64,80 @@ further apart than that, so its gain on a quiet network is not measured.
   evicts the oldest, and limits each client per operator.
 - A node charged a relay's cap before the client's own limit, so refused packets used up the cap.
 - A relay that started without UDP declared its nodes down before the first HTTPS probe had returned.
+
+## One layer of retransmission, and the cost of a login
+
+### Problem
+
+Release 0.2.0's link retransmitted with backoff and held packets for nodes that were down, under a client that does both. A login cost
+the relay about 900 us against a target of 400, and on separate machines each packet costs as much again in a tunnel.
+
+### Method
+
+One relay pinned to one core of a 32-core Xeon with IFMA, with a P-256 certificate. A throwaway UDP proxy put the nodes 8, 25, 40, 50 and
+110 ms away. Everything ran in one network namespace, whose counters give the TCP segments. CPU is the process's time from `schedstat`,
+kernel included. The other cores were compiling (load average 60 to 100), and the generators had five cores. In about a third of the runs
+they lagged by 30 ms to 2 s, clients timed out and repeated requests, and the relay's cost rose to as much as 974 us. The tables leave those runs out.
+
+### Each change's gain
+
+Per login, with a new TLS connection:
+
+| Relay | Client | Logins/s | CPU, us | TCP segments | Requests | Datagrams sent |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 0.2.0 | 600 | 763, 757, 694 | 38 | 4.0 | 4.6 |
+| 0.2.0 | New | 700 | 637, 669, 689 | 36 to 39 | 3.0 to 3.4 | 4.5 |
+| HTTP/1.1, a reset after the client's close, one batch for all links | New | 800 | 499, 555 | 19 | 3.0 | 3.9 |
+| And at most one wake-up per millisecond | New | 800 | 503, 493, 468 | 19 | 3.0 | 3.8 |
+| And batches 4 ms apart, not 2 (`af5517c`) | New | 1,100 | 449, 436, 430, 415, 432 | 19 | 3.0 | 3.4 |
+| The links on a work-stealing runtime, and no limit on wake-ups | New | 1,000 | 561, 555 | 19 | 3.0 | 3.5 |
+| **The links on one thread, which alone limits its wake-ups** | New | 1,000 | 477, 450 | 19 | 3.0 | 3.5 |
+
+The three changes of the third row were not timed apart. On open connections `af5517c` took 223 to 241 us. With all operators 45 ms
+away a login takes two requests, and then it took 377 to 424 us, and 181 to 203 on open connections.
+
+`af5517c` is the cheapest, and does not ship. On separate machines its kernel dropped 1,877 replies in 14 s, and the p99 was 352 ms at
+5,000 logins/s on 8 vCPUs. It sent a whole batch from one socket, so the burst after a stall returned to one receive buffer. Its links
+also shared the workers' threads, so one stalled worker delayed nearly every login. Its limit on wake-ups added 4 ms to the median.
+
+### The roofline
+
+Of 500 us, the kernel takes 150, X25519 60, the P-256 signature 32, and hashes and ciphers 65, of which 15 are the link's HMAC-SHA-512.
+That floor of 307 us is fixed by TCP, TLS and the wire format. On loopback it includes receiving each segment at the client. The rest is
+flat: rustls 33, libc 32, Tokio 28, the relay 26, hyper 24 and allocation 23. A wake-up has one or two handshakes, too few for SIMD lanes.
+
+### Which layer retransmits
+
+The client must, because a relay can die. So the first version had none on the link. Instead a request whose replies are overdue ends
+early, and the client repeats the packet or uses a spare operator. With the nearest operator paused and 0.5% loss each way, the p99s were:
+
+| Link | Client | p99, ms |
+|---|---|---|
+| 0.2.0's | Waits for the spare | 237, 242, 267, 242, 242 |
+| No retransmission | Waits for the spare | 283, 283, 278, 283 |
+| One repetition | Waits for the spare | 278, 278 |
+| 0.2.0's | Waits for any reply | 242, 262, 252 |
+| No retransmission | Waits for any reply | 257, 272, 262 |
+| **One repetition** | **Waits for any reply** | 257, 257 |
+
+I first blamed the missing retransmission, and was wrong. After an early response the client awaited only the finish at the far spare,
+although the repeated one was back long before. The single repetition gains about 5 ms, which is near the noise. It stays because it needs
+no timer of its own, and saves a trip to the client, which was 0 ms away here. Backoff, held packets and recovery probes are gone.
+
+### Two requests or three
+
+Only the client can prove a login to an operator whose answer missed the first response, and that takes a third request.
+
+| Option | Why not |
+|---|---|
+| Wait for all five in the first round | It adds 65 ms to every login, to save about 30 us. The relay waits only if all are due within 10 ms. |
+| Forward to the nearest three, and to the others on a timeout | A stall then costs a timeout and two more round trips, which misses the p99. |
+| Let the late operator ask its peers | Three signatures and their messages cost more than the request. |
+| Stream the late answers | It helps only while Argon2id runs, adds segments, and fails behind a proxy that buffers. |
+
+These were only reasoned about. The third request asks for no reply, so the relay responds at once and keeps nothing of it.
+
+### HTTP/1.1
+
+HTTP/2 costs its settings and their acknowledgements on every connection, and its limit of 32 streams capped a long-lived client at about 300
+logins/s. The price of HTTP/1.1 is that a client which times out opens a second connection, so a stalled relay gets more handshakes.

@@ -12,7 +12,7 @@ use splitpass_protocol::transport::{
     RequestPacket,
 };
 use splitpass_testkit::{
-    CommandOutput, RelayProcess, Signal, TestCluster, run_command, wait_until,
+    CommandOutput, RelayProcess, Signal, TestCluster, get_binary_path, run_command, wait_until,
 };
 
 use crate::operations::{NEW_PASSWORD, PASSWORD};
@@ -232,6 +232,24 @@ fn bad_requests_are_refused_with_the_reason() {
     }
     (1..=3).for_each(|operator| cluster.kill_operator(operator));
     wait_until("the relay is not ready", || !relay.process.is_ready());
+}
+
+#[test]
+fn a_relay_that_cannot_bind_names_the_address() {
+    let cluster = TestCluster::create(Default::default());
+    let occupied = TcpListener::bind(cluster.reserve_address()).unwrap();
+    let (occupied_address, free_address) =
+        (occupied.local_addr().unwrap().to_string(), cluster.reserve_address());
+    // The links need 64 sockets.
+    for (address, expected_address) in
+        [(&occupied_address, &*occupied_address), (&free_address, "0.0.0.0:0")]
+    {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", r#"ulimit -n 64; exec "$0" "$@""#]).arg(get_binary_path());
+        command.args(["relay", "--worker-threads", "1", "--listen", address, "--cluster"]);
+        command.arg(cluster.get_directory().get_cluster_path());
+        run_command(&mut command, "").assert_error(&format!("cannot listen on {expected_address}"));
+    }
 }
 
 #[test]
