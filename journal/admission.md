@@ -48,7 +48,7 @@ CPU per login in the node's process. The same code varies by a fifth between mac
 | 1 | 208, 224 | 51, 51 |
 
 At that load the latency is equal. On AVX2 machines at 70% load, a start took 8 to 17 ms with passes of four, because it goes through the run queue
-three times. Two is the compromise.
+three times. Four stays, because with two the load model did not recover from a flood at 80% load.
 
 ## Roofline
 
