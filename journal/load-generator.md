@@ -107,7 +107,9 @@ a lag of 7 ms then showed 13 to 68.
 
 With the rebuilt client, a relayed login with a new connection costs the generator 1,600 to 1,700 us, against 2,160 to 2,360 for 0.2.0 on the
 same busy machine. In the profile, the generator's own code (schedule, history and report) is 0.3% and Tokio 3%. The login's and the
-verifier's cryptography is 46%, TLS and HTTP about 15%, and the kernel 11%. So I changed nothing in the history or the report.
+verifier's cryptography is 46%, TLS and HTTP about 15%, and the kernel 11%.
+By datagram, at 900 logins/s on three cores, it costs 1,750 to 1,860 us, of which cryptography is 51% and the generator's own code again 0.3%.
+So I changed nothing in the history or the report. Verifying several logins' signatures in one SIMD batch was not tried.
 
 ## Several relays
 
