@@ -197,7 +197,7 @@ A second model then read the checker, and its findings narrowed it again:
 
 The first version passed seeds 0 to 3,999. The second failed 4 of the same seeds, each by an error of mine: I let a pending reset hide the rule
 for a wrong password beside a falsely throttling operator (93, 419, 617), and denied that a reset can delay a change into an outage (2329). No
-seed showed a fault of the product. Of the 21 excuses, the first version's 4,000 seeds needed 13. The rest describe stated limits that need a rare
+seed showed a fault of the product. Of the 21 excuses, the first version's 4,000 seeds needed at least 13. The rest describe stated limits that need a rare
 coincidence.
 
 Working out the bound of 10 for a rebuilt node found a fault in the node: see [attempts-across-versions.md](attempts-across-versions.md).
