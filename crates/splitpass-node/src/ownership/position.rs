@@ -17,6 +17,7 @@ use splitpass_protocol::{NodeId, OperatorIndex, implement_signable};
 use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL};
 use super::partitions::{DataState, iter_partitions};
+use crate::takeover::new_cluster;
 use crate::{Environment, Node, NodeParameters};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
@@ -229,11 +230,13 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     let mut served = position.served.iter().flat_map(|(range, epoch)| {
         range.iter_partitions().map(move |partition| (partition, *epoch))
     });
-    let is_rolled_back = served.any(|(partition, epoch)| {
+    let is_still_served = served.any(|(partition, epoch)| {
         let guard = node.lock_partition(partition);
         guard.get_row().data == DataState::Complete
             && guard.get_epochs().get(node.operator) == epoch
     });
+    // A store that is declared new would soon serve them.
+    let is_rolled_back = is_still_served || matches!(new_cluster::is_declared_new(node), Ok(true));
     if is_rolled_back {
         tracing::error!(
             target: "audit",
@@ -242,6 +245,8 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
         );
         positions.rollback_count.fetch_add(1, SeqCst);
         positions.checkpoint.lock().signed = None;
+        // If the store refuses this, the peer keeps the position and the count has the same effect.
+        new_cluster::delete_declaration(&*node.store).ok();
         for partition in iter_partitions(&cluster) {
             let mut guard = node.lock_partition(partition);
             if guard.get_row().data == DataState::Complete {

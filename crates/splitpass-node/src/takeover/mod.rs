@@ -5,7 +5,7 @@
 mod damage;
 mod fence;
 mod messages;
-mod new_cluster;
+pub(crate) mod new_cluster;
 mod pass;
 mod precopy;
 mod release;

@@ -28,7 +28,7 @@ pub fn declare_new_cluster(store: &dyn Store) -> Result<LogPosition, StoreError>
     store.write(batch)
 }
 
-pub(super) fn delete_declaration(store: &dyn Store) -> Result<(), StoreError> {
+pub(crate) fn delete_declaration(store: &dyn Store) -> Result<(), StoreError> {
     if store.get(Table::Metadata, DECLARATION_KEY)?.is_some() {
         let mut batch = WriteBatch::default();
         batch.delete(Table::Metadata, DECLARATION_KEY);
@@ -48,11 +48,19 @@ pub(super) async fn start_unused_partitions(node: &Node) -> Result<(), StoreErro
     let mut results = stream::iter(partitions)
         .map(|partition| async move { (partition, is_unused_at_peers(node, partition).await) })
         .buffer_unordered(MAX_CONCURRENT_PARTITION_COUNT);
+    let mut unconfirmed_count = 0;
     while let Some((partition, is_unused)) = results.next().await {
+        unconfirmed_count += usize::from(!is_unused);
         let mut guard = node.lock_partition(partition);
         if is_unused && guard.get_epochs().get(node.operator) == 0 {
             guard.set_data_state(DataState::Complete)?;
         }
+    }
+    if unconfirmed_count > 0 {
+        tracing::warn!(
+            unconfirmed_count,
+            "partitions of a new cluster start when three other operators run and none holds data"
+        );
     }
     node.store.flush().await
 }
@@ -79,7 +87,7 @@ pub(super) fn report_usage(
 }
 
 /// A position that an earlier store of this node signed disproves the declaration.
-fn is_declared_new(node: &Node) -> Result<bool, StoreError> {
+pub(crate) fn is_declared_new(node: &Node) -> Result<bool, StoreError> {
     Ok(node.ownership.positions.get_rollback_count() == 0
         && node.store.get(Table::Metadata, DECLARATION_KEY)?.is_some())
 }

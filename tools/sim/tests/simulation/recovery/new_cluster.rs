@@ -94,3 +94,22 @@ fn peers_with_empty_disks_do_not_confirm_that_the_cluster_is_new() {
         assert_eq!(count_served_partitions(simulation, 1), 0);
     });
 }
+
+#[test]
+fn earlier_position_disproves_the_declaration_although_no_peer_has_data() {
+    let simulation = &Simulation::new(6);
+    simulation.block_on(async {
+        simulation.sleep(10 * SECOND).await;
+        crash_nodes(simulation, &[4, 5]);
+        register_account(simulation, USERNAME).await;
+        initialize_nodes(simulation, &[1, 2, 3]);
+        // Operator 1 meets the holders of its position before a third peer can confirm it.
+        start_nodes(simulation, &[1, 4, 5]);
+        simulation.sleep(10 * SECOND).await;
+        start_nodes(simulation, &[2, 3]);
+        simulation.sleep(MINUTE).await;
+        for operator in [1, 2, 3] {
+            assert_eq!(count_served_partitions(simulation, operator), 0);
+        }
+    });
+}
