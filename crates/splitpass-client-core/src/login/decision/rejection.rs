@@ -101,7 +101,10 @@ fn classify_operator(
     match operator.reply {
         _ if operator.is_malicious(rejection) => Availability::Excluded,
         // The operator or the only honest member is stale, and may catch up by a sync.
-        _ if operator.has_other_tag(context, version_tag) => Availability::Expected,
+        _ if operator.has_other_tag(context, version_tag) => match operator.reachability {
+            Reachability::Unreachable => Availability::Excluded,
+            _ => Availability::Expected,
+        },
         // A refusal of another owner key says nothing about this one.
         Some(Reply::Throttled { .. }) => {
             match context.owner_key.is_none()

@@ -306,6 +306,24 @@ fn two_liars_do_not_hide_a_stale_fifth_operator() {
 }
 
 #[test]
+fn stale_operator_that_answers_and_crashes_does_not_prevent_a_rejection() {
+    let fixture = Fixture::new(10);
+    fixture.partition(&[get_name(5)]);
+    let client = fixture.create_client_through(&[1, 2, 3, 4]);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    let crash = fixture.sleep(SECOND).map(|()| {
+        assert_eq!(fixture.count_attempts(5), 1);
+        fixture.crash(get_name(5));
+    });
+    let request = SessionRequest::default();
+    let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+    let ((result, ()), duration) = fixture.measure(join(login, crash));
+    assert!(matches!(result, Err(ClientError::InvalidCredentials)), "{result:?}");
+    assert!(duration < TIMEOUT, "{duration:?}");
+}
+
+#[test]
 fn liar_does_not_exploit_a_timestamp_that_two_honest_operators_refuse() {
     let fixture = Fixture::new(11);
     let driver = fixture.create_client_driver();
