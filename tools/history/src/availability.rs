@@ -57,14 +57,15 @@ impl Account<'_> {
     }
 
     /// Iterates over the intervals of [`SERVICE_TIME_US`] that end with `operation`, or start with it
-    /// or after an outage. A shorter operation is one interval.
+    /// or after an outage or a precedence. A shorter operation is one interval.
     pub(crate) fn iter_intervals(&self, operation: &Operation) -> impl Iterator<Item = Interval> {
         let (call_us, end_us) = (operation.get_call_time(), operation.end_us);
         let last_start_us = call_us.max(end_us.saturating_sub(SERVICE_TIME_US));
-        let recovery_times =
-            (self.outages.iter_overlapping(call_us, end_us)).map(|it| it.end_us.saturating_add(1));
-        let earlier_starts =
-            std::iter::once(call_us).chain(recovery_times).filter(move |it| *it < last_start_us);
+        let recovery_times = (self.outages.iter_overlapping(call_us, end_us).map(|it| it.end_us))
+            .chain(self.list_precedences(operation).into_iter().map(|it| it.end_us))
+            .map(|end_us| end_us.saturating_add(1));
+        let earlier_starts = (std::iter::once(call_us).chain(recovery_times))
+            .filter(move |it| (call_us..last_start_us).contains(it));
         (std::iter::once(last_start_us).chain(earlier_starts)).map(move |start_us| Interval {
             start_us,
             end_us: end_us.min(start_us.saturating_add(SERVICE_TIME_US)),

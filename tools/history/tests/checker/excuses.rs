@@ -307,6 +307,12 @@ fn build_pending_reset(history: &mut History) -> Vec<Corruption> {
         ("a change that was sent has no result", Availability, |it| {
             get_last(it).outcome = Outcome::Unknown
         }),
+        ("a quorum worked for 6 s between the precedence and an outage", Availability, |it| {
+            delay_into_outage(it, Unavailable)
+        }),
+        ("the same for a change without a result", Availability, |it| {
+            delay_into_outage(it, Outcome::Unknown)
+        }),
         ("a login is refused", Availability, |it| get_last(it).action = OLD_LOGIN),
         ("a reset's ticket is forged", Availability, |it| forge_ticket(&mut it.operations[0])),
         ("an erasure's ticket is forged", Availability, |it| {
@@ -321,6 +327,14 @@ fn build_pending_reset(history: &mut History) -> Vec<Corruption> {
             move_last(it, 30);
         }),
     ]
+}
+
+/// Ends the last operation with `outcome` in an outage that begins just over 6 s after the precedence.
+fn delay_into_outage(history: &mut History, outcome: Outcome) {
+    (get_last(history).outcome, get_last(history).end_us) = (outcome, 47_000_000);
+    add_outages(history, &[1, 2, 3], Unreachable, 43, 60);
+    assert_eq!(check(&mut history.clone()).examples, []);
+    history.outages.iter_mut().for_each(|it| it.start_us += 2);
 }
 
 fn build_voided_ticket(history: &mut History) -> Vec<Corruption> {
