@@ -94,7 +94,7 @@ fn a_pair_confirms_the_password_after_each_kind_of_leak() {
     }
 }
 
-/// The simulator's random scenarios judge timeouts, in virtual time.
+/// A timeout is a violation unless the machine was measurably starved during it.
 #[test]
 fn a_short_run_under_random_faults_violates_no_promise() {
     let directory = tempfile::tempdir().unwrap();

@@ -55,7 +55,7 @@ pub struct Arguments {
     /// Run only this part of the operations and of the rate, counting from 0.
     #[arg(long, value_name = "INDEX/COUNT", default_value_t = Shard::WHOLE, requires = "cluster")]
     shard: Shard,
-    /// Record each timeout that no fault explains as an outage, for a machine that may starve the nodes.
+    /// Record a timeout as an outage if the kernel reports that tasks stalled for 2 s of the operation.
     ///
     /// Every other refusal, and a timeout of the final logins, is still a violation.
     #[arg(long, conflicts_with = "cluster")]
@@ -95,8 +95,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let key_path = directory.get_application_key_path();
     let clients = Clients::new(&cluster_path, &key_path, relay_url, &arguments)?;
     let clients = Arc::new(clients);
-    let mut history = run_phases(&runtime, &clients, injector.as_ref(), seed);
-    let timeout_count = arguments.permit_timeouts.then(|| timeouts::add_outages(&mut history));
+    let (mut history, stalls) =
+        timeouts::record_stalls(|| run_phases(&runtime, &clients, injector.as_ref(), seed));
+    let timeout_count =
+        arguments.permit_timeouts.then(|| timeouts::add_outages(&mut history, &stalls));
     if let Some(path) = &arguments.history {
         save_history(&history, path)?;
     }
