@@ -20,8 +20,7 @@ use crate::files::{Access, FORMAT_VERSION, encode_json, read_json_with_keys, wri
 /// What a cluster loses by requiring `change` tickets. Operators cannot tell a refresh from a change.
 pub const CHANGE_TICKET_NOTICE: &str = "Because change tickets are required, a login refreshes its \
     account only if the application gives it a change ticket. Other accounts keep their shares and \
-    Argon2 cost until their password changes, so a key rotation does not protect them and \
-    `operator rotate erase` cannot delete their old keys.";
+    Argon2 cost until their password changes, so a key rotation does not protect them.";
 
 const ASSOCIATED_DATA: &[u8] = b"splitpass/1/sealed-enumeration-key";
 
