@@ -109,7 +109,8 @@ for (const instanceCount of [1, cores.length]) {
 
   for (const operation of ["userinfo", "login"] as const) {
     const concurrency = (CONCURRENCY_PER_INSTANCE[operation] * instanceCount) / WORKER_COUNT;
-    await measure(operation, { concurrency }); // Lets V8 optimize.
+    // Lets V8 optimize, which takes a while on one core.
+    for (let count = 0; count < 2; count++) await measure(operation, { concurrency });
     const peak = await measure(operation, { concurrency });
     const half = await measure(operation, { rate: peak.rate / 2 / WORKER_COUNT });
     console.log(

@@ -12,6 +12,7 @@ import { after, before, describe, it } from "node:test";
 import { createRemoteJWKSet, jwtVerify } from "jose";
 import { sql } from "kysely";
 
+import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   APP_DIRECTORY,
   CONCURRENCY,
@@ -221,6 +222,39 @@ function defineTests(database: DatabaseName): void {
       const query = deployment.database.selectFrom("grants").select("id").where("sid", "=", sid);
       await waitUntil("the grant is deleted", async () => (await query.execute()).length === 0);
     });
+  });
+
+  it("answers a plain userinfo call as oidc-provider answers any other", async () => {
+    const user = await deployment.createUser();
+    const agent = await deployment.logIn(user);
+    const obtain = async (scope: string) => agent.redeem(await agent.authorize({ scope }));
+    const obtainEdited = async (changes: object) => {
+      const { access_token = "" } = await obtain("openid email");
+      const adapter = createAdapter(deployment.database, "AccessToken");
+      await adapter.upsert(access_token, { ...(await adapter.find(access_token)), ...changes }, 60);
+      return access_token;
+    };
+    const { access_token: token, refresh_token: refreshToken } = await agent.obtainTokens();
+    for (const [accessToken, expectedStatus] of [
+      [token, 200],
+      [(await obtain("openid")).access_token, 200],
+      [refreshToken, 401],
+      [await obtainEdited({ scope: "email" }), 403],
+      [await obtainEdited({ exp: 1 }), 401],
+      [await obtainEdited({ jkt: "key" }), 401],
+      [await obtainEdited({ clientId: "removed" }), 401],
+      [await obtainEdited({ grantId: "unknown" }), 401],
+    ] as const) {
+      const answers = [];
+      for (const path of ["/oidc/userinfo", "/oidc/userinfo?other"]) {
+        const { status, headers, body } = await agent.send(path, {
+          authorization: `Bearer ${accessToken}`,
+        });
+        answers.push([status, headers["content-type"], headers["cache-control"], JSON.parse(body)]);
+      }
+      assert.deepEqual(answers[0], answers[1]);
+      assert.equal(answers[0]?.[0], expectedStatus);
+    }
   });
 
   it("has every metric that an alert names, on the private port only", async () => {

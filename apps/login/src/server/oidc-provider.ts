@@ -14,6 +14,7 @@ import { logError } from "./log.js";
 import { describeRequest } from "./metrics.js";
 import { createAdapter } from "./oidc-adapter.js";
 import type { HintVerifier } from "./oidc-hints.js";
+import { getEmailClaims, UNAVAILABLE_DESCRIPTION, USERINFO_PATH } from "./oidc-userinfo.js";
 import type { Pages } from "./pages.js";
 import type { Service } from "./service.js";
 import type { Session } from "./sessions.js";
@@ -61,7 +62,7 @@ export function createProvider(service: Service, pages: Pages, verifyHint: HintV
       jwks: "/oidc/jwks",
       revocation: "/oidc/revoke",
       token: "/oidc/token",
-      userinfo: "/oidc/userinfo",
+      userinfo: USERINFO_PATH,
     },
     ttl: {
       AccessToken: HOUR_SECONDS,
@@ -85,11 +86,8 @@ export function createProvider(service: Service, pages: Pages, verifyHint: HintV
       if (token) session = (await findGrant(service, context, token.grantId ?? ""))?.session;
       else if (session && !(await confirmSession(service, session))) return undefined;
       if (session?.account.id !== accountId) return undefined;
-      const { email, is_email_verified: isVerified } = session.account;
-      return {
-        accountId,
-        claims: () => ({ sub: accountId, email, email_verified: isVerified === 1 }),
-      };
+      const claims = { sub: accountId, ...getEmailClaims(session.account) };
+      return { accountId, claims: () => claims };
     },
 
     async loadExistingGrant(context) {
@@ -200,7 +198,7 @@ async function confirmSession({ sessions }: Service, session: Session): Promise<
     return await sessions.confirm(session);
   } catch (error) {
     if (!(error instanceof ApiError)) throw error;
-    const cause = new errors.TemporarilyUnavailable("the service is temporarily unavailable");
+    const cause = new errors.TemporarilyUnavailable(UNAVAILABLE_DESCRIPTION);
     throw Object.assign(cause, { status: 503, statusCode: 503 });
   }
 }

@@ -21,6 +21,7 @@ import type { Config } from "./config.js";
 import { logError, writeLog } from "./log.js";
 import { describeRequest, observeRequest, startMetricsServer } from "./metrics.js";
 import { openOidc } from "./oidc.js";
+import { createUserinfoHandler, readPlainUserinfoRequest } from "./oidc-userinfo.js";
 import { Pages } from "./pages.js";
 import { createRelayRouter } from "./relay.js";
 import { openService, type Service } from "./service.js";
@@ -44,9 +45,14 @@ export async function startServer(config: Config): Promise<() => Promise<void>> 
   const pages = new Pages(service);
   const oidc = await openOidc(service, pages);
   const application = createApplication(service, pages, oidc.router);
+  const answerUserinfo = createUserinfoHandler(service);
   const server = createServer({ keepAliveTimeout: KEEP_ALIVE_TIMEOUT_MS }, (request, response) => {
     observeRequest(request, response);
-    application(request, response);
+    const accessToken = readPlainUserinfoRequest(request);
+    if (!accessToken) return void application(request, response);
+    void answerUserinfo(accessToken, request, response).then((isAnswered) => {
+      if (!isAnswered) application(request, response);
+    });
   });
   await once(server.listen(config.port, config.host), "listening");
   const servers = [server];

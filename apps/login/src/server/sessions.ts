@@ -17,7 +17,8 @@ export interface Session {
   id: string;
   account: Account;
   loginTime: number;
-  token: Token;
+  /** The JSON of the cluster's token. */
+  token: string;
 }
 
 const countCheck = createCounter(
@@ -121,8 +122,14 @@ export class Sessions {
   }
 
   /** Asks the operators whether the password is current. If not, all of its sessions end. */
-  async confirm({ account, token }: Session): Promise<boolean> {
-    const isCurrent = await this.verifier.isCurrent(token).catch(() => {
+  async confirm({
+    account,
+    token,
+  }: {
+    account: Pick<Account, "id" | "session_epoch">;
+    token: string;
+  }): Promise<boolean> {
+    const isCurrent = await this.verifier.isCurrent(JSON.parse(token) as Token).catch(() => {
       countCheck("unavailable");
       throw new ApiError("unavailable");
     });
@@ -160,16 +167,20 @@ export class Sessions {
   }
 }
 
-export function selectValidSessions(database: Database) {
+export function selectValidSessions(database: Database, time = Date.now()) {
   return database
     .selectFrom("sessions")
     .innerJoin("accounts", "accounts.id", "sessions.account_id")
     .whereRef("epoch", "=", "session_epoch")
     .where("email", "is not", null)
-    .where("expiry_time", ">", Date.now());
+    .where("sessions.expiry_time", ">", time);
 }
 
 function parseRow(row: AccountRow & { session_id: string; login_time: number; token: string }) {
-  const token = JSON.parse(row.token) as Token;
-  return { id: row.session_id, account: row as Account, loginTime: row.login_time, token };
+  return {
+    id: row.session_id,
+    account: row as Account,
+    loginTime: row.login_time,
+    token: row.token,
+  };
 }
