@@ -53,7 +53,8 @@ export function createUserinfoHandler({ config, database, sessions }: Service) {
 
   async function findClaims(accessToken: string): Promise<object | undefined> {
     const parameters = [Date.now(), `oidc-AccessToken:${hashSecret(accessToken)}`];
-    const [row] = (await database.executeQuery({ ...query, parameters } as typeof query)).rows;
+    const boundQuery: typeof query = { ...query, parameters };
+    const [row] = (await database.executeQuery(boundQuery)).rows;
     if (!row?.email) return undefined;
     const { clientId, scope = "", exp, jkt } = JSON.parse(row.value) as AccessToken;
     const scopes = scope.split(" ");
