@@ -214,6 +214,7 @@ impl Login {
                     for operator in operators.iter() {
                         let state = self.state.get_operator_mut(operator);
                         state.set_stage(Stage::Claimed);
+                        state.may_have_evaluated = true;
                         reservation_tag = state.offer.as_ref().map(|offer| offer.group.0);
                     }
                     self.send_start(operators, reservation_tag);
@@ -399,7 +400,9 @@ impl Login {
         context: Context,
         StartResponse { version_tag, epochs, evaluation }: StartResponse,
     ) -> Result<(), &'static str> {
-        self.state.get_operator_mut(operator).may_hold_capacity = true;
+        let state = self.state.get_operator_mut(operator);
+        state.may_hold_capacity = true;
+        state.may_have_evaluated |= evaluation.is_some();
         if context.epochs.is_none() {
             self.exchange.operation.record_epochs(operator, epochs);
         }
@@ -561,9 +564,10 @@ impl Login {
         // A relay is not asked for late evaluations, and a silent operator may hold an earlier try's entry.
         let relayed = self.exchange.driver.scheduler.list_operators(|it| it.awaits_only_relay());
         let mut unanswered = OperatorSet::from_fn(|it| {
+            let offer = self.state.get_operator(it).offer.as_ref();
             certified.is_some()
                 && self.state.contacted.contains(it)
-                && self.state.get_operator(it).offer.is_none()
+                && offer.is_none_or(|offer| matches!(offer.stage, Stage::Claimed))
                 && (is_repetition || relayed.contains(it))
         });
         unanswered.iter().for_each(|it| self.state.get_operator_mut(it).may_hold_capacity = true);
@@ -588,7 +592,7 @@ impl Login {
                 state.may_hold_capacity = false;
                 // A token costs three signature checks, and a mere reservation does not need it.
                 let may_have_entry =
-                    state.profile.is_some() || is_repetition || relayed.contains(operator);
+                    state.may_have_evaluated || is_repetition || relayed.contains(operator);
                 self.exchange.notify(
                     operator,
                     confirm.as_ref().filter(|_| may_have_entry).unwrap_or(&release),

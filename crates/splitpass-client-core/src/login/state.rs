@@ -72,6 +72,8 @@ pub(super) struct OperatorState {
     pub offer: Option<Offer>,
     /// Whether the operator may hold an attempt or a reservation that no `KE3` has removed.
     pub may_hold_capacity: bool,
+    /// Whether it has sent an evaluation in any context, or has been sent a claim.
+    pub may_have_evaluated: bool,
 }
 
 /// What a reply means for the login's next action.

@@ -83,6 +83,23 @@ fn timeout_during_a_retry_names_the_earlier_refusal() {
 }
 
 #[test]
+fn operator_that_evaluates_a_claim_and_then_refuses_gets_the_token() {
+    let fixture = Fixture::new(4);
+    (0..3).for_each(|_| _ = fixture.log_in("wrong").0.unwrap_err());
+    // As if the evaluation were lost, and the node shed the request that replaced the claim.
+    fixture.edit_replies(|operator, reply| {
+        if let (5, Ok(Response::Start(response))) = (operator, &reply.result)
+            && response.evaluation.is_some()
+        {
+            reply.result = Err(Refusal::Overloaded);
+        }
+    });
+    fixture.log_in(PASSWORD).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.count_attempts(5), 3);
+}
+
+#[test]
 fn operator_that_only_reserves_gets_a_release_and_not_the_token() {
     let fixture = Fixture::new(4);
     fixture.intercept(

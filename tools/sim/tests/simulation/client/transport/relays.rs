@@ -119,6 +119,20 @@ fn evaluation_that_misses_both_relay_responses_is_confirmed_by_the_token() {
     assert_eq!(fixture.list_attempt_counts(), [0; 5]);
 }
 
+/// With three entries, each operator evaluates only after a claim. Peers confirm nothing within 1 s.
+#[test]
+fn claimed_evaluation_that_misses_the_relay_responses_is_confirmed_by_the_token() {
+    for (fourth_ms, fifth_ms) in itertools::iproduct!([10, 15, 20, 30], [15, 20, 25, 30, 40, 100]) {
+        let fixture = Fixture::new(0);
+        (0..3).for_each(|_| _ = fixture.log_in("wrong").0.unwrap_err());
+        fixture.set_round_trips([10, 10, 10, fourth_ms, fifth_ms]);
+        fixture
+            .measure_login(&fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::Honest)));
+        fixture.advance_time(300 * MILLISECOND);
+        assert_eq!(fixture.list_attempt_counts(), [3; 5], "{fourth_ms} ms, {fifth_ms} ms");
+    }
+}
+
 #[test]
 fn wrong_password_gets_the_later_answers_through_the_relay() {
     let fixture = Fixture::new(1);
