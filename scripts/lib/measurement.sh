@@ -9,6 +9,7 @@ export SPLITPASS_CLUSTER=$directory/cluster/cluster.json
 # Failing logins last for their whole timeout, and one process may open only so many sockets.
 shard_count=54
 base_port=21000
+start_delay_s=10
 # The program of the nodes.
 node_program=splitpass
 
@@ -49,7 +50,7 @@ start_cluster() {
 # start_time, which this function sets.
 start_generators() {
     local shard
-    start_time=$(($(date +%s) + 10))
+    start_time=$(($(date +%s) + start_delay_s))
     generator_process_ids=()
     for ((shard = 0; shard < shard_count; shard++)); do
         taskset -c "$1" splitpass-bench load --workload "$directory/workload.toml" "${@:2}" \
