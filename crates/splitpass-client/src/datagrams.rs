@@ -141,7 +141,7 @@ mod tests {
     use tokio::net::UdpSocket;
 
     use super::*;
-    use crate::sockets::MAX_SOCKET_COUNT;
+    use crate::sockets::{MAX_SOCKET_COUNT, OPERATIONS_PER_SOCKET};
 
     async fn bind_server() -> (UdpSocket, SocketAddr) {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -178,8 +178,9 @@ mod tests {
             datagrams.send(&address.to_string(), &build_request(counter));
             sources.insert(answer_request(&server).await.1);
             operations.push(datagrams);
+            let expected_count = operations.len().div_ceil(OPERATIONS_PER_SOCKET);
+            assert_eq!(sources.len(), expected_count.min(MAX_SOCKET_COUNT));
         }
-        assert_eq!(sources.len(), MAX_SOCKET_COUNT);
         let socket = Arc::downgrade(operations[0].sockets[0].get().unwrap().as_ref().unwrap());
         for (counter, datagrams) in (0..).zip(operations) {
             assert_eq!(receive_counter(datagrams).await, counter);

@@ -13,9 +13,10 @@ use tokio::net::UdpSocket;
 use tokio::runtime::{self, Handle};
 use tokio::sync::mpsc;
 
-/// The most sockets per address family and Tokio runtime. A node's kernel spreads them over its
-/// workers, and together they buffer some thousands of replies.
+/// The most sockets per address family and Tokio runtime. Together they buffer some thousands of replies.
 pub(crate) const MAX_SOCKET_COUNT: usize = 16;
+/// The replies of this many operations fit a socket's default buffer.
+pub(crate) const OPERATIONS_PER_SOCKET: usize = 16;
 /// The operating system may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 /// A socket that no operation uses closes within this time, so its port links no later operation.
@@ -42,11 +43,16 @@ impl SocketPool {
         Self { source_address, sockets: Mutex::default() }
     }
 
-    /// Returns a random one of the sockets that can send to `address`, and opens it if necessary.
+    /// Returns the first socket with room that can send to `address`, or else a random one. Opens it if necessary.
     pub fn select_socket(&self, address: SocketAddr) -> io::Result<Arc<SharedSocket>> {
-        let key =
-            (Handle::current().id(), address.is_ipv6(), rand::random_range(0..MAX_SOCKET_COUNT));
-        let mut sockets = self.sockets.lock();
+        let (runtime, mut sockets) = (Handle::current().id(), self.sockets.lock());
+        let build_key = |index| (runtime, address.is_ipv6(), index);
+        // The socket's task holds one reference.
+        let has_room = |key: &SocketKey| {
+            sockets.get(key).is_none_or(|socket| socket.strong_count() <= OPERATIONS_PER_SOCKET)
+        };
+        let key = ((0..MAX_SOCKET_COUNT).map(build_key).find(has_room))
+            .unwrap_or_else(|| build_key(rand::random_range(0..MAX_SOCKET_COUNT)));
         if let Some(socket) = sockets.get(&key).and_then(Weak::upgrade) {
             return Ok(socket);
         }

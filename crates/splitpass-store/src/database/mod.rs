@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use splitpass_protocol::store::{DamagedRange, Table};
 
 use self::pages::{PageFile, Tree};
+use self::prefetch::HitCounter;
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row, verify_value};
 use crate::directory::{create_directory, open_file, sync_directory};
 use crate::memtable::Change;
@@ -67,6 +68,7 @@ pub(crate) struct Database {
     /// Held for each write transaction and each step of a scrub.
     writer_lock: Mutex<()>,
     login_tree: RwLock<Option<Tree>>,
+    login_hits: HitCounter,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
     /// Changes before a damaged range is cleared.
     pub(crate) clear_count: AtomicU64,
@@ -167,6 +169,7 @@ impl Database {
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
             login_tree: RwLock::new(None),
+            login_hits: HitCounter::default(),
             damaged_ranges: RwLock::new(damaged_ranges),
             clear_count: AtomicU64::new(0),
             corrupt_row_count: AtomicU64::new(0),
