@@ -1,5 +1,6 @@
 //! Packs the replies to one relay into few datagrams, across the batches that asked for them.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -8,12 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use splitpass_protocol::transport::ReplyPacket;
 use splitpass_protocol::transport::link::{
-    LinkReply, LinkReplyBody, REPLY_CAPACITY_BYTES, group_packets,
+    LinkReply, LinkReplyBody, REPLY_CAPACITY_BYTES, group_packets, measure_packet,
 };
 use tokio::time::{Instant, sleep_until};
 
 /// The least time between two flushes. The first reply after an idle period is sent at once.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(2);
+const FLUSH_INTERVAL: Duration = Duration::from_millis(4);
 /// This many replies are flushed without waiting.
 const MAX_REPLY_COUNT: usize = 256;
 
@@ -69,7 +70,9 @@ impl ReplyBuffer {
     fn flush_replies(&self) {
         let empty_state =
             State { replies: Vec::new(), flush_time: Some(Instant::now() + FLUSH_INTERVAL) };
-        let replies = std::mem::replace(&mut *self.0.lock(), empty_state).replies;
+        let mut replies = std::mem::replace(&mut *self.0.lock(), empty_state).replies;
+        // A datagram holds the replies to a finish and to a start, but not those to two finishes.
+        replies.sort_by_cached_key(|(_, reply)| Reverse(measure_packet(reply)));
         let mut links = HashMap::new();
         for (path, reply) in replies {
             let (paths, replies): &mut (Vec<_>, Vec<_>) = links.entry(path.link).or_default();
@@ -77,7 +80,7 @@ impl ReplyBuffer {
             replies.push(reply);
         }
         for (paths, replies) in links.into_values() {
-            // Each datagram takes its first reply's path, so a burst spreads over the relay's ports.
+            // Each datagram takes another reply's path, so a burst spreads over the relay's ports.
             let mut index = 0;
             for group in group_packets(replies, REPLY_CAPACITY_BYTES) {
                 let path = &paths[index];
@@ -117,6 +120,24 @@ mod tests {
         }
         tokio::time::sleep(2 * FLUSH_INTERVAL).await;
         datagrams.lock().sort_unstable();
-        assert_eq!(*datagrams.lock(), [(0, 1, 1, 1), (2, 1, 1, 2), (2, 1, 2, 1), (2, 2, 1, 1)]);
+        assert_eq!(*datagrams.lock(), [(0, 1, 1, 1), (4, 1, 1, 2), (4, 1, 2, 1), (4, 2, 1, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_replies_fill_the_datagrams_of_long_ones() {
+        let (buffer, counts) = (Arc::new(ReplyBuffer::default()), Arc::new(Mutex::new(Vec::new())));
+        let sent_counts = Arc::clone(&counts);
+        let path = ReturnPath::new([192, 0, 2, 1].into(), 1, move |bytes| {
+            let body = LinkReply::decode(&bytes).unwrap().body;
+            let LinkReplyBody::Packets(packets) = body else { panic!("{body:?}") };
+            sent_counts.lock().push(packets.len());
+        });
+        for length in [525, 525, 618, 618] {
+            let id = RequestId { channel: [0; 8], counter: 0 };
+            let reply = ReplyPacket { id, body: ReplyBody::Sealed(vec![0; length]) };
+            Arc::clone(&buffer).add_reply(Arc::clone(&path), reply);
+        }
+        tokio::time::sleep(FLUSH_INTERVAL).await;
+        assert_eq!(*counts.lock(), [2, 2]);
     }
 }

@@ -20,6 +20,9 @@ pub const REPLY_CAPACITY_BYTES: usize = MAX_DATAGRAM_BYTES - 14;
 /// A probe is padded to this length, which no [`Welcome`] exceeds.
 pub const PROBE_BYTES: usize = 128;
 
+/// Keeps the time of [`group_packets`] linear in the burst that follows a stall.
+const MAX_OPEN_GROUP_COUNT: usize = 64;
+
 const MAC_LABEL: &str = "splitpass/2/link-batch";
 
 /// A message from a relay to a node.
@@ -121,24 +124,26 @@ pub fn measure_packet(packet: &impl BorshSerialize) -> usize {
     borsh::object_length(packet).expect("a packet is far shorter than 4 GiB")
 }
 
-/// Splits `packets` in order into groups of at most `capacity_bytes`. A larger packet is alone.
+/// Puts each of `packets` into the first recent group that has room, with `capacity_bytes` in all.
+/// A larger packet is alone.
 pub fn group_packets<T: BorshSerialize>(
     packets: impl IntoIterator<Item = T>,
     capacity_bytes: usize,
 ) -> Vec<Vec<T>> {
-    let (mut groups, mut free_bytes) = (Vec::<Vec<T>>::new(), 0);
+    // With its free bytes.
+    let mut groups = Vec::<(Vec<T>, usize)>::new();
     for packet in packets {
         let length = measure_packet(&packet);
-        match groups.last_mut().filter(|_| length <= free_bytes) {
-            Some(group) => group.push(packet),
-            None => {
-                groups.push(vec![packet]);
-                free_bytes = capacity_bytes;
+        let first_index = groups.len().saturating_sub(MAX_OPEN_GROUP_COUNT);
+        match groups[first_index..].iter_mut().find(|(_, free_bytes)| length <= *free_bytes) {
+            Some((group, free_bytes)) => {
+                group.push(packet);
+                *free_bytes -= length;
             }
+            None => groups.push((vec![packet], capacity_bytes.saturating_sub(length))),
         }
-        free_bytes = free_bytes.saturating_sub(length);
     }
-    groups
+    groups.into_iter().map(|(group, _)| group).collect()
 }
 
 impl LinkRequest {
@@ -251,6 +256,6 @@ mod tests {
         // Each element has a length prefix of four bytes.
         let packets = [6, 6, 1, 30, 0].map(|length| vec![0u8; length]);
         let groups = group_packets(packets, 20);
-        assert_eq!(groups.iter().map(Vec::len).collect::<Vec<_>>(), [2, 1, 1, 1]);
+        assert_eq!(groups.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 1]);
     }
 }
