@@ -9,7 +9,7 @@ use splitpass_client_core::Carrier;
 use splitpass_sim::load::{Interval, LoginKind, Report, Scenario, run_load};
 
 /// The period of an overload.
-const OVERLOAD_S: Range<u64> = 2..22;
+const OVERLOAD_S: Range<u64> = 2..32;
 
 /// Runs a scenario of the load model. Times are in milliseconds.
 #[derive(Parser)]
@@ -31,6 +31,9 @@ struct Arguments {
     /// The load outside an overload, as a fraction of the capacity.
     #[arg(long, default_value_t = 0.6)]
     utilization: f64,
+    /// The operators that are paused throughout `overload` and `flood`.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=2))]
+    paused: u8,
     /// The speed of the cores, relative to the table of costs.
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
@@ -92,6 +95,8 @@ fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
         ..Scenario::build_idle()
     };
     let add_base_load = |scenario: Scenario, end_s| {
+        let scenario = (0..arguments.paused.into())
+            .fold(scenario, |it, operator| it.with_fault(operator, 0..end_s + 20, 0.0));
         let scenario = scenario.with_load(0..end_s, 0.005, &[(LoginKind::Correct, 1.0)]);
         let scenario = Scenario::with_carrier(scenario, Carrier::Https);
         let scenario = scenario.with_peak_load(0..end_s, arguments.utilization - 0.055);
@@ -107,9 +112,9 @@ fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
             Scenario { round_trips, loss: 0.03, ..idle }
                 .with_reference_schedule(seed, arguments.utilization)
         }
-        Name::Overload => add_base_load(idle, 32).with_peak_load(OVERLOAD_S, excess),
+        Name::Overload => add_base_load(idle, 46).with_peak_load(OVERLOAD_S, excess),
         Name::Flood => {
-            add_base_load(idle, 32).with_load(OVERLOAD_S, excess, &[(LoginKind::Abandoned, 1.0)])
+            add_base_load(idle, 46).with_load(OVERLOAD_S, excess, &[(LoginKind::Abandoned, 1.0)])
         }
         Name::Outage => {
             (0..3).fold(add_base_load(idle, 55), |it, operator| it.with_fault(operator, 5..35, 0.0))
@@ -161,23 +166,29 @@ fn describe_overload(report: &Report, period_s: Range<u64>, capacity: f64) -> St
         report.get_interval(period_s.start + 5..period_s.end - 5),
         (period_s.end - period_s.start) / 2,
     );
-    let success_count = report.get_interval(period_s.end - half_s..period_s.end).success_count;
+    let Interval { success_count, quorum_count, .. } =
+        report.get_interval(period_s.end - half_s..period_s.end);
     let recovery = report.get_interval(period_s.end + 2..u64::MAX);
-    let is_shedding = |start: &u64| report.get_interval(*start..start + 1).shed_counts != [0; 5];
+    let measure_shedding = |count_shed: fn(&Interval) -> usize| {
+        let is_shedding = |start: &u64| count_shed(&report.get_interval(*start..start + 1)) > 0;
+        (period_s.end..period_s.end + 30).rfind(is_shedding).map_or(0, |it| it + 1 - period_s.end)
+    };
     let get_success_percentage = |samples: &[u32]| {
         100.0 - compute_percentage(Interval::count_failures(samples), samples.len())
     };
     format!(
-        "goodput {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
-         packets {:.1} connections {:.2} | shedding ends within {} s | from 2 s after: failed {} p99 {:.0}",
+        "goodput {:.0}%, three evaluations {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
+         packets {:.1} connections {:.2} | shedding ends within {} s, of first requests {} s | from 2 s after: failed {} p99 {:.0}",
         100.0 * success_count as f64 / half_s as f64 / capacity / SUCCESS_FRACTION,
+        100.0 * quorum_count as f64 / half_s as f64 / capacity,
         get_success_percentage(&overload.latencies),
         get_success_percentage(&overload.https_latencies),
         get_success_percentage(&overload.returning_latencies),
         compute_p99(&overload.returning_latencies),
-        overload.packet_counts[0] as f64 / overload.operation_count as f64,
-        overload.connection_counts[0] as f64 / overload.operation_count as f64,
-        (period_s.end..period_s.end + 30).rfind(is_shedding).map_or(0, |it| it + 1 - period_s.end),
+        overload.packet_counts[2] as f64 / overload.operation_count as f64,
+        overload.connection_counts[2] as f64 / overload.operation_count as f64,
+        measure_shedding(|it| it.shed_counts.iter().sum()),
+        measure_shedding(|it| it.first_shed_count),
         Interval::count_failures(&recovery.latencies),
         compute_p99(&recovery.latencies),
     )

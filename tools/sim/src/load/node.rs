@@ -265,6 +265,7 @@ impl Node {
             (!evaluations.is_empty()).then(|| self.host.join_commit(world.now, costs));
         let end_time = self.run_work(world, cost);
         for packet in evaluations {
+            world.report.record_evaluation(packet, world.now);
             world.send_reply(end_time.max(commit_time.unwrap_or_default()), packet, Reply::Answer);
         }
         replies.into_iter().for_each(|(packet, reply)| world.send_reply(end_time, packet, reply));
@@ -277,10 +278,9 @@ impl Node {
             world.send_reply(world.now, packet, Reply::Reset);
             return 0.0;
         }
-        let second = world.report.get_second(world.now);
         match rejection.result {
-            PacketResult::Stale => second.drop_counts[self.operator] += 1,
-            _ => second.shed_counts[self.operator] += 1,
+            PacketResult::Stale => world.report.get_second(world.now).drop_counts[self.operator] += 1,
+            _ => world.report.record_shedding(packet, world.now),
         }
         let Some(hint) = rejection.hint else { return 0.0 };
         world.send_reply(world.now, packet, Reply::Hint(hint));

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use splitpass_client_core::Carrier;
-use splitpass_protocol::OPERATOR_COUNT;
+use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
 
 use super::LoginKind;
+use super::events::Packet;
 
 /// Stands for the latency of a correct login that failed.
 const INFINITY_US: u32 = u32::MAX;
@@ -15,6 +16,8 @@ const INFINITY_US: u32 = u32::MAX;
 #[derive(Default)]
 pub struct Report {
     seconds: Vec<Interval>,
+    /// By login, a bit for each operator that has evaluated it, and that has shed its first request.
+    operator_sets: Vec<[u8; 2]>,
 }
 
 /// The results of a period. Times are in microseconds.
@@ -35,12 +38,16 @@ pub struct Interval {
     pub verdict_delays: Vec<u32>,
     /// The logins that succeeded in this period, whenever they began.
     pub success_count: usize,
+    /// The operations, abandoned ones included, that a third operator evaluated in this period.
+    pub quorum_count: usize,
     /// The operations that began.
     pub operation_count: usize,
     /// The packets that arrived at each node.
     pub packet_counts: [usize; OPERATOR_COUNT],
     /// The packets that each node shed.
     pub shed_counts: [usize; OPERATOR_COUNT],
+    /// The operations of which three operators shed the first request.
+    pub first_shed_count: usize,
     /// The packets that each node dropped because they were too old, or because its socket was full.
     pub drop_counts: [usize; OPERATOR_COUNT],
     /// The connection attempts that arrived at each node, with repeated SYNs.
@@ -62,6 +69,8 @@ impl Report {
             total.capacity_floors.extend(&second.capacity_floors);
             total.verdict_delays.extend(&second.verdict_delays);
             total.success_count += second.success_count;
+            total.quorum_count += second.quorum_count;
+            total.first_shed_count += second.first_shed_count;
             total.operation_count += second.operation_count;
             for operator in 0..OPERATOR_COUNT {
                 total.packet_counts[operator] += second.packet_counts[operator];
@@ -80,6 +89,26 @@ impl Report {
             self.seconds.resize_with(index + 1, Interval::default);
         }
         &mut self.seconds[index]
+    }
+
+    pub(super) fn record_evaluation(&mut self, packet: Packet, time: Duration) {
+        self.get_second(time).quorum_count += usize::from(self.add_operator(packet, 0));
+    }
+
+    pub(super) fn record_shedding(&mut self, packet: Packet, time: Duration) {
+        let is_third = packet.counter == 0 && self.add_operator(packet, 1);
+        let second = self.get_second(time);
+        second.shed_counts[packet.get_operator()] += 1;
+        second.first_shed_count += usize::from(is_third);
+    }
+
+    /// Returns whether the operator of `packet` has become the third of that set.
+    fn add_operator(&mut self, packet: Packet, set_index: usize) -> bool {
+        let index = packet.login as usize;
+        self.operator_sets.resize(self.operator_sets.len().max(index + 1), [0; 2]);
+        let set = &mut self.operator_sets[index][set_index];
+        let old_set = std::mem::replace(set, *set | 1 << packet.operator);
+        old_set != *set && set.count_ones() as usize == THRESHOLD
     }
 
     /// `latency` is `None` if the operation timed out.
