@@ -50,8 +50,10 @@ pub struct Conditions {
     pub reply_count: usize,
     /// Whether silence probably means shedding: a flooded node sends hints for only a part of it.
     pub is_congested: bool,
-    /// Whether three operators, and so an honest one, shed datagrams.
-    pub has_three_hints: bool,
+    /// Whether three operators shed requests, or one does and none has replied.
+    pub is_overloaded: bool,
+    /// Whether a connection to an operator has brought anything but a shedding hint.
+    pub has_connected: bool,
     /// Random, and equal for all operators so that their retries coincide.
     pub jitter: u8,
     /// The operation's.
@@ -106,8 +108,10 @@ pub struct Delivery {
     /// The carrier of the last reply.
     pub reply_carrier: Option<Carrier>,
     avoids_relay: bool,
-    /// Whether this is the one operator whose connection shows if the hints are forged.
-    pub(super) tests_hints: bool,
+    /// This operator's position, from 1, among those whose connections show if hints are forged.
+    pub(super) probe_number: Option<u32>,
+    /// Whether a retry waits until another operator has answered its own.
+    pub(super) defers_retry: bool,
     pub silence: Silence,
 }
 
@@ -180,7 +184,8 @@ impl Delivery {
             pending: None,
             reply_carrier: None,
             avoids_relay: false,
-            tests_hints: false,
+            probe_number: None,
+            defers_retry: false,
             silence: Silence::default(),
         }
     }
@@ -231,6 +236,10 @@ impl Delivery {
         open: impl FnOnce(&[u8]) -> Option<R>,
     ) -> Option<Output<R>> {
         let index = self.find_request(id)?;
+        let is_shed = matches!(body, ReplyBody::Hint(Hint::Overloaded | Hint::RateLimited));
+        if carrier == Https && !is_shed {
+            (conditions.has_connected, self.silence.connection) = (true, None);
+        }
         let is_last_carrier = self.select_carrier(&self.requests[index]) == Some(carrier);
         let request = &mut self.requests[index];
         let (node, schedule) = (request.packet.node, &mut request.schedules[carrier as usize]);
@@ -268,8 +277,7 @@ impl Delivery {
             ReplyBody::Hint(hint) => {
                 schedule.state = State::Stopped;
                 request.is_large |= (hint, carrier) == (Hint::TooLarge, Datagram);
-                self.silence.is_shed[carrier as usize] |=
-                    matches!(hint, Hint::Overloaded | Hint::RateLimited);
+                self.silence.is_shed[carrier as usize] |= is_shed;
                 if is_last_carrier {
                     self.silence.error = Some(hint.to_string());
                     self.silence.has_connection_failed = false;
@@ -360,7 +368,7 @@ impl Delivery {
         let Pending { send_time, timeout_count, .. } = self.pending?;
         let mut timeout = back_off(REQUEST_TIMEOUT, timeout_count, 4 * REQUEST_TIMEOUT);
         if self.is_congested(conditions) || self.silence.is_shed.contains(&true) {
-            let factor = 1 + u32::from(conditions.has_three_hints && timeout_count > 0);
+            let factor = 1 + u32::from(conditions.is_overloaded && timeout_count > 0);
             timeout = add_jitter(timeout * factor, conditions.jitter);
         }
         Some(send_time.map_or(Duration::ZERO, |time| time + timeout))
@@ -411,6 +419,12 @@ impl Delivery {
         self.requests.iter().position(|request| request.packet.get_id() == id)
     }
 
+    /// Returns whether the last carrier that needs no connection to the operator had a shedding hint.
+    pub(super) fn is_shed(&self) -> bool {
+        self.silence.is_shed
+            [if self.allowed[0][Datagram as usize] { Datagram } else { Relay } as usize]
+    }
+
     fn is_congested(&self, conditions: &Conditions) -> bool {
         conditions.is_congested && self.reply_carrier.is_none()
     }
@@ -446,14 +460,14 @@ impl Delivery {
                 let carrier = self.select_carrier(request)?;
                 let min_delay = match self.iter_carriers(request).find(|next| *next > carrier)? {
                     // Connections to all would take much of the nodes' capacity, so they wait until
-                    // one has shown that the hints are forged, or until the timeout is near.
+                    // a probe has shown that the hints are forged.
                     Https
-                        if is_shed
-                            && conditions.has_three_hints
-                            && !self.tests_hints
-                            && conditions.round_trips[Https as usize].is_none() =>
+                        if conditions.is_congested
+                            && conditions.is_overloaded
+                            && !conditions.has_connected =>
                     {
-                        return Some((self.fallback_time + scale(conditions.timeout, 4, 5), Https));
+                        let interval = OVERLOAD_CONNECTION_DELAY.min(conditions.timeout / 5);
+                        return Some((self.fallback_time + interval * self.probe_number?, Https));
                     }
                     Https if is_shed => OVERLOAD_CONNECTION_DELAY,
                     Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
@@ -507,8 +521,13 @@ impl Delivery {
                         self.silence.connection.filter(|it| it.0 == request.packet.node) =>
             {
                 let interval =
-                    OVERLOAD_CONNECTION_DELAY * (2 << u32::from(conditions.has_three_hints));
+                    OVERLOAD_CONNECTION_DELAY * (2 << u32::from(conditions.is_overloaded));
                 return is_blocked.then_some(time + interval);
+            }
+            (Datagram | Relay, State::Due)
+                if self.defers_retry && count == 0 && request.kind == RequestKind::Awaited =>
+            {
+                return None;
             }
             (_, State::Due) => return Some(Duration::ZERO),
             (Relay, State::Late)
@@ -521,11 +540,15 @@ impl Delivery {
                 timeout = Duration::ZERO
             }
             // Operators serve the same logins, so after two replies the silence is no shedding.
-            (Datagram, _) if is_congested && conditions.reply_count < THRESHOLD - 1 => return None,
+            (Datagram | Relay, _) if is_congested && conditions.reply_count < THRESHOLD - 1 => {
+                return None;
+            }
             // One early copy, like TCP's tail loss probe, and only if it can shorten the operation.
             (Datagram, _) if is_blocked && count == 1 && timeout_count == 0 => {
                 timeout =
                     self.get_round_trip(carrier, conditions).map_or(timeout, get_probe_timeout);
+                // A start matters less once three others have been answered.
+                return Some(last_time.max(self.fallback_time) + timeout);
             }
             (Relay | Https, _) if !is_blocked => return None,
             // Operators agree on a write before they reply.

@@ -65,27 +65,38 @@ impl Scheduler {
     /// Draws the conclusions from the packets and requests that the deliveries were given.
     pub fn update_conditions(&mut self, now: Duration) {
         let count = |predicate: fn(&Delivery) -> bool| self.list_operators(predicate).count();
-        let is_shed = |it: &Delivery| it.silence.is_shed[Carrier::Datagram as usize];
-        let shed_count = count(is_shed);
-        // A relay's hints alone must not slow the direct routes.
+        let (shed_count, reply_count) =
+            (count(Delivery::is_shed), count(|it| it.reply_carrier.is_some()));
+        let datagram_hint_count = count(|it| it.silence.is_shed[Carrier::Datagram as usize]);
+        // A relay's hints alone must not slow the datagrams.
         let refusing_count = count(|it| {
             it.silence.is_shed[Carrier::Relay as usize] && it.silence.has_connection_failed
         });
-        let reply_count = count(|it| it.reply_carrier.is_some());
         let is_settled = count(Delivery::is_settled) >= THRESHOLD;
         self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
         self.conditions.reply_count = reply_count;
         self.conditions.is_congested =
             reply_count < THRESHOLD && (shed_count > 0 || refusing_count >= THRESHOLD);
-        self.conditions.has_three_hints = shed_count >= THRESHOLD;
-        if shed_count >= THRESHOLD && !self.deliveries.iter().any(|it| it.tests_hints) {
-            let index = usize::from(self.conditions.jitter) % shed_count;
-            self.deliveries
-                .iter_mut()
-                .filter(|it| is_shed(it))
-                .skip(index)
-                .take(1)
-                .for_each(|it| it.tests_hints = true);
+        self.conditions.is_overloaded =
+            shed_count >= THRESHOLD || shed_count > 0 && reply_count == 0;
+        // One of three operators is running and honest. Whoever replaces three operators' datagrams
+        // with hints can block connections too.
+        let probe_count = if datagram_hint_count >= THRESHOLD { 1 } else { THRESHOLD as u32 };
+        let (front, back) =
+            self.deliveries.split_at_mut(usize::from(self.conditions.jitter) % OPERATOR_COUNT);
+        let silent = back.iter_mut().chain(front).filter(|it| it.reply_carrier.is_none());
+        for (number, delivery) in (1..).zip(silent) {
+            delivery.probe_number = (number <= probe_count).then_some(number);
+        }
+        // All operators serve the same logins, so one of them, in turn, decides each retry.
+        let is_refused = shed_count >= THRESHOLD && reply_count == 0;
+        let timeout_counts =
+            self.deliveries.iter().filter_map(|it| Some(it.pending?.timeout_count));
+        let turn = usize::from(self.conditions.jitter) + timeout_counts.max().unwrap_or(0) as usize;
+        self.deliveries.iter_mut().for_each(|it| it.defers_retry = is_refused);
+        let mut shed = self.deliveries.iter_mut().filter(|it| it.is_shed());
+        if let Some(delivery) = shed.nth(turn % shed_count.max(1)) {
+            delivery.defers_retry = false;
         }
     }
 

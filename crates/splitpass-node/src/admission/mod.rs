@@ -21,7 +21,7 @@ use siphasher::sip::SipHasher24;
 use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::transport::{Cookie, Hint, PriorityKey, RequestBody, RequestPacket};
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Timestamp};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 use subtle::ConstantTimeEq;
 
 pub use self::config::{RateLimitConfig, require_nonzero};
@@ -48,6 +48,9 @@ const MAX_RECEIVER_LAG: Duration = Duration::from_millis(10);
 const FLOOD_FACTOR: u64 = 32;
 /// In a flood, this multiple of the served jobs gets a cookie.
 const COOKIE_FACTOR: u64 = 4;
+/// A redundant request ranks like any other once this many copies have arrived. A client sends the
+/// second copy whenever a reply is slightly late, and the third only if it needs the operator.
+const REDUNDANT_COPY_COUNT: u64 = 2;
 /// The connections that a worker without a backlog accepts between two passes.
 const MAX_ACCEPT_COUNT: usize = 64;
 
@@ -226,14 +229,23 @@ impl<T> Admission<T> {
         };
         let request_hash = [hash, u64::from_le_bytes(id.channel), id.counter.into(), class as u64];
         let request_hash = self.rank_hasher.hash(request_hash.map(u64::to_le_bytes).as_flattened());
+        // Without a backlog the order does not matter, so the token is neither checked nor charged.
+        let has_token = load.has_backlog && self.admit_token(packet, now);
+        // Four operators still leave a login one spare, and they serve a quarter more logins than five.
+        if load.is_ranked
+            && !has_token
+            && self.get_operator_position(hash) == OPERATOR_COUNT - 1
+            && (1..=REDUNDANT_COPY_COUNT).any(|index| self.used_ranks.insert(request_hash ^ index))
+        {
+            return Rank { level: Level::Redundant, hash: request_hash, is_deferrable };
+        }
         let is_copy = !self.used_ranks.insert(request_hash);
         // A client that has found a low rank can use it once, and once more with a cookie. Whoever
         // sends another's tag first only gives that request another random rank.
         let hash = if self.used_ranks.insert(hash ^ class as u64) { hash } else { request_hash };
         let is_late = arrival.datagram_age > Some(LATE_AGE);
         let level = match class {
-            // Without a backlog the order does not matter, so the token is neither checked nor charged.
-            _ if load.has_backlog && self.admit_token(packet, now) => Level::Token,
+            _ if has_token => Level::Token,
             _ if is_copy || is_late && id.counter > 0 => Level::Low,
             SourceClass::Unvalidated if is_flood(load) => Level::Low,
             _ if is_late => Level::Late,
@@ -438,14 +450,24 @@ impl<T> Admission<T> {
             let is_selected = rank.hash / COOKIE_FACTOR <= u64::MAX / arrival_count * served_count;
             return is_selected.then(|| Hint::Cookie(self.issue_cookie(origin.address, now)));
         }
-        // Three operators answer a first request, so that its client knows that no quorum is left.
-        let is_own_turn =
-            (rank.hash as u16 as usize + self.node.0.to_offset()) % OPERATOR_COUNT < 3;
-        // A relay responds only after three hints, and one message of its link carries many.
-        let is_affordable = shed_count <= served_count || origin.class == SourceClass::Relayed;
-        let is_first = matches!(rank.level, Level::First | Level::Late);
-        (is_affordable || rank.level <= Level::Token || is_first && is_own_turn)
-            .then_some(Hint::Overloaded)
+        let has_hint = match rank.level {
+            Level::Continuation | Level::Token => true,
+            // A hint would stop the retransmission by which a client asks for this operator.
+            Level::Redundant => false,
+            _ if shed_count <= served_count => true,
+            // Three hints tell a client that no quorum is left. A relay responds only after three.
+            Level::First | Level::Late => {
+                origin.class == SourceClass::Relayed
+                    || self.get_operator_position(rank.hash) < THRESHOLD
+            }
+            Level::Retry | Level::Low | Level::Connection => false,
+        };
+        has_hint.then_some(Hint::Overloaded)
+    }
+
+    /// Returns this operator's index in a rotation of the operators that `hash` selects.
+    fn get_operator_position(&self, hash: u64) -> usize {
+        (usize::from(hash as u16) + self.node.0.to_offset()) % OPERATOR_COUNT
     }
 
     fn hash_rank(&self, [kind, value]: [u64; 2], now: Now) -> u64 {

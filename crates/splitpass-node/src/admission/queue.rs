@@ -1,7 +1,8 @@
 //! The jobs that await a worker: their order, their batches, and when they are shed.
 //!
 //! The queue sheds only in an overload, which is a backlog that has grown for a whole second in which
-//! the workers ran, or has lasted that long and lets first requests expire. A stall adds its backlog at once, so it is none. See `journal/overload-control.md`.
+//! the workers ran, or has lasted that long and lets first requests expire. A stall adds its backlog
+//! at once, so it is none. See `journal/admission.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub enum Level {
     First,
     /// A later request, which would sustain an overload if it competed with first requests.
     Retry,
+    /// A request that is left to the other four operators until its client retransmits it.
+    Redundant,
     /// A first request that has waited in the socket.
     Late,
     /// A copy, a retry that has waited in the socket, or one from an unproved address in a flood.
@@ -88,6 +91,8 @@ pub struct Load {
     pub counts: Counts,
     /// Whether the node sheds.
     pub is_overloaded: bool,
+    /// Whether a backlog has lasted so long that it is served by rank.
+    pub is_ranked: bool,
     /// Whether a new job would have to wait for a later pass.
     pub has_backlog: bool,
     /// How long a deferrable job waits for its batch to fill. It is zero if few jobs arrive.
@@ -156,7 +161,9 @@ impl<T> Queue<T> {
     pub(super) fn get_load(&self) -> Load {
         let has_backlog =
             self.load.is_overloaded || self.count_jobs() >= PASS_BATCH_COUNT * BATCH_LENGTH;
-        Load { has_backlog, ..self.load }
+        let is_ranked =
+            self.load.is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT;
+        Load { has_backlog, is_ranked, ..self.load }
     }
 
     /// Adds `job`. If its lane is full, sheds and returns the last job.
@@ -164,14 +171,13 @@ impl<T> Queue<T> {
         self.sequence_number += 1;
         self.counts.arrival_count += 1;
         self.counts.first_arrival_count += u64::from(rank.level <= Level::First);
-        let Load { counts, is_overloaded, .. } = self.load;
+        let Load { counts, is_overloaded, is_ranked, .. } = self.get_load();
         // An overload by first requests lasts anyway, and retries improve a user's odds against bots.
         // The margin keeps the cost of refusing retries from making it last.
         let is_retry_equal =
             is_overloaded && 2 * counts.first_arrival_count > 3 * counts.served_count;
         let level =
             if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
-        let is_ranked = is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT;
         let key = (level, if is_ranked { rank.hash } else { 0 }, self.sequence_number);
         let lane = match level {
             Level::Continuation => &mut self.continuations,
@@ -293,8 +299,8 @@ impl<T> Queue<T> {
             counts,
             is_overloaded: counts.shed_count > 0
                 || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT,
-            has_backlog: false,
             batch_delay: if is_busy { self.max_batch_delay } else { Duration::ZERO },
+            ..Load::default()
         };
     }
 }

@@ -168,14 +168,14 @@ fn requests_that_waited_in_the_socket_follow_new_ones() {
 #[test]
 fn in_an_overload_all_operators_serve_tokens_and_the_same_logins_and_it_ends_with_its_load() {
     // The operators' other loads differ, so that the order of arrival would not make them agree.
-    let served_tags = [0, 1].map(|operator_offset| {
+    let served_tags = [0, 1, 2, 3, 4].map(|operator_offset| {
         let mut worker = Worker::new(operator_offset);
         let submit_jobs = |worker: &mut Worker| {
             worker.submit_starts(10 * CAPACITY);
             let account = AccountId(worker.rng.random());
             worker.submit_token(account);
         };
-        (0..1000 * operator_offset as u32).for_each(|tag| {
+        (0..1000 * (operator_offset as u32 % 2)).for_each(|tag| {
             _ = worker.submit_packet(tag, &worker.build_packet(tag, 0), ORIGIN, Duration::ZERO)
         });
         worker.run_passes(1500, submit_jobs);
@@ -195,8 +195,9 @@ fn in_an_overload_all_operators_serve_tokens_and_the_same_logins_and_it_ends_wit
                 })
             })
             .collect();
-        let low_rank_count =
-            hashes.iter().filter(|hashes| hashes.iter().any(|hash| *hash < u64::MAX / 8)).count();
+        // Each operator serves the lowest tenth of all, from four fifths of the logins.
+        let is_low = |hash: &u64| *hash < u64::MAX / 8 / 4 * 5;
+        let low_rank_count = hashes.iter().filter(|hashes| hashes.iter().any(is_low)).count();
         assert!(low_rank_count > tags.len() * 95 / 100, "{low_rank_count}");
 
         worker.run_passes(200, |it| it.submit_starts(CAPACITY * 8 / 10));
@@ -204,7 +205,32 @@ fn in_an_overload_all_operators_serve_tokens_and_the_same_logins_and_it_ends_wit
         assert!(worker.count_rejected() == 0 && !worker.admission.get_load().is_overloaded);
         tags
     });
-    assert!(served_tags[0].intersection(&served_tags[1]).count() > served_tags[0].len() * 99 / 100);
+    let count_operators = |tag: &u32| served_tags.iter().filter(|it| it.contains(tag)).count();
+    let all_tags: std::collections::BTreeSet<_> = served_tags.iter().flatten().collect();
+    let count_logins =
+        |min_count| all_tags.iter().filter(|it| count_operators(it) >= min_count).count();
+    assert!(count_logins(THRESHOLD) > 250 * CAPACITY * 120 / 100, "{}", count_logins(THRESHOLD));
+    assert_eq!(count_logins(OPERATOR_COUNT), 250, "only the tokens are served by all");
+}
+
+#[test]
+fn one_operator_leaves_a_login_to_the_others_in_a_backlog_until_its_third_copy() {
+    let mut workers = [0, 1, 2, 3, 4].map(Worker::new);
+    let list_levels = |worker: &mut Worker, tag| {
+        let packet = worker.build_packet(tag, 0);
+        [(); 4].map(|()| worker.submit_packet(tag, &packet, ORIGIN, Duration::ZERO))
+    };
+    let ordinary_levels = [Level::First, Level::Low, Level::Low, Level::Low];
+    for worker in &mut workers {
+        assert_eq!(list_levels(worker, 100), ordinary_levels);
+        worker.run_passes(1500, |it| it.submit_starts(3 * CAPACITY));
+    }
+    for tag in 0..100 {
+        let mut levels = workers.each_mut().map(|worker| list_levels(worker, tag));
+        levels.sort();
+        assert_eq!(levels[..4], [ordinary_levels; 4]);
+        assert_eq!(levels[4], [Level::Redundant, Level::Redundant, Level::First, Level::Low]);
+    }
 }
 
 #[test]
@@ -253,8 +279,8 @@ fn a_copy_ranks_last_and_another_request_with_the_same_tag_at_random() {
 }
 
 #[test]
-fn a_shed_login_gets_hints_from_all_operators_or_in_a_larger_overload_from_three() {
-    for (load, expected_counts) in [(CAPACITY * 3 / 4, [5, 5]), (5 * CAPACITY, [3, 0])] {
+fn a_shed_login_gets_hints_from_four_operators_or_in_a_larger_overload_from_three() {
+    for (load, expected_counts) in [(CAPACITY * 3 / 4, [4, 4]), (5 * CAPACITY, [3, 0])] {
         let workers = [0, 1, 2, 3, 4].map(|operator_offset| {
             let mut worker = Worker::new(operator_offset);
             for duration_ms in [2000, 100] {
@@ -265,9 +291,12 @@ fn a_shed_login_gets_hints_from_all_operators_or_in_a_larger_overload_from_three
             worker
         });
         let hinted_tags = workers.each_ref().map(|worker| worker.list_tags(has_hint));
-        assert!(workers[0].count_rejected() > 0);
-        for ((tag, level), _) in workers[0].verdicts.iter().filter(|(_, verdict)| verdict.is_err())
-        {
+        let shed_tags = workers.each_ref().map(|worker| worker.list_tags(Result::is_err));
+        let is_shed = |((tag, level), _): &&((u32, Level), Verdict)| {
+            *level != Level::Redundant && shed_tags.iter().all(|tags| tags.contains(tag))
+        };
+        assert!(workers[0].verdicts.iter().filter(is_shed).count() > 50);
+        for ((tag, level), _) in workers[0].verdicts.iter().filter(is_shed) {
             let hint_count = hinted_tags.iter().filter(|tags| tags.contains(tag)).count();
             assert_eq!(
                 hint_count,
@@ -281,7 +310,7 @@ fn a_shed_login_gets_hints_from_all_operators_or_in_a_larger_overload_from_three
 #[test]
 fn retries_compete_only_while_first_requests_alone_overload_the_node() {
     for (first_count, expected_fraction) in
-        [(3 * CAPACITY, 0.45..0.55), (CAPACITY * 3 / 4, 0.24..0.26)]
+        [(3 * CAPACITY, 0.45..0.55), (CAPACITY * 15 / 16, 0.24..0.26)]
     {
         let mut worker = Worker::new(0);
         for duration_ms in [2000, 1000] {
@@ -310,7 +339,12 @@ fn only_a_flood_requires_cookies_and_then_validated_addresses_come_first() {
         let cookie_count = worker.count_verdicts(is_cookie);
         if is_flood {
             assert!((50 * CAPACITY..4 * 50 * CAPACITY).contains(&cookie_count), "{cookie_count}");
-            assert_eq!(worker.count_served(Level::First), 50);
+            // The other validated requests are redundant.
+            assert_eq!(
+                worker.count_served(Level::First),
+                worker.count_verdicts(|level, _| level == Level::First)
+            );
+            assert!(worker.count_served(Level::First) > 35);
         } else {
             assert_eq!(cookie_count, 0);
         }

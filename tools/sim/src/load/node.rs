@@ -273,14 +273,19 @@ impl Node {
     }
 
     /// Returns the cost of the hint, if there is one.
-    fn reject_packet(&self, world: &mut World, packet: Packet, rejection: Rejection) -> f64 {
+    fn reject_packet(&mut self, world: &mut World, packet: Packet, rejection: Rejection) -> f64 {
         if packet.is_handshake {
             world.send_reply(world.now, packet, Reply::Reset);
             return 0.0;
         }
         match rejection.result {
-            PacketResult::Stale => world.report.get_second(world.now).drop_counts[self.operator] += 1,
-            _ => world.report.record_shedding(packet, world.now),
+            PacketResult::Stale => {
+                world.report.get_second(world.now).drop_counts[self.operator] += 1
+            }
+            _ => {
+                let is_first = packet.counter == 0 && self.get_channel(packet).served_counters == 0;
+                world.report.record_shedding(packet, is_first, world.now);
+            }
         }
         let Some(hint) = rejection.hint else { return 0.0 };
         world.send_reply(world.now, packet, Reply::Hint(hint));

@@ -95,8 +95,8 @@ impl Report {
         self.get_second(time).quorum_count += usize::from(self.add_operator(packet, 0));
     }
 
-    pub(super) fn record_shedding(&mut self, packet: Packet, time: Duration) {
-        let is_third = packet.counter == 0 && self.add_operator(packet, 1);
+    pub(super) fn record_shedding(&mut self, packet: Packet, is_first: bool, time: Duration) {
+        let is_third = is_first && self.add_operator(packet, 1);
         let second = self.get_second(time);
         second.shed_counts[packet.get_operator()] += 1;
         second.first_shed_count += usize::from(is_third);

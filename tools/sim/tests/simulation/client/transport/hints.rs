@@ -66,16 +66,34 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
         let datagrams = packets.iter().filter(|it| it.1.carrier == Carrier::Datagram);
         let rounds =
             datagrams.map(|(time, it)| (*time, get_tag(it))).dedup_with_count().collect_vec();
-        assert!(
-            (3..=4).contains(&rounds.len()) && rounds.iter().all(|(count, _)| *count == 5),
-            "{rounds:?}"
-        );
+        let counts = rounds.iter().map(|(count, _)| *count).collect_vec();
+        assert!(matches!(counts[..], [5, 1, 1] | [5, 1, 1, 1]), "{rounds:?}");
         for ((_, earlier), (_, later)) in rounds.iter().tuple_windows() {
             assert!(later.0 - earlier.0 >= 320 * MILLISECOND && later.1 != earlier.1, "{rounds:?}");
         }
         let (connection_time, _) =
             packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
         assert!(*connection_time - packets[0].0 >= 2 * SECOND);
+    }
+}
+
+#[test]
+fn retry_goes_to_all_operators_once_one_has_answered_it_although_another_still_sheds() {
+    for (seed, liar) in (0..4).cartesian_product(1..=5) {
+        let fixture = Fixture::new(seed);
+        let scheduler = Arc::clone(&fixture.scheduler);
+        let end_time = scheduler.get_elapsed_time() + 300 * MILLISECOND;
+        fixture.intercept_packets(move |network, it| {
+            let is_shed =
+                scheduler.get_elapsed_time() < end_time || it.destination.operator.get() == liar;
+            match it.carrier {
+                Carrier::Https => drop_packet(),
+                _ if is_shed => answer_with_hint(&it, Hint::Overloaded),
+                _ => network.transmit_packet(it),
+            }
+        });
+        let duration = fixture.measure_login(&fixture.client);
+        assert!(duration < 6 * SECOND, "seed {seed}, liar {liar}: {duration:?}");
     }
 }
 
@@ -117,7 +135,7 @@ fn sustained_shedding_through_a_relay_causes_few_connections() {
     let request = Default::default();
     fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default())).unwrap_err();
     let connection_count = capture.list_receivers(Carrier::Https).len();
-    assert!((5..=25).contains(&connection_count), "{connection_count}");
+    assert_eq!(connection_count, 3);
 }
 
 #[test]
