@@ -303,3 +303,16 @@ fn unknown_accounts_are_refused_as_often_as_real_ones_while_shares_are_missing()
     fixture.wait_for_recovery();
     assert_eq!(list_refusals("nobody", 60), []);
 }
+
+#[test]
+fn a_node_opens_its_missing_shares_once_it_loads_their_key() {
+    let fixture = Fixture::new(0, 20);
+    let old_keys = fixture.get_keys(get_operator(5));
+    block_recoveries(&fixture);
+    fixture.replace_and_wait(5);
+    let mut keys = (*fixture.get_keys(get_operator(5))).clone();
+    assert_eq!(keys.adopt_sealing_keys(&old_keys, &fixture.get_cluster()), 1);
+    fixture.set_keys(&Arc::new(keys));
+    fixture.wait_for_recovery();
+    assert!(fixture.has_dealt_shares(5));
+}
