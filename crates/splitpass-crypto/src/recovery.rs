@@ -42,12 +42,7 @@ pub struct PairKey(OperatorIndex, SymmetricKey);
 pub struct TermWriter(Vec<(Scalar, Vec<(bool, ScalarStream)>)>);
 
 /// Uniform scalars from a ChaCha20 key stream.
-struct ScalarStream {
-    cipher: ChaCha20,
-    /// Four blocks, which the cipher computes in the time of one.
-    buffer: Zeroizing<[[u8; 32]; 8]>,
-    next_index: usize,
-}
+struct ScalarStream(ChaCha20);
 
 impl ShareRecovery {
     /// The helpers are the other operators except `absent`, which must not be `requester`.
@@ -223,20 +218,13 @@ impl TermWriter {
 
 impl ScalarStream {
     fn new(seed: &[u8; 32]) -> Self {
-        let cipher = ChaCha20::new(seed.into(), &[0; 12].into());
-        Self { cipher, buffer: Zeroizing::default(), next_index: 0 }
+        Self(ChaCha20::new(seed.into(), &[0; 12].into()))
     }
 
     fn draw_scalar(&mut self) -> Scalar {
-        if self.next_index == 0 {
-            self.cipher.write_keystream(self.buffer.as_flattened_mut());
-        }
-        let bytes = &mut self.buffer[self.next_index];
-        // The group order is 2^252 + 2^124.4, so 252 bits are uniform to within 2^-127.
-        bytes[31] &= 0x0f;
-        let scalar = Scalar::from_bytes_mod_order(*bytes);
-        self.next_index = (self.next_index + 1) % self.buffer.len();
-        scalar
+        let mut bytes = Zeroizing::new([0; 64]);
+        self.0.apply_keystream(&mut *bytes);
+        Scalar::from_bytes_mod_order_wide(&bytes)
     }
 }
 

@@ -135,18 +135,15 @@ async fn recover_next_states(
 ) -> Result<Outcome, StoreError> {
     let listed = list_missing_states(node, partition, cursor.take()).await?;
     *cursor = listed.get(MAX_BATCH_SIZE - 1).map(|id| id.account);
-    if listed.is_empty() {
-        return Ok(Outcome::default());
+    let (mut states, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
+    for id in &listed {
+        let is_reopened = reopen_share(node, &id.account)?;
+        states.extend((!is_reopened).then_some(*id));
+        pacer.add_cost(if is_reopened { 16 * ROW_COST } else { ROW_COST }).await;
     }
-    let mut outcome = recover_states(node, listed.clone()).await;
-    // The node may have loaded a key since it adopted these records.
-    if outcome.resolved_count < listed.len() {
-        let mut pacer = Pacer::for_bulk_work(node);
-        for id in &listed {
-            let is_reopened = reopen_share(node, &id.account)?;
-            outcome.resolved_count += usize::from(is_reopened);
-            pacer.add_cost(if is_reopened { 16 * ROW_COST } else { ROW_COST }).await;
-        }
-    }
+    let reopened_count = listed.len() - states.len();
+    let mut outcome =
+        if states.is_empty() { Outcome::default() } else { recover_states(node, states).await };
+    outcome.resolved_count += reopened_count;
     Ok(outcome)
 }
