@@ -64,13 +64,13 @@ groups:
         annotations:
           summary: "A new write was signed with retired keys. Unless the node was down, paused or cut off during a rotation, it may be forged: see the audit log."
       - alert: SplitpassSharesMissing
-        expr: splitpass_missing_shares > 0
+        expr: splitpass_missing_shares > splitpass_tolerated_missing_shares
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The node lacks its share of some accounts, so they tolerate one failed operator fewer. See `splitpass operator status`."
       - alert: SplitpassShareDisputed
-        expr: increase(splitpass_share_disputes_total[1h]) > 0
+        expr: increase(splitpass_share_disputes_total[1h]) > 0 unless 0 < splitpass_missing_shares <= splitpass_tolerated_missing_shares
         labels: { severity: critical }
         annotations:
           summary: "The other operators contradict each other about a share that this node lacks. One of them lies, or the account's client dealt inconsistent shares. The log names an account."

@@ -225,9 +225,9 @@ impl Node {
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }
-            Request::GetShareStatus => Ok(Response::ShareStatus {
-                missing_percent: self.count_shares().get_missing_percent(),
-            }),
+            Request::GetShareStatus => {
+                Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
+            }
             Request::GetStatus => Ok(Response::Status {
                 is_ready: self.is_ready(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),

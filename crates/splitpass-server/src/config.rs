@@ -25,6 +25,9 @@ pub struct NodeConfig {
     /// Origins of the web pages that may read replies, or `"*"` for all.
     #[serde(default)]
     pub cors_origins: Vec<String>,
+    /// How many missing shares neither fail `splitpass status --check` nor raise an alert.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tolerated_missing_shares: Option<u64>,
     /// The node's files.
     pub files: FileConfig,
     /// The node's listening addresses.
@@ -162,6 +165,7 @@ impl NodeConfig {
             node,
             worker_threads: None,
             cors_origins: Vec::new(),
+            tolerated_missing_shares: None,
             files,
             listen,
             public_certificate: None,

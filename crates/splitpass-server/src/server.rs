@@ -143,6 +143,7 @@ impl Server {
             environment: Arc::new(environment.map_err(ServerError::Runtime)?),
         })
         .map_err(ServerError::for_file(&config.files.data_directory))?;
+        node.tolerate_missing_shares(config.tolerated_missing_shares.unwrap_or(0));
         store.acknowledge_origin()?;
         // The store may hold updates that the pinned file lacks, such as the certificate's root.
         tls.send_replace(Arc::new(credentials.verify(&config, &node.get_cluster())?));
@@ -214,6 +215,13 @@ impl Server {
 
     fn replace_credentials(&self) -> Result<(), ServerError> {
         let credentials = Credentials::load(&self.config)?;
+        // The node would report shares that it cannot decrypt, and never recover them.
+        if credentials.keys.get_storage_key() != self.node.get_keys().get_storage_key() {
+            return Err(ServerError::for_file(&self.config.files.operator_keys)(
+                "the storage key has changed; after a replacement of the operator, restart the node \
+                 with an empty data directory",
+            ));
+        }
         (self.node.update_cluster(load_cluster(&self.config)?.get_document()))
             .map_err(ServerError::for_file(&self.config.files.cluster))?;
         let tls = credentials.verify(&self.config, &self.node.get_cluster())?;

@@ -170,6 +170,14 @@ impl Bucket {
         self.share_counts.get(&ShareStatus::Unreadable).map_or(0, |count| u64::from(*count))
     }
 
+    /// Returns the number of shares that derive from a recovery with only three helpers.
+    pub(crate) fn count_unverified_shares(&self) -> u64 {
+        (self.share_counts.iter())
+            .filter(|(status, _)| matches!(status, ShareStatus::Unverified { .. }))
+            .map(|(_, count)| u64::from(*count))
+            .sum()
+    }
+
     pub(crate) fn add_bucket(&mut self, other: &Self) {
         self.summary = self.summary.add_summary(other.summary);
         for (status, count) in &other.share_counts {

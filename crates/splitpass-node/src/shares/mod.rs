@@ -32,6 +32,8 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct State {
     /// By requester: the monotonic time until which this node helps it as one of only three.
     consent_expiries: Mutex<[Duration; OPERATOR_COUNT]>,
+    /// See [`Node::tolerate_missing_shares`].
+    tolerated_count: AtomicU64,
     recovered_count: AtomicU64,
     contributed_count: AtomicU64,
     dispute_count: AtomicU64,
@@ -58,13 +60,8 @@ pub struct ShareCounts {
     pub account_count: u64,
     /// Those whose share the node has yet to recover.
     pub missing_count: u64,
-}
-
-impl ShareCounts {
-    /// Returns the missing part in percent, rounded up. Outsiders learn no number of accounts from it.
-    pub fn get_missing_percent(&self) -> u8 {
-        (100 * self.missing_count).div_ceil(self.account_count.max(1)) as u8
-    }
+    /// Those whose share derives from a recovery with only three helpers.
+    pub unverified_count: u64,
 }
 
 impl Node {
@@ -73,8 +70,29 @@ impl Node {
         // First, so that the ranges include a partition whose takeover completes meanwhile.
         let is_complete = self.is_ready();
         let total = self.records.index.sum_ranges(&self.list_served_ranges());
-        let (account_count, missing_count) = (total.count_accounts(), total.count_missing_shares());
-        ShareCounts { is_complete, account_count, missing_count }
+        ShareCounts {
+            is_complete,
+            account_count: total.count_accounts(),
+            missing_count: total.count_missing_shares(),
+            unverified_count: total.count_unverified_shares(),
+        }
+    }
+
+    /// Makes the public status report no missing share while at most `count` are missing.
+    ///
+    /// Any user can deal shares that cannot be recovered, and nothing distinguishes that from a
+    /// helper's lie. Recovery continues, and [`Self::count_shares`] still counts them.
+    pub fn tolerate_missing_shares(&self, count: u64) {
+        self.shares.tolerated_count.store(count, Ordering::Relaxed);
+    }
+
+    /// Returns the missing part in percent, rounded up. Outsiders learn no number of accounts from it.
+    pub(crate) fn get_missing_percent(&self) -> u8 {
+        let ShareCounts { account_count, missing_count, .. } = self.count_shares();
+        match missing_count > self.shares.tolerated_count.load(Ordering::Relaxed) {
+            true => (100 * missing_count).div_ceil(account_count) as u8,
+            false => 0,
+        }
     }
 
     /// Returns what the node at `address` reports as its [`Self::count_shares`].

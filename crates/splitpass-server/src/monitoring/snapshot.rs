@@ -21,6 +21,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     let repair = server.node.get_repair_statistics();
     let recovery = server.node.get_recovery_statistics();
     let shares = server.node.get_share_statistics();
+    let share_counts = server.node.count_shares();
     let store = server.store.get_statistics();
     let is_expiring = server.tls.borrow().verify_own_chain(CERTIFICATE_WARNING_PERIOD).is_err();
     let counts = server.admission.get_load().counts;
@@ -76,7 +77,9 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("undecided_writes", "Paxos instances in progress", write.driven_instance_count),
         ("records", "Records, tombstones included", repair.record_count),
         ("unreadable_shares", "Accounts whose share is missing, or was dealt invalidly", repair.unreadable_share_count),
-        ("missing_shares", "Accounts whose share this node has yet to recover", server.node.count_shares().missing_count),
+        ("missing_shares", "Accounts whose share this node has yet to recover", share_counts.missing_count),
+        ("tolerated_missing_shares", "The missing shares that raise no alert, from node.toml", server.config.tolerated_missing_shares.unwrap_or(0)),
+        ("unverified_shares", "Shares that derive from a recovery with only three helpers", share_counts.unverified_count),
         ("assigned_partitions", "Partitions in the shard map", recovery.assigned_partition_count as u64),
         ("served_partitions", "Assigned partitions that are served", recovery.served_partition_count as u64),
         ("outgoing_partitions", "Moved partitions that are not yet deleted", recovery.outgoing_partition_count as u64),

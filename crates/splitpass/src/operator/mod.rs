@@ -264,13 +264,15 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
         shares::fetch_share_counts(&session.directory, &targets)
     );
     // A node of release 0.2.0 does not count them.
-    let missing_counts = share_counts.into_iter().map(|it| Some(it.ok()?.missing_count));
-    let statuses = nodes.iter().zip(statuses).zip(missing_counts);
+    let statuses = nodes.iter().zip(statuses).zip(share_counts.into_iter().map(Result::ok));
     if is_json {
-        let nodes = statuses.map(|((node, status), missing_count)| match status {
-            Ok(status) => {
-                json!({ "id": node.id, "status": status, "missing_share_count": missing_count })
-            }
+        let nodes = statuses.map(|((node, status), counts)| match status {
+            Ok(status) => json!({
+                "id": node.id,
+                "status": status,
+                "missing_share_count": counts.map(|it| it.missing_count),
+                "unverified_share_count": counts.map(|it| it.unverified_count),
+            }),
             Err(error) => json!({ "id": node.id, "error": format!("{error:#}") }),
         });
         let output = json!({
@@ -290,7 +292,7 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
         entry.get_oldest_active_epoch(),
         entry.get_newest_key_epoch()
     );
-    for ((node, status), missing_count) in statuses {
+    for ((node, status), counts) in statuses {
         match status {
             Ok(status) => println!(
                 "  node {} ({}): {}, {}/{} partitions, {} records, accounts by key epoch {:?}{}",
@@ -301,7 +303,10 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
                 status.assigned_partition_count,
                 status.record_count,
                 status.account_counts_by_key_epoch,
-                missing_count.map_or(String::new(), |count| format!(", {count} shares missing"))
+                counts.map_or(String::new(), |it| format!(
+                    ", {} shares missing, {} unverified",
+                    it.missing_count, it.unverified_count
+                ))
             ),
             Err(error) => println!("  {error:#}"),
         }

@@ -44,11 +44,13 @@ impl ShareLossOption {
         let results = fetch_share_counts(directory, &targets).await;
         let (mut findings, mut total_count, mut has_failure) = (Vec::new(), 0_u64, false);
         for operator in operators {
-            let (mut missing_count, mut failure) = (0, None);
+            let (mut missing_count, mut unverified_count, mut failure) = (0, 0, None);
             for ((_, node), result) in targets.iter().zip(&results).filter(|it| it.0.0 == operator)
             {
-                missing_count =
-                    result.as_ref().map_or(0, |it| it.missing_count).saturating_add(missing_count);
+                if let Ok(counts) = result {
+                    missing_count = counts.missing_count.saturating_add(missing_count);
+                    unverified_count = counts.unverified_count.saturating_add(unverified_count);
+                }
                 match result {
                     Ok(counts) if counts.is_complete => {}
                     Ok(_) => failure = Some(format!("node {} is not ready", node.id.0)),
@@ -59,6 +61,12 @@ impl ShareLossOption {
                 findings.push(format!(
                     "operator {operator} lacks its share of {missing_count} accounts"
                 ));
+            }
+            if unverified_count > 0 {
+                eprintln!(
+                    "warning: operator {operator} has {unverified_count} unverified shares, which help \
+                     a recovery only after its `splitpass operator allow-recovery`"
+                );
             }
             total_count = total_count.saturating_add(missing_count);
             has_failure |= failure.is_some();

@@ -1,6 +1,8 @@
 //! Replacing operators without their old keys, and the refusals that keep passwords from being lost.
 
-use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command};
+use splitpass_testkit::{
+    CommandOutput, Signal, TestCluster, build_command, run_command, wait_until,
+};
 
 use crate::accounts::verify_login;
 use crate::operations::{
@@ -40,7 +42,49 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     (1..=3).for_each(|helper| _ = administer(&cluster, helper, &["allow-recovery", "5", "--yes"]));
     wait_for_shares(&cluster, 5);
     check_status(&cluster).assert_success();
+    assert!(administer(&cluster, 5, &["status"]).contains("0 shares missing, 3 unverified"));
+    let output = propose_replacement(&cluster, 4, &[]).assert_success();
+    assert!(output.stderr.contains("operator 5 has 3 unverified shares"), "{output:?}");
     cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn tolerated_missing_shares_pass_the_status_check_and_still_prevent_a_replacement() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    replace_operator(&cluster, 5);
+    cluster.kill_operator(4);
+    let start_node = |count| {
+        cluster.edit_config(5, 1, |config| config.tolerated_missing_shares = Some(count));
+        cluster.start_node(5, 1);
+    };
+    start_node(2);
+    check_status(&cluster).assert_error("operator 5 lacks shares");
+    cluster.stop_node(5, 1);
+    start_node(3);
+    check_status(&cluster).assert_success();
+    let metrics = cluster.with_node(5, 1, |process| process.fetch_page("/metrics"));
+    assert!(metrics.contains("splitpass_missing_shares 3\n"), "{metrics}");
+    assert!(metrics.contains("splitpass_tolerated_missing_shares 3\n"), "{metrics}");
+    propose_replacement(&cluster, 4, &[]).assert_error("operator 5 lacks its share of 3 accounts");
+
+    cluster.start_node(4, 1);
+    wait_for_shares(&cluster, 5);
+}
+
+#[test]
+fn a_running_node_does_not_load_the_keys_of_its_operators_successor() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    apply_replacement(&cluster, 5);
+    for name in ["operator.key", "node.pem", "cluster.json"] {
+        let destination = cluster.get_config_path(5, 1).with_file_name(name);
+        std::fs::copy(cluster.build_path(&format!("new/node-1/{name}")), destination).unwrap();
+    }
+    cluster.with_node(5, 1, |process| process.send_signal(Signal::HUP));
+    wait_until("the reload fails", || {
+        cluster.read_log(5, 1).contains("the storage key has changed")
+    });
 }
 
 #[test]
@@ -121,12 +165,17 @@ fn propose_replacement(cluster: &TestCluster, operator: u8, options: &[&str]) ->
 /// Destroys the keys and the data of `operator`, and writes the files of its successor.
 fn replace_operator(cluster: &TestCluster, operator: u8) {
     cluster.kill_operator(operator);
+    apply_replacement(cluster, operator);
+    std::fs::remove_dir_all(cluster.get_operator_path(operator)).unwrap();
+    std::fs::rename(cluster.build_path("new"), cluster.get_operator_path(operator)).unwrap();
+}
+
+/// Publishes new keys for `operator`, and writes its files to the directory `new`.
+fn apply_replacement(cluster: &TestCluster, operator: u8) {
     propose_replacement(cluster, operator, &[]).assert_success();
     let ([_, second, third], path) = (list_signers(operator), cluster.build_path("proposal.json"));
     sign_and_apply(cluster, &path, [second, third]);
     let cluster_path = cluster.get_operator_path(third).join("cluster.json");
     let cluster_option = format!("--cluster={}", cluster_path.display());
     run_setup(cluster, &["rejoin", &path, &cluster_option, "--password-stdin"]);
-    std::fs::remove_dir_all(cluster.get_operator_path(operator)).unwrap();
-    std::fs::rename(cluster.build_path("new"), cluster.get_operator_path(operator)).unwrap();
 }

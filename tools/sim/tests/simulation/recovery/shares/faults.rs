@@ -6,6 +6,7 @@ use futures::future::{join, ready};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use splitpass_crypto::{SealedShare, seal};
+use splitpass_protocol::message::{Request, Response};
 use splitpass_sim::NetworkConditions;
 
 use super::*;
@@ -206,6 +207,14 @@ fn badly_dealt_credentials_do_not_delay_the_others() {
     fixture.replace_and_wait(5);
     assert!(fixture.has_dealt_shares(5));
     assert!(fixture.count_missing_shares(5) == 40 && fixture.count_disputes(5) >= 40);
+
+    let node = fixture.get_node(get_name(5));
+    for (tolerated_count, expected_percent) in [(39, 37), (40, 0)] {
+        node.tolerate_missing_shares(tolerated_count);
+        let result = fixture.block_on(node.handle_request(Request::GetShareStatus)).result;
+        let Ok(Response::ShareStatus { missing_percent }) = result else { panic!("{result:?}") };
+        assert_eq!(missing_percent, expected_percent);
+    }
 }
 
 #[test]
