@@ -1,4 +1,5 @@
 //! Recovery under crashes, network faults, resharding, concurrent writes, liars and old peers.
+#![allow(clippy::unwrap_used)]
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -136,40 +137,48 @@ fn a_previous_owner_that_missed_the_takeover_hands_its_shares_over_before_it_del
     assert_eq!(count_rows(&fixture, get_name(1), Table::Logins), 0);
 }
 
+/// Makes each liar add one to its first `term_count` terms of the first account in a batch for
+/// operator 5. `liars` has the pairs `(liar, term_count)`.
+fn shift_terms(fixture: &Fixture, liars: &[(u8, usize)]) {
+    let (cluster, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
+    let liars = liars.to_vec();
+    fixture.network.set_interceptor(move |network, call| {
+        let (
+            Some(&(liar, term_count)),
+            Some((_, PeerRequest::Shares(shares::PeerRequest::Contribute(batch, _)))),
+        ) = (liars.iter().find(|it| call.destination == get_name(it.0)), decode_peer_call(&call))
+        else {
+            return network.transmit(call);
+        };
+        let session = shares::Session::new(Arc::clone(&cluster), get_operator(5), &batch).unwrap();
+        let transport_key = Arc::clone(&keys.get_current(&cluster).1.transport_key);
+        let response = network.transmit(call);
+        async move {
+            let response: Result<_, Refusal> = decode(&response.await?).unwrap();
+            let Ok(shares::PeerResponse::Terms { sealed, is_verified }) = response else {
+                panic!("{response:?}")
+            };
+            let associated_data = session.build_associated_data(get_operator(liar));
+            let mut terms = transport_key.open(&associated_data, &sealed).unwrap();
+            for term in terms.as_chunks_mut::<{ Share::LENGTH }>().0.iter_mut().take(term_count) {
+                let key = term.first_chunk_mut().unwrap();
+                *key = (Scalar::from_bytes_mod_order(*key) + Scalar::ONE).to_bytes();
+            }
+            let rng = &mut ChaCha8Rng::seed_from_u64(0);
+            let sealed = seal(&session.recipient, &associated_data, &terms, rng).unwrap();
+            Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms { sealed, is_verified })))
+        }
+        .boxed()
+    });
+}
+
 #[test]
 fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() {
     for liar in 1..=4 {
         let fixture = Fixture::with_partitions(liar.into(), 20, 1);
         fixture.replace_operator(get_operator(5));
-        let (cluster, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
-        fixture.network.set_interceptor(move |network, call| {
-            let Some((_, PeerRequest::Shares(shares::PeerRequest::Contribute(batch, _)))) =
-                decode_peer_call(&call).filter(|_| call.destination == get_name(liar))
-            else {
-                return network.transmit(call);
-            };
-            let session =
-                shares::Session::new(Arc::clone(&cluster), get_operator(5), &batch).unwrap();
-            let transport_key = Arc::clone(&keys.get_current(&cluster).1.transport_key);
-            let response = network.transmit(call);
-            async move {
-                let response: Result<_, Refusal> = decode(&response.await?).unwrap();
-                let Ok(shares::PeerResponse::Terms { sealed, is_verified }) = response else {
-                    panic!("{response:?}")
-                };
-                let associated_data = session.build_associated_data(get_operator(liar));
-                let mut terms = transport_key.open(&associated_data, &sealed).unwrap();
-                // The same wrong share of the first account results from three of the four sets.
-                for term in terms.as_chunks_mut::<{ Share::LENGTH }>().0.iter_mut().take(3) {
-                    let key = term.first_chunk_mut().unwrap();
-                    *key = (Scalar::from_bytes_mod_order(*key) + Scalar::ONE).to_bytes();
-                }
-                let rng = &mut ChaCha8Rng::seed_from_u64(0);
-                let sealed = seal(&session.recipient, &associated_data, &terms, rng).unwrap();
-                Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms { sealed, is_verified })))
-            }
-            .boxed()
-        });
+        // The same wrong share of the first account results from three of the four sets.
+        shift_terms(&fixture, &[(liar, 3)]);
         fixture.advance_time(MINUTE);
         let mut expected = fixture.dealt_shares[4].clone();
         expected.pop_first();
@@ -180,6 +189,26 @@ fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() 
         fixture.wait_for_recovery();
         assert!(fixture.has_dealt_shares(5));
     }
+}
+
+#[test]
+fn a_wrong_share_from_two_liars_fails_logins_until_the_next_login_replaces_it() {
+    let fixture = Fixture::new(0, 1);
+    fixture.replace_operator(get_operator(5));
+    // Operator 2 shifts the one set that operator 1 is not in.
+    shift_terms(&fixture, &[(1, 3), (2, 1)]);
+    fixture.wait_for_recovery();
+    fixture.network.clear_interceptor();
+    assert!(!fixture.has_dealt_shares(5) && fixture.count_disputes(5) == 0);
+    let honest_operators = [3, 4, 5].map(get_operator);
+    let (client, request) =
+        (fixture.create_client_for(&honest_operators), SessionRequest::default());
+    let login = client.login("user-0", OLD_PASSWORD, &request, Default::default());
+    assert!(fixture.block_on(login).is_err());
+
+    fixture.check_login(0, &OperatorIndex::ALL);
+    fixture.advance_time(MINUTE);
+    fixture.check_login(0, &honest_operators);
 }
 
 #[test]
