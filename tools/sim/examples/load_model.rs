@@ -34,6 +34,9 @@ struct Arguments {
     /// The operators that are paused throughout `overload` and `flood`.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=2))]
     paused: u8,
+    /// The relative speed of operators 3 and 4 in `overload` and `flood`.
+    #[arg(long, default_value_t = 1.0)]
+    uneven_speed: f64,
     /// The speed of the cores, relative to the table of costs.
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
@@ -65,8 +68,8 @@ fn main() {
     let arguments = Arguments::parse();
     let Arguments { factor, utilization, speed, .. } = arguments;
     assert!(
-        speed >= 0.1 && 0.1 <= utilization && utilization < factor,
-        "expected --speed >= 0.1 and 0.1 <= --utilization < --factor"
+        speed.min(arguments.uneven_speed) >= 0.1 && 0.1 <= utilization && utilization < factor,
+        "expected speeds >= 0.1 and 0.1 <= --utilization < --factor"
     );
     let seeds = arguments.seed..arguments.seed + arguments.count;
     let run = |seed| {
@@ -95,6 +98,9 @@ fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
         ..Scenario::build_idle()
     };
     let add_base_load = |scenario: Scenario, end_s| {
+        let scenario = (2..4).fold(scenario, |it, operator| {
+            it.with_fault(operator, 0..end_s, arguments.uneven_speed)
+        });
         let scenario = (0..arguments.paused.into())
             .fold(scenario, |it, operator| it.with_fault(operator, 0..end_s + 20, 0.0));
         let scenario = scenario.with_load(0..end_s, 0.005, &[(LoginKind::Correct, 1.0)]);
@@ -168,7 +174,7 @@ fn describe_overload(report: &Report, period_s: Range<u64>, capacity: f64) -> St
     );
     let Interval { success_count, quorum_count, .. } =
         report.get_interval(period_s.end - half_s..period_s.end);
-    let recovery = report.get_interval(period_s.end + 2..u64::MAX);
+    let recovery = report.get_interval(period_s.end + 2..period_s.end + 7);
     let measure_shedding = |count_shed: fn(&Interval) -> usize| {
         let is_shedding = |start: &u64| count_shed(&report.get_interval(*start..start + 1)) > 0;
         (period_s.end..period_s.end + 30).rfind(is_shedding).map_or(0, |it| it + 1 - period_s.end)
@@ -178,7 +184,7 @@ fn describe_overload(report: &Report, period_s: Range<u64>, capacity: f64) -> St
     };
     format!(
         "goodput {:.0}%, three evaluations {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
-         packets {:.1} connections {:.2} | shedding ends within {} s, of first requests {} s | from 2 s after: failed {} p99 {:.0}",
+         packets {:.1} connections {:.2} | shedding ends within {} s, of first requests {} s | 2 to 7 s after: failed {} p99 {:.0}",
         100.0 * success_count as f64 / half_s as f64 / capacity / SUCCESS_FRACTION,
         100.0 * quorum_count as f64 / half_s as f64 / capacity,
         get_success_percentage(&overload.latencies),

@@ -539,8 +539,11 @@ impl Delivery {
             (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {
                 timeout = Duration::ZERO
             }
-            // Operators serve the same logins, so after two replies the silence is no shedding.
-            (Datagram | Relay, _) if is_congested && conditions.reply_count < THRESHOLD - 1 => {
+            // Operators serve the same logins, so after two replies only hints prove shedding.
+            (Datagram | Relay, _)
+                if is_congested
+                    && (conditions.is_overloaded || conditions.reply_count < THRESHOLD - 1) =>
+            {
                 return None;
             }
             // One early copy, like TCP's tail loss probe, and only if it can shorten the operation.

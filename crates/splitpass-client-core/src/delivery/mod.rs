@@ -88,8 +88,9 @@ impl Scheduler {
         for (number, delivery) in (1..).zip(silent) {
             delivery.probe_number = (number <= probe_count).then_some(number);
         }
-        // All operators serve the same logins, so one of them, in turn, decides each retry.
-        let is_refused = shed_count >= THRESHOLD && reply_count == 0;
+        // All operators serve the same logins, so one of them, in turn, decides each retry. Its
+        // reply is the first, which releases the other requests, or the third.
+        let is_refused = shed_count >= THRESHOLD && [0, THRESHOLD - 1].contains(&reply_count);
         let timeout_counts =
             self.deliveries.iter().filter_map(|it| Some(it.pending?.timeout_count));
         let turn = usize::from(self.conditions.jitter) + timeout_counts.max().unwrap_or(0) as usize;

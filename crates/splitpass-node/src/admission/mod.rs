@@ -246,8 +246,9 @@ impl<T> Admission<T> {
         let is_late = arrival.datagram_age > Some(LATE_AGE);
         let level = match class {
             _ if has_token => Level::Token,
-            _ if is_copy || is_late && id.counter > 0 => Level::Low,
+            _ if is_late && id.counter > 0 => Level::Low,
             SourceClass::Unvalidated if is_flood(load) => Level::Low,
+            _ if is_copy => Level::Copy,
             _ if is_late => Level::Late,
             _ if id.counter > 0 => Level::Retry,
             _ => Level::First,
@@ -451,14 +452,16 @@ impl<T> Admission<T> {
             return is_selected.then(|| Hint::Cookie(self.issue_cookie(origin.address, now)));
         }
         let has_hint = match rank.level {
-            Level::Continuation | Level::Token => true,
+            // A client that retransmits lacks the hints that would stop it.
+            Level::Continuation | Level::Token | Level::Copy => true,
             // A hint would stop the retransmission by which a client asks for this operator.
             Level::Redundant => false,
             _ if shed_count <= served_count => true,
-            // Three hints tell a client that no quorum is left. A relay responds only after three.
+            // Three hints tell a client that no quorum is left, so the fourth operator saves its
+            // own. A relay needs it if one of those is paused.
             Level::First | Level::Late => {
                 origin.class == SourceClass::Relayed
-                    || self.get_operator_position(rank.hash) < THRESHOLD
+                    || self.get_operator_position(rank.hash) != THRESHOLD
             }
             Level::Retry | Level::Low | Level::Connection => false,
         };

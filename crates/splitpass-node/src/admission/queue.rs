@@ -52,7 +52,9 @@ pub enum Level {
     Redundant,
     /// A first request that has waited in the socket.
     Late,
-    /// A copy, a retry that has waited in the socket, or one from an unproved address in a flood.
+    /// A retransmission.
+    Copy,
+    /// A retry that has waited in the socket, or a request from an unproved address in a flood.
     Low,
     /// A TLS handshake. These have a fixed share.
     Connection,

@@ -220,7 +220,7 @@ fn one_operator_leaves_a_login_to_the_others_in_a_backlog_until_its_third_copy()
         let packet = worker.build_packet(tag, 0);
         [(); 4].map(|()| worker.submit_packet(tag, &packet, ORIGIN, Duration::ZERO))
     };
-    let ordinary_levels = [Level::First, Level::Low, Level::Low, Level::Low];
+    let ordinary_levels = [Level::First, Level::Copy, Level::Copy, Level::Copy];
     for worker in &mut workers {
         assert_eq!(list_levels(worker, 100), ordinary_levels);
         worker.run_passes(1500, |it| it.submit_starts(3 * CAPACITY));
@@ -229,7 +229,7 @@ fn one_operator_leaves_a_login_to_the_others_in_a_backlog_until_its_third_copy()
         let mut levels = workers.each_mut().map(|worker| list_levels(worker, tag));
         levels.sort();
         assert_eq!(levels[..4], [ordinary_levels; 4]);
-        assert_eq!(levels[4], [Level::Redundant, Level::Redundant, Level::First, Level::Low]);
+        assert_eq!(levels[4], [Level::Redundant, Level::Redundant, Level::First, Level::Copy]);
     }
 }
 
@@ -267,7 +267,7 @@ fn a_copy_ranks_last_and_another_request_with_the_same_tag_at_random() {
         worker.admission.admit_packet(packet, arrival, worker.get_now()).unwrap()
     };
     let mut packet = worker.build_packet(7, 0);
-    assert_eq!([(); 2].map(|()| rank_packet(&packet).level), [Level::First, Level::Low]);
+    assert_eq!([(); 2].map(|()| rank_packet(&packet).level), [Level::First, Level::Copy]);
     let ranks = (0..1000_u16).map(|index| {
         let RequestBody::Sealed(sealed) = &mut packet.body else { unreachable!() };
         sealed.encapsulated_key.0[..2].copy_from_slice(&index.to_le_bytes());

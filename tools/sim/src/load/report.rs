@@ -23,11 +23,11 @@ pub struct Report {
 /// The results of a period. Times are in microseconds.
 #[derive(Clone, Default)]
 pub struct Interval {
-    /// Of all logins with a correct password.
+    /// Of the logins with a correct password that use datagrams or a relay.
     pub latencies: Vec<u32>,
     /// Of those with a priority token.
     pub returning_latencies: Vec<u32>,
-    /// Of those whose only carrier is HTTPS.
+    /// Of the correct logins whose only carrier is HTTPS.
     pub https_latencies: Vec<u32>,
     /// The latency of each correct login if no packet were lost, and a running node answered at
     /// once, however slow it is.
@@ -125,12 +125,12 @@ impl Report {
             let delay = latency.map(|it| it.saturating_sub(slowest_round_trip));
             return second.verdict_delays.push(convert(delay));
         }
-        second.latencies.push(convert(latency));
+        match carrier {
+            Carrier::Https => second.https_latencies.push(convert(latency)),
+            Carrier::Datagram | Carrier::Relay => second.latencies.push(convert(latency)),
+        }
         if kind == LoginKind::Returning {
             second.returning_latencies.push(convert(latency));
-        }
-        if carrier == Carrier::Https {
-            second.https_latencies.push(convert(latency));
         }
         if let Some(latency) = latency {
             self.get_second(start_time + latency).success_count += 1;
