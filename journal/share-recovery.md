@@ -51,7 +51,7 @@ the header would remove this limit and identify liars, for credentials that late
 
 ## The review of the code
 
-Another model read the code, and found no attack on the four-helper check.
+Another language model read the code, and found no attack on the four-helper check.
 
 | Finding | Result |
 |---|---|
@@ -61,6 +61,46 @@ Another model read the code, and found no attack on the four-helper check.
 | A previous owner deleted its shares after a failed read, or for a new owner on 0.2.0 that lacks their key | It keeps them. |
 | The consent does not name the absent operator | Not changed. The three that consent determine it. |
 | Two replacements that are applied at the same moment both pass; a stale operator may erase the key of a record that it has yet to fetch | Not changed. Three holders remain in the first case, and four helpers in the second. |
+
+## The second review of the code
+
+A third language model read commit 49ce120. It found no way for two operators to get another's share, and none for one liar to make an
+operator keep a wrong one. The last two rows come from a check of the earlier fixes.
+
+| Finding | Result |
+|---|---|
+| Nothing showed unverified shares, although the next recovery depends on their holder's consent | `operator status` and a metric count them, and a replacement or erasure warns. |
+| A user who registers many unrecoverable accounts near a name can steer the refusals of unknown names, and learn whether it exists | In the threat model. It needs many chosen names, and open sign-up reveals existence anyway. |
+| A share under an epoch that the node has yet to learn of is stored as `Invalid` | Not changed. The review found no honest run that gets there. |
+| The storage key was checked only at the start, so a reload of a successor's keys got past it | The reload fails. |
+| One badly dealt account still failed `status --check` and raised two alerts for good | See the next section. |
+
+## Shares that cannot be recovered
+
+Any user can deal five shares that lie on no polynomial. Four helpers detect that, but cannot correct it or tell it from a lie, so an
+administrator has to decide. These options were reasoned about, not built.
+
+| Option | Verdict |
+|---|---|
+| Count a disputed share as `Invalid` automatically | One liar could then hide the loss of every share. |
+| Delete or reset the account | That needs its username and a ticket, which operators lack. |
+| Check the shares at each write | That needs all five operators for a write, and does nothing for existing credentials. |
+| A command that marks the disputed shares `Invalid` | Recovery would stop although a liar may be replaced later, and the refusals would no longer count those accounts. |
+| `tolerated_missing_shares` in `node.toml` (chosen) | It changes only the public status and the alerts. It survives a rebuild, and stores nothing. |
+
+## Speed
+
+`scripts/measure-share-recovery 0 8-15 400000 300` ran on an idle machine with 32 AMD EPYC cores, alternately for two commits. The
+recovering node has two cores and each helper one, and all serve 300 logins/s. The time excludes the copy of the records, which comes first.
+
+| Code | Shares/s | CPU per share at the node and at a helper, with logins | p99 of logins | Failed logins |
+|---|---|---|---|---|
+| As kept | 23,340; 28,200; 26,706 | 40 to 51 µs; 28 to 38 µs | 17 to 25 ms | 0 of 36,000 |
+| Commit 96a6d68 | 30,829; 26,373; 27,582 | 38 to 45 µs; 26 to 32 µs | 17 to 20 ms | 0 of 36,000 |
+
+That commit drew each mask from 252 bits in place of 512, and tried the node's own keys only after the helpers. The guess was that the key
+stream and a read mattered. The medians differ by 3%, which is within the noise, so both changes were undone. A profile is flat: no
+function outside the kernel has more than 5%, and the logins take about half of a helper's time. The helpers' single cores are about 80% busy.
 
 ## Testing secrecy
 
