@@ -102,6 +102,10 @@ That commit drew each mask from 252 bits in place of 512, and tried the node's o
 stream and a read mattered. The medians differ by 3%, which is within the noise, so both changes were undone. A profile is flat: no
 function outside the kernel has more than 5%, and the logins take about half of a helper's time. The helpers' single cores are about 80% busy.
 
+The node's anonymous memory peaked at 199 to 203 MiB. One run with 1.2 million accounts, on a busy machine, recovered 24,855 shares/s with a
+peak of 235 MiB, and none of its 24,000 logins failed. At that rate 40 million accounts would take one node 27 minutes. No run had more
+records than the page cache holds.
+
 ## Testing secrecy
 
 Trying candidate keys finds only the attacks that the test's author thought of. A coalition's view is linear in the shares and masks, so the
