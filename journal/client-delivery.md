@@ -80,6 +80,24 @@ login cannot fill them, because its seven batches wait for different replies.
 | A kernel that spreads one product over four lanes, for late handshakes and the verifier | 5% |
 | Fixed-base tables of 80 KiB for the five transport keys | 4% |
 
+**Sockets in turn.** An operation took a random one of 16 sockets, so a client with few operations opened a socket for most of them: 2.1% of the
+profile of a generator with 250 source addresses. It now takes the first with fewer than 16 operations, and that cost has left the profile. Alternating
+runs on a busy machine varied by a tenth, and did not show the gain. [node-cpu.md](node-cpu.md#on-an-idle-machine) has the totals.
+
+Shares of a generator's profile, with operators 8 to 110 ms away:
+
+| Part | Share |
+|---|---|
+| The handshakes of three operators, and of two late ones | 5.7 and 8.9% |
+| The start, five key exchanges for channels, the unblinding and the envelope | 19% |
+| Validating three elements, the signatures and the device's public key | 5.8% |
+| The verifier | 6% |
+| Sending and receiving datagrams, with their delivery on loopback | 9.6% |
+| Changes, with their TLS connections | 5% |
+| The generator's schedule and emulated network, and the minimal Argon2id | 7.7% |
+
+Validating an element only after a failed search (1.6%) would change when a liar is named. It was not built.
+
 ## After the first run on separate machines
 
 - **Two connections per change** to the farther operators. The early connection was opened by an `OPTIONS` request, and was still busy with

@@ -33,7 +33,11 @@ missing does the start yield, so that the rest of its batch can do the same. It 
 ## Cost
 
 With a warm cache it is 5.1% of a node's profile. LMDB's own reads fell from 6.5 to 5.5%, because the branch pages are then in the
-processor's cache. Probing only while recent probes have missed would save most of the rest. That was not built: it adds a mode for 3%.
+processor's cache.
+
+So after 1,024 reads without a miss only one read in 16 is probed, and a miss makes all of them probed again. As five nodes of one cluster at 3,000
+logins/s with 200,000 accounts, the node without this took 247 us per login and two with it 234 and 231. The prefetch had been 3.9% of the profile,
+so a part of that difference is noise. A node whose pages keep leaving the cache gains nothing.
 
 ## Wrong guess
 

@@ -141,3 +141,24 @@ These were only reasoned about. The third request asks for no reply, so the rela
 
 HTTP/2 costs its settings and their acknowledgements on every connection, and its limit of 32 streams capped a long-lived client at about 300
 logins/s. The price of HTTP/1.1 is that a client which times out opens a second connection, so a stalled relay gets more handshakes.
+
+## Fewer packets
+
+On separate machines a relay's process took 560 us per login, and the machine's network another 790, so its packets are its largest cost.
+`tcpdump` counted them for 3 s at 1,000 logins/s on loopback, with a new TLS connection and two requests per login. One run each:
+
+| Change | TCP segments | Datagrams to each node | From each node | All packets | p50, ms |
+|---|---|---|---|---|---|
+| Before | 14.9 | 0.63 | 1.45 | 25.3 | 23.9 |
+| The Rust client closes without TLS's alert | 13.9 | | | | |
+| First-fit packing, with the longest replies first | | 0.61 | 1.34 | 23.7 | 22.5 |
+| **Replies are flushed every 4 ms, not 2** | 13.9 | 0.61 | 1.19 | 22.9 | 25.3 |
+
+The first two changes ran together, but each alters only its own columns. The reply to a finish has 635 bytes and that to a start 542, and a
+datagram holds 1,186. So two finishes never share one, and replies in order of arrival left half of the datagrams half empty. The floor is 1.0.
+
+| Not built | Why not |
+|---|---|
+| Larger datagrams on the link | Relays and nodes of 0.2.0 would drop them. |
+| Segmentation offload | It saves system calls, and no packet on the wire. |
+| A client that delays its acknowledgements, and sends `Finished` with its request | It would save three segments for the Rust client alone, and so make the load generator cheaper for a relay than a browser is. |
