@@ -12,9 +12,9 @@ import { connectToPostgresql } from "../src/server/database.js";
 import { APP_DIRECTORY, Deployment } from "../test/support/deployment.js";
 import type { Job } from "./worker.js";
 
-const WORKER_COUNT = 4;
+const WORKER_COUNT = 8;
 /** The accounts that the cluster has too, and that make the requests. */
-const USERS_PER_WORKER = 64;
+const USERS_PER_WORKER = 32;
 const CONCURRENCY_PER_INSTANCE = { login: 16, userinfo: 64 };
 
 const { values } = parseArgs({
