@@ -1,7 +1,8 @@
-//! Channels that successive session checks share, because a key exchange is most of a check's cost.
+//! Channels that a provider's successive session checks and imported rows share, which saves their
+//! key exchanges.
 //!
-//! A reply is bound to its request's counter, so that of an earlier check answers no later one.
-//! Other operations get new channels, which no observer can link.
+//! A reply is bound to its request's counter, so that of an earlier operation answers no later one.
+//! Users' operations get new channels, which no observer can link.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use super::channels::ChannelEntries;
 const MAX_AGE: Duration = Duration::from_secs(50);
 const MAX_IDLE_COUNT: usize = 1024;
 
-/// The channels of finished checks, each set with the monotonic time of its first use.
+/// The channels of finished operations, each set with the monotonic time of its first use.
 #[derive(Clone, Default)]
 pub(crate) struct ChannelPool(Arc<Mutex<Vec<(Duration, ChannelEntries)>>>);
 

@@ -107,7 +107,13 @@ impl Client {
                 backup: backup.map(|backup| (backup, export_key)),
                 transfer: transfer.as_ref(),
             };
-            let operation = operation.get_or_insert_with(|| Operation::new(self, account));
+            let operation = operation.get_or_insert_with(|| {
+                let operation = Operation::new(self, account);
+                if self.is_legacy {
+                    operation.channels.lock().borrow_from_pool(&operation);
+                }
+                operation
+            });
             if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
                 if let Some(transfer) = &transfer {
                     transfer.finish().await;

@@ -77,9 +77,10 @@ impl Executors {
         }
     }
 
-    /// Returns the workers in rotation.
-    pub fn select_worker(&self) -> &Handle {
-        &self.workers[self.next_worker_index.fetch_add(1, Ordering::Relaxed) % self.workers.len()]
+    /// Returns the upper half of the workers in rotation, because admission fills the lowest first.
+    pub(crate) fn select_peer_worker(&self) -> &Handle {
+        let workers = &self.workers[self.workers.len() / 2..];
+        &workers[self.next_worker_index.fetch_add(1, Ordering::Relaxed) % workers.len()]
     }
 }
 

@@ -41,7 +41,7 @@ struct Preamble {
 impl Lane {
     fn select_executor(self, executors: &Executors) -> &Handle {
         match self {
-            Self::Interactive => executors.select_worker(),
+            Self::Interactive => executors.select_peer_worker(),
             Self::Bulk => &executors.background,
         }
     }
