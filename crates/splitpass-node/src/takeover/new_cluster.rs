@@ -52,7 +52,8 @@ pub(super) async fn start_unused_partitions(node: &Node) -> Result<(), StoreErro
     while let Some((partition, is_unused)) = results.next().await {
         unconfirmed_count += usize::from(!is_unused);
         let mut guard = node.lock_partition(partition);
-        if is_unused && guard.get_epochs().get(node.operator) == 0 {
+        // A heartbeat may have disproved the declaration while the peers answered.
+        if is_unused && is_declared_new(node)? && guard.get_epochs().get(node.operator) == 0 {
             guard.set_data_state(DataState::Complete)?;
         }
     }
