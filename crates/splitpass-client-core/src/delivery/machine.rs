@@ -516,6 +516,7 @@ impl Delivery {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Https, _)
                 if (is_congested || self.silence.is_shed[Relay as usize])
+                    && !conditions.has_connected
                     && !request.is_large
                     && let Some((_, time)) =
                         self.silence.connection.filter(|it| it.0 == request.packet.node) =>

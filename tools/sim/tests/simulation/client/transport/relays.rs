@@ -134,6 +134,23 @@ fn claimed_evaluation_that_misses_the_relay_responses_is_confirmed_by_the_token(
 }
 
 #[test]
+fn forged_shedding_hints_do_not_keep_a_client_from_restarted_operators() {
+    for (seed, hint) in (0..10).cartesian_product([Hint::Overloaded, Hint::RateLimited]) {
+        let fixture = Fixture::new(seed);
+        let client =
+            fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::FalseHint(hint)));
+        (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
+        let restart = fixture
+            .sleep(4 * SECOND - 100 * MILLISECOND)
+            .map(|()| (3..=5).for_each(|operator| fixture.start(get_name(operator))));
+        let request = SessionRequest::default();
+        let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+        let (result, ()) = fixture.block_on(futures::future::join(login, restart));
+        assert!(result.is_ok(), "seed {seed}: {result:?}");
+    }
+}
+
+#[test]
 fn wrong_password_gets_the_later_answers_through_the_relay() {
     let fixture = Fixture::new(1);
     fixture.set_round_trips([10, 20, 35, 50, 60]);
