@@ -1,5 +1,7 @@
 # Overload control
 
+This is the design of release 0.2.0. [admission.md](admission.md) has the one that replaced it, and [load-model.md](load-model.md) its goodput.
+
 ## Problem
 
 Goodput must be 85% of capacity at three times the load, and 60% at ten times, where 99.9% of returning devices must log in within

@@ -157,3 +157,34 @@ fn a_device_proves_a_new_token_of_its_last_login() {
     });
     assert_ne!(tokens[0], tokens[1], "an observer could link the logins");
 }
+
+#[test]
+fn the_metrics_count_the_tokens_that_pass_a_backlog() {
+    let cluster = start_single_node(|_| {});
+    let keys = std::fs::read_to_string(cluster.read_config(1, 1).files.operator_keys).unwrap();
+    let key = PriorityKey::new(OperatorKeys::from_file_text(&keys).unwrap().get_enumeration_key());
+    let socket = RawSocket::connect(&cluster, SOURCE);
+    let build_datagram = |account_byte: Option<u8>| {
+        let mut packet = open_channel(&cluster).seal(&Request::GetStatus);
+        let time = SystemTime::now().into();
+        packet.priority = account_byte.and_then(|byte| {
+            key.issue(&AccountId([byte; 32]), &AttemptId([0; 32]), time).prove(&packet, time)
+        });
+        packet.encode(300)
+    };
+    let read_count = || read_metric(&cluster, "splitpass_priority_packets_total");
+    socket.send(&build_datagram(Some(0))).receive();
+    assert_eq!(read_count(), 0.0, "an idle node checks no token");
+    // A worker can keep up with the receiver, so a burst does not always cause a backlog.
+    let mut token_count = 0;
+    wait_until("a token passes a backlog", || {
+        let account_bytes = [None; 90].into_iter().chain((1..=10).map(Some));
+        let datagrams: Vec<_> = account_bytes.map(build_datagram).collect();
+        cluster.pause_operator(1);
+        datagrams.iter().for_each(|bytes| _ = socket.send(bytes));
+        cluster.resume_operator(1);
+        token_count += 10;
+        read_count() > 0.0
+    });
+    assert!(read_count() <= f64::from(token_count));
+}

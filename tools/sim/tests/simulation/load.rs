@@ -28,12 +28,22 @@ fn assert_normal_service(report: &Report, period_s: Range<u64>) {
 }
 
 /// Three times the capacity for 16 s, of which 1% has only HTTPS and 2% a priority token.
-fn run_overload() -> (Report, f64) {
-    let scenario = (build_scenario().with_load(0..16, 0.03, &[(LoginKind::Correct, 1.0)]))
+fn run_overload(scenario: Scenario, carrier: Carrier) -> (Report, f64) {
+    let scenario = (scenario.with_load(0..16, 0.03, &[(LoginKind::Correct, 1.0)]))
         .with_carrier(Carrier::Https)
         .with_load(0..16, 0.06, &[(LoginKind::Returning, 1.0)])
-        .with_peak_load(0..16, 2.91);
+        .with_peak_load(0..16, 2.91)
+        .with_carrier(carrier);
     (run_load(&scenario, 1), scenario.compute_capacity())
+}
+
+/// Checks the last 5 s of [`run_overload`], and that no returning device fails.
+#[track_caller]
+fn assert_goodput(report: &Report, capacity: f64, min_fraction: f64) {
+    let fraction = report.get_interval(11..16).success_count as f64 / (5.0 * capacity);
+    assert!(fraction >= min_fraction, "the goodput is {fraction} of the capacity");
+    let latencies = report.get_interval(ALL_SECONDS).returning_latencies;
+    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
 }
 
 #[test]
@@ -89,21 +99,43 @@ fn new_logins_are_served_within_two_seconds_of_an_outage_of_three_operators() {
 
 #[test]
 fn in_an_overload_retries_and_connections_leave_most_of_the_capacity_to_logins() {
-    let (report, capacity) = run_overload();
+    let (report, capacity) = run_overload(build_scenario(), Carrier::Datagram);
     // From 10 s on, as many logins time out as begin. A repeated SYN counts as a connection.
-    let Interval { operation_count, packet_counts, connection_counts, success_count, .. } =
+    let Interval { operation_count, packet_counts, connection_counts, .. } =
         report.get_interval(11..16);
     let [packet_count, connection_count] =
         [packet_counts[0], connection_counts[0]].map(|it| it as f64 / operation_count as f64);
-    assert!(packet_count <= 4.0 && connection_count <= 4.0, "{packet_count}, {connection_count}");
-    assert!(success_count as f64 >= 0.6 * 5.0 * capacity, "{success_count} at {capacity}/s");
-    let latencies = report.get_interval(ALL_SECONDS).returning_latencies;
-    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
+    assert!(packet_count <= 2.2 && connection_count <= 2.0, "{packet_count}, {connection_count}");
+    assert_goodput(&report, capacity, 0.8);
+}
+
+#[test]
+fn an_overload_through_a_relay_leaves_most_of_the_capacity_to_logins() {
+    let (report, capacity) = run_overload(build_scenario(), Carrier::Relay);
+    assert_goodput(&report, capacity, 0.7);
+}
+
+#[test]
+fn two_faster_operators_do_not_make_clients_flood_the_other_three() {
+    let scenario = build_scenario().with_fault(2, 0..30, 1.5).with_fault(3, 0..30, 1.5);
+    let (report, capacity) = run_overload(scenario, Carrier::Datagram);
+    assert_goodput(&report, capacity, 0.65);
+}
+
+#[test]
+fn stuffing_at_ten_times_the_capacity_leaves_it_to_evaluations_and_fails_no_returning_device() {
+    let scenario = (build_scenario().with_load(0..5, 0.1, &[(LoginKind::Returning, 1.0)]))
+        .with_load(0..5, 9.9, &[(LoginKind::Abandoned, 1.0)]);
+    let Interval { quorum_count, returning_latencies, .. } =
+        run_load(&scenario, 1).get_interval(2..5);
+    assert!(quorum_count as f64 >= 0.9 * 3.0 * scenario.compute_capacity(), "{quorum_count}");
+    assert!(returning_latencies.len() > 500 && Interval::count_failures(&returning_latencies) == 0);
 }
 
 #[test]
 fn in_an_overload_clients_that_have_only_https_get_a_share() {
-    let latencies = run_overload().0.get_interval(2..6).https_latencies;
+    let latencies =
+        run_overload(build_scenario(), Carrier::Datagram).0.get_interval(2..6).https_latencies;
     let success_count = latencies.len() - Interval::count_failures(&latencies);
     assert!(success_count * 50 > latencies.len(), "{success_count} of {}", latencies.len());
 }
