@@ -29,8 +29,10 @@ impl Account<'_> {
         let must_serve_in = |interval: Interval| {
             let working = self.list_working(operation, interval);
             let needs_capacity = match operation.outcome {
-                // A write that was sent has passed the guess limit.
-                Outcome::Unknown | Outcome::Conflict => false,
+                // A write that was sent has passed the guess limit, but may have waited for it.
+                Outcome::Unknown | Outcome::Conflict if interval.end_us == operation.end_us => {
+                    false
+                }
                 // Without a recent fault, a full limit is reported as such.
                 Outcome::Unavailable
                     if working == operation.operators && interval.end_us == operation.end_us =>

@@ -95,6 +95,19 @@ fn change_that_a_reset_delays_into_an_outage_may_have_no_result() {
 }
 
 #[test]
+fn change_that_the_guess_limit_delays_into_an_outage_may_have_no_result() {
+    for (guess_count, outage_count, expected) in
+        [(8, 3, vec![]), (7, 3, vec![Availability]), (8, 2, vec![Availability])]
+    {
+        let mut rows = vec![(Guess, Rejected, 1, 2); guess_count];
+        rows.push((CHANGE, Unknown, 3685, 3698));
+        let mut history = build_history(&rows);
+        add_outages(&mut history, &[1, 2, 3][..outage_count], Unreachable, 3694, 3710);
+        assert_eq!(list_broken_promises(history), expected, "{guess_count} {outage_count}");
+    }
+}
+
+#[test]
 fn throttling_needs_a_full_open_part() {
     assert_broken(&[(OLD_LOGIN, Throttled, 1, 2); 50], &[Availability]);
     let mut history = build_guesses(ALL);
