@@ -1,0 +1,136 @@
+# The load model
+
+## Problem
+
+Release 0.2.0's peak had a p99 of 360 ms, 1,227 ms in its worst 5 s, and shed 6.6% of its packets while the median machine was 44% busy. Only
+costly machines could run its admission, so nobody could isolate the cause.
+
+## Design
+
+`tools/sim/src/load` runs the production `Admission` and delivery `Scheduler` in virtual time, with one node per operator. Cryptography is
+replaced by its cost, and the login and the relay by their timing. A seed of the reference scenario takes about 15 s of one core.
+
+- **Costs.** `costs.rs` adds up to 197 us per operation, and 6% of a core for commits. Real nodes took 185 to 250 us, with
+  [this profile](admission.md#roofline). A received datagram's 3.7 us is from [overload-control.md](overload-control.md#design). The split of the
+  rest was not verified item by item.
+- **Capacity** is the rate at which full batches use all of a node's time: 4,786 operations a second on one core.
+- **The floor** is the p99 if every running node answered at once and no packet were lost. The floor "by capacity" lets a slow node answer
+  only as many logins as it can.
+- **Left out:** a write's connections, background work, the guess limit, and a relay's own load. A reply to a relay costs a whole datagram,
+  although real nodes pack them, so the relay's figures are probably low.
+
+## What caused the tail of 0.2.0
+
+Commit 271446f has a port of 0.2.0's rules. With an argument, its example imitates the peak: 3,115 operations a second on three workers, the
+measured spread of steal, stalls and a paused operator. The argument is the time for which each start blocks its worker in a page fault.
+Each row pools ten seeds, and times are in ms.
+
+| Page fault per start | p99 | Worst 5 s | Shed | At the worst node | Median CPU | Failed |
+|---|---|---|---|---|---|---|
+| None | 188 | 315 | 0.2% | 1% | 31% | 0 |
+| 0.3 ms | 211 | 672 | 0.9% | 3% | 28% | 0 |
+| 0.45 ms | 240 | 1,449 | 1.7% | 9% | 26% | 0 |
+| 0.6 ms | 1,960 | 8,774 | 4.7% | 23% | 22% | 10,165 |
+| **The real peak** | 360 | 1,227 | 6.6% | 60% | 44% | 0 |
+
+**The rules alone do not reproduce the peak.** Shedding on idle processors appears only when workers block. The peak's nodes read one page per
+login, so that is the probable cause, and [real nodes](cold-reads.md) with a cold cache behaved alike. No one delay matches both the tail and
+the shedding, probably because the real disks differed. These rows change one thing each, at 0.45 ms:
+
+| Change | p99 | Worst 5 s | Shed |
+|---|---|---|---|
+| No stalls | 142 | 209 | 0.3% |
+| No pause | 188 | 230 | 1.6% |
+| No steal | 219 | 845 | 0.9% |
+| No loss | 237 | 1,381 | 1.6% |
+| One queue for all workers | 241 | 1,516 | 1.7% |
+| Batches have no fixed cost | 239 | 1,227 | 1.6% |
+| The first retransmission at 100 ms | 241 | 1,274 | 2.6% |
+| No connections | 240 | 1,065 | 1.6% |
+| A backlog is never an overload | Infinite | Infinite | 21% |
+
+So the tail needed three things: workers that page faults had brought near their limit, a stall that tipped them into shedding, and a
+pause that left no spare operator. Two suspects were wrong: partly filled batches and the first retransmission hardly matter.
+
+## Goodput in an overload
+
+The target is 90% of the capacity. At three times the capacity it was 65%, and nothing through a relay. A node's time went to:
+
+| Part | Before | After |
+|---|---|---|
+| Serving logins and changes | 60% | 71% |
+| Receiving, mostly retries | 18% | 10% |
+| Hints | 6% | 6% |
+| Connections, with the SYNs that the kernel drops | 12% | 8% |
+
+The operators did serve the same logins, so the obvious suspect was wrong. But all five served each one, where three suffice, and each shed
+login sent every retry and finally a connection to all five. Through a relay the connections took 60% and the hints 28%.
+
+Each row adds to the one before. These are single runs, and the middle rows lasted 14 s where the others lasted 30.
+
+| Change | Datagram | Relay | One operator paused | Two paused |
+|---|---|---|---|---|
+| Before | 65% | 0% | 50% | 43% |
+| One operator leaves each login to the other four, and a shed client connects to one operator at a time. Not separated. | 78% | 72% | 75% | 56% |
+| A retry goes to one operator first | 87% | 79% | 77% | 55% |
+| The fifth operator serves the third copy of a request, not the second | 90% | 86% | 80% | 53% |
+| The final code, in which a copy gets a hint and three hints end retransmissions | 89% | 83% | 79% | 52% |
+
+The last change is for uneven operators. With two of them 1.5 times as fast, clients had two replies, and flooded the other three: 61%, and now 74%.
+
+| Rejected option | Result |
+|---|---|
+| Three operators per login | 87% against 78%, but 65% against 75% with one paused, and 69% against 72% through a relay |
+| Accepting three times as many connections, so that writes find room in the kernel's queue | It cost 3 to 4 points. Its gain was not measured. |
+| No connection after three hints | Not built, for the reason in [overload-control.md](overload-control.md#an-overload-that-sustained-itself) |
+
+The final code, for 30 s. Under stuffing, goodput counts the operations that three operators evaluated.
+
+| Load | Goodput | Returning devices | p99 of logins that begin 2 to 7 s after it |
+|---|---|---|---|
+| 3 times, logins | 89%, relay 83% | All | 179, relay 242 |
+| 3 times, stuffing | 136%, relay 130% | All | 130, relay 168 |
+| 10 times, stuffing | 101%, relay 88% | All | 141, relay 203 |
+| 10 times, logins | 41% | All | 176 |
+
+**Ten times the capacity in logins that retry misses the target by far.** Receiving and hinting each first request alone takes about 40% of a node.
+Through a relay the goodput was 15%. With cores at 0.3 of the speed the model served nothing, and 62% of the returning devices failed.
+
+**Shedding lasts up to 10 s after an overload**, against a target of 2. By then the waiting logins need 20 s of the capacity, so their
+retries must be shed or the clients must give up. First requests are served again within 1 s.
+
+**Real processes** agree in direction. Five nodes had one core each of an idle AMD EPYC machine, with a capacity between 3,000 and 4,000
+logins/s. They got 12,000 a second for 18 s, and then 2,000. Three runs of each version alternated.
+
+| Version | Goodput in the last 8 s | Failed, of those that began 2 to 4 s after | Their p99 | Changes that succeeded, of 1,600 in 40 s |
+|---|---|---|---|---|
+| 49ce120 | 1,306 to 1,941/s | 64 to 88% | Infinite | 205 to 410 |
+| f39896d | 2,849 to 3,199/s | 0.05 to 0.13% | 0.4 to 9.3 s | 714 to 762 |
+
+The generators lagged by 3 to 7 s with the old clients, which makes the first row worse, and by at most 0.3 s with the new. Two faults remain.
+Few changes succeed during an overload, probably because their connections wait in the kernel's queue with all others. And 460 to 600 logins
+were throttled in each run. They were probably those of the one busy account, which has 1% of the logins and so decides that p99.
+
+## The reference scenario
+
+200 seeds of the final code:
+
+| Criterion | Seeds that meet it |
+|---|---|
+| No correct login fails | 200 |
+| The p99 is at most 200 ms. It was 143 to 249, with a median of 195. | 131. In 42 the floor by capacity exceeds 200. |
+| Every 5 s are within 300 ms or 1.2 times their floor. The worst had a median of 295 ms, and at most 1,196. | 112 |
+| A typo's verdict takes at most 50 ms beyond the slowest round trip | 200 at the median, 198 at p90, and none at p99, which is about 690 ms |
+
+A typo waits for every operator, so each stall is in its tail. The worst periods have three faults at once: one operator is paused, one is slow
+and sheds, and a third stalls for 500 ms. The stalled node then serves its backlog after new requests. Three cures were tried on ten hard seeds:
+
+| Option | Worst 5 s of the seven seeds with such a period | p99 of the whole run |
+|---|---|---|
+| None | 843 to 1,192 | |
+| A retransmission ranks ahead of the backlog | 780 to 1,055 | Up to 6 ms more |
+| After a stall it also ranks with new requests | 586 to 802 | 2 to 31 ms more |
+| A shed client with two replies retransmits, and the third copy ranks with new requests | 602 to 1,102 | Up to 8 ms more |
+
+None was kept. They brought no seed within its limit, and the median p99 is 5 ms from its own. The changes for overloads did not move these
+figures either: of the first 20 seeds, 13 and 13 met the two limits before, and 13 and 12 after.
