@@ -134,3 +134,17 @@ and sheds, and a third stalls for 500 ms. The stalled node then serves its backl
 
 None was kept. They brought no seed within its limit, and the median p99 is 5 ms from its own. The changes for overloads did not move these
 figures either: of the first 20 seeds, 13 and 13 met the two limits before, and 13 and 12 after.
+
+## The model against real processes
+
+`scripts/measure-peak reference --duration 180` ran at 1,500 logins/s on a shared machine, where a node used 44% of its core in the first run.
+The model ran with `--speed 0.8 --utilization 0.41`, which gives about that rate and 40%. A seed selects the same paused and slow nodes in both.
+
+| Seed | Generator lag, p99 | Steal, of 5,760 core-seconds | Real p50, p99 and worst 5 s | The model's |
+|---|---|---|---|---|
+| 1 | 11 ms | 119 | 101, 211, 307 | 94, 182, 250 |
+| 2 | 207 ms | 931 | 123, 664, 1,302 | 94, 183, 254 |
+| 3 | 14 s | 954 | 8% failed | 95, 182, 245 |
+
+Only the first run had generators that kept up. Its p99 is 16% above the model's. The comparison has not been made on an idle machine, nor
+at 60% of the capacity.
