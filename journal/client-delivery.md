@@ -82,7 +82,7 @@ login cannot fill them, because its seven batches wait for different replies.
 
 **Sockets in turn.** An operation took a random one of 16 sockets, so a client with few operations opened a socket for most of them: 2.1% of the
 profile of a generator with 250 source addresses. It now takes the first with fewer than 16 operations, and that cost has left the profile. Alternating
-runs on a busy machine varied by a tenth, and did not show the gain. [node-cpu.md](node-cpu.md#on-an-idle-machine) has the totals.
+runs on a busy machine varied by a tenth, and did not show the gain. [node-cpu.md](node-cpu.md#with-the-peaks-mix) has the totals.
 
 Shares of a generator's profile, with operators 8 to 110 ms away:
 

@@ -1,5 +1,77 @@
 # A whole node's CPU per login
 
+## With the peak's mix
+
+The targets are 110 us for a node, 400 and 150 for a relay, and 600 for the client with the verifier, with IFMA at half of capacity.
+**All four are missed, and no idle machine with IFMA was available.** `scripts/measure-cost` ran each version's own programs, alternately,
+three times each. Cells are microseconds of CPU per login in the process: the median, then the range. "Client" is the whole load generator,
+of which about a tenth is its schedule and Argon2id.
+
+A Zen 5 with IFMA, shared, at a load average of 19 to 40 on 32 cores. Each node and the relay had one core, with 50,000 accounts, for 8 s.
+No login failed. The generators were over 70% busy and lagged, which fills batches.
+
+| Program | Logins/s | 0.2.0 | `538e017` |
+|---|---|---|---|
+| Node | 2,250 | 252 (250-288) | 234 (201-248) |
+| Relay, new connection | 1,000 | 574 (535-710) | 451 (349-554) |
+| Relay, open connection | 1,500 | 307 (302-335) | 254 (184-284) |
+| Client and verifier, by datagram | 2,250 | 1,088 (1,039-1,143) | 1,064 (1,058-1,114) |
+
+A second series, against `d731876`, shared its cores with another measurement by mistake, and showed almost no gain: 240 against 256 for the node,
+619 against 565 and 392 against 393 for the relay, and 1,246 against 1,231 for the client.
+
+An idle EPYC with AVX2 only, with two cores for each node and the relay. The rates had been chosen for IFMA, so **the generators were saturated**,
+with medians of up to 4.6 s. These are not figures at half of capacity.
+
+| Program | Logins/s | 0.2.0 | `b01d9c6` |
+|---|---|---|---|
+| Node, 6 s | 4,500 | 299 (293-315) | 269 (264-274) |
+| Node, 30 s at 90% of its cores | 6,000 | 294 (286-302) | 302 (301-313) |
+| Logins that failed in those 30 s, of 180,000 | | 1,065, 0, 7 | 8,413, 2,252, 2,338 |
+| Relay, new connection | 2,500 | 537 (512-542) | 509 (432-551) |
+| Relay, open connection | 5,000 | 254 (252-266) | 333 (295-340) |
+| Client and verifier | 4,500 | 1,558 (1,361-1,637) | 1,450 (1,437-1,460) |
+
+The cause of the additional failures was not isolated. The open connections' cost probably includes the handshakes that a lagging HTTP/1.1 client adds.
+
+| Against `opaque-ke`, current code | Machine | Ratio |
+|---|---|---|
+| An operator's cryptography, in batches of eight | Idle, AVX2 | 2.59 (2.48-2.62) |
+| The same | Shared, IFMA | 6.7 (5.7-10.0) |
+| A whole node at half of a core against a whole server, one run | Shared, IFMA | 4.47, and 4.35 for 0.2.0 |
+
+### Roofline
+
+A node's profile after 64 s at 3,000 logins/s with 300,000 accounts, on the shared machine, where a login cost 200 us. The floors are estimates for an idle core.
+
+| Part | Share | Floor, us |
+|---|---|---|
+| Batches of key exchanges, evaluations and signatures | 22% | 32, from `compare` |
+| Sending two datagrams, and the receiver | 15% | 18 |
+| Store reads, with the prefetch | 13% | 6 |
+| Changes: TLS, peers and adoption | 9% | 12 |
+| The log | 8% | 12 |
+| Channels, handshakes, symmetric cryptography, JSON, the queue and the runtime | 30% | 15 |
+| Checkpoints and background tasks | 3% | 3 |
+
+The floors add up to 98 us, so the target needs every part at its floor. I looked for one large cost, and there is none.
+
+### Each change's gain
+
+The variants ran as the five nodes of one cluster at 3,000 logins/s, once.
+
+| Change | Without, with | Decision |
+|---|---|---|
+| [Probing for cold pages only after a miss](cold-reads.md#cost) | 247; 234, 231 | Shipped |
+| Huge pages for the heap | 234, 231; 225, 224 | No: 3% does not pay for the stalls described below |
+| A commit interval of 6 ms, not 3 | 200, 198; 190 | No: the gain halves at 6,000 logins/s, and every start waits longer |
+| A poll interval of 4 ms, not 2 | 200, 198; 197 | No |
+| Both intervals | 200, 198; 183 | No. `node.toml` can set them. |
+| Log segments in small folios, or `O_DIRECT` | A microbenchmark: 220 us per commit; 208, 197 | Not built: under 1% of a login |
+| [Fewer datagrams to relays](relay-link.md#fewer-packets) | 1.45; 1.19 per login | Shipped |
+
+Segments that were zeroed in large writes get large folios, so `/proc/PID/io` counts 256 KiB for a commit of 3 KB.
+
 ## With sealed datagrams
 
 The targets are a fifth of a plain `opaque-ke` + axum + rustls server and half of `opaque-ke`'s cryptography, for a client with no
