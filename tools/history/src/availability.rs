@@ -180,7 +180,7 @@ impl Account<'_> {
         let is_voided = reset.outcome == Outcome::TicketRefused
             || self.find_voiding_write(&self.writes, reset).is_some();
         let end_us = match reset.outcome {
-            Outcome::Rejected => return None,
+            Outcome::Rejected if reset.action.is_by_provider() => return None,
             _ if reset.has_false_ticket() || !self.may_have_secret(&self.writes, reset) => {
                 return None;
             }
@@ -189,7 +189,8 @@ impl Account<'_> {
             Outcome::Ok { .. } if self.outages.list_participants(reset).count() >= THRESHOLD => {
                 return None;
             }
-            Outcome::Ok { .. } => reset.end_us,
+            // A rejected code that was current at first has been replaced by then.
+            Outcome::Ok { .. } | Outcome::Rejected => reset.end_us,
             _ if reset.action.is_by_provider() => reset.end_us.saturating_add(TICKET_PRECEDENCE_US),
             _ => reset.end_us.saturating_add(RESET_PRECEDENCE_US),
         };

@@ -83,6 +83,18 @@ fn only_a_recent_reset_permits_a_refused_change() {
 }
 
 #[test]
+fn rejected_reset_held_a_change_back_only_while_its_code_was_current() {
+    let reset = Reset { recovery_code: 0, new_password: 3 };
+    let deletion = (Delete { password: 0 }, succeed(2), 33, 34);
+    for (start_s, end_s, expected) in [(29, 35, &[][..]), (35, 36, &[Availability])] {
+        let rows = [(CHANGE, Unavailable, 30, 40), deletion, (reset, Rejected, start_s, end_s)];
+        let mut history = build_history(&rows);
+        add_outages(&mut history, &[1, 2, 3], Unreachable, 37, 50);
+        assert_eq!(list_broken_promises(history), expected, "{start_s}");
+    }
+}
+
+#[test]
 fn change_that_a_reset_delays_into_an_outage_may_have_no_result() {
     for (reset_start_s, expected) in [(38, vec![]), (20, vec![Availability])] {
         let reset = Reset { recovery_code: 0, new_password: 3 };
