@@ -85,8 +85,11 @@ impl Scheduler {
         let (front, back) =
             self.deliveries.split_at_mut(usize::from(self.conditions.jitter) % OPERATOR_COUNT);
         let silent = back.iter_mut().chain(front).filter(|it| it.reply_carrier.is_none());
+        let mut open_count = 0;
         for (number, delivery) in (1..).zip(silent) {
-            delivery.probe_number = (number <= probe_count).then_some(number);
+            delivery.probe_number = (open_count < probe_count).then_some(probe_count.min(number));
+            // A failed connection shows nothing about a relay's hints, so another joins the last.
+            open_count += u32::from(probe_count == 1 || !delivery.silence.has_connection_failed);
         }
         // All operators serve the same logins, so one of them, in turn, decides each retry. Its
         // reply is the first, which releases the other requests, or the third.

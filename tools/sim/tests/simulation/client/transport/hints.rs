@@ -134,8 +134,8 @@ fn sustained_shedding_through_a_relay_causes_few_connections() {
     let capture = fixture.intercept_packets(move |_, _| ready(Err(reset())).boxed());
     let request = Default::default();
     fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default())).unwrap_err();
-    let connection_count = capture.list_receivers(Carrier::Https).len();
-    assert_eq!(connection_count, 3);
+    let receivers = capture.list_receivers(Carrier::Https);
+    assert!(receivers.len() == 5 && receivers.iter().all_unique(), "{receivers:?}");
 }
 
 #[test]

@@ -151,6 +151,23 @@ fn forged_shedding_hints_do_not_keep_a_client_from_restarted_operators() {
 }
 
 #[test]
+fn forged_shedding_hints_do_not_keep_a_client_from_the_operators_that_it_did_not_probe() {
+    for seed in 0..20 {
+        let fixture = Fixture::new(seed);
+        let behavior = RelayBehavior::FalseHint(Hint::RateLimited);
+        let client = fixture.create_routed_client(Udp::Absent, Some(behavior));
+        (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
+        // Operators 4 and 5 stay down, and operator 3 returns after its probe.
+        let restart =
+            fixture.sleep(4 * SECOND - 100 * MILLISECOND).map(|()| fixture.start(get_name(3)));
+        let request = SessionRequest::default();
+        let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+        let (result, ()) = fixture.block_on(futures::future::join(login, restart));
+        assert!(result.is_ok(), "seed {seed}: {result:?}");
+    }
+}
+
+#[test]
 fn wrong_password_gets_the_later_answers_through_the_relay() {
     let fixture = Fixture::new(1);
     fixture.set_round_trips([10, 20, 35, 50, 60]);
