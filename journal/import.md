@@ -86,6 +86,33 @@ These are alternating runs of 20,000 rows on those six cores. Other jobs' compil
 The changes were not timed one at a time. Sending each row to only three operators would save about a sixth more, and was rejected by reasoning:
 a paused operator would then cost three rows in five a timeout, and two in five would lack their first proposer.
 
+## On an idle machine
+
+The target of 5,000 rows a second was missed. These are alternating runs of `scripts/measure-import`, with the importer and five nodes on one
+AMD EPYC (Zen 3, no IFMA) with 32 virtual cores. The script at first pinned nothing. It now gives each node five cores, and the importer seven.
+
+| Series | Program | Rows a second | Importer, ms per row | Each node, ms per row |
+|---|---|---|---|---|
+| 200,000 rows, not pinned | 0.2.0 | 2,364, 2,270, 2,256 | 3.96 | 1.38 |
+| | With the three changes above | 3,725, 3,619, 4,001 | 1.57 | 0.96 |
+| 45,000 rows, not pinned | The same | 3,721, 3,997, 4,088 | 1.52 | 0.89 |
+| | Peers on the upper half of the workers | 3,768, 3,995, 4,075 | 1.54 | 0.90 |
+| | Each peer request on the next worker, rejected | 3,706, 3,776, 3,720 | 1.53 | 0.95 |
+| 45,000 rows, pinned | With the three changes above | 3,923, 4,012, 3,977 | 1.49 | 0.86 |
+| | Peers on the upper half of the workers, kept | 4,232, 4,362, 4,366 | 1.47 | 0.86 |
+| 120,000 rows, pinned, on a busy host | 0.2.0 | 1,456, 1,468, 1,560 | 4.27 | 1.77 |
+| | Also with shared channels | 2,486, 3,348, 3,339 | 1.51 | 0.98 |
+
+In the last series, the host withheld the virtual cores for 140 to 460 s per run, against at most 47 s in the others. Compare only within it.
+
+- **Peers.** Admission fills worker 0 first, and peers' connections also began there. That worker had a third of a node's load. Taking it for
+  the one limit was a wrong guess: moving the peers gains 9% on pinned nodes, and nothing on unpinned ones.
+- **Channels.** Key exchanges were 13.5% of the importer's profile and 3.8% of a node's, so rows now share channels as session checks do. This
+  was not timed alone. The importer's CPU fell from 1.7 to 1.5 times a node's.
+- **What remains** is a flat profile. A node spends 19% on other operators' signatures, 12% on the ticket, 11% in system calls and 6% on its
+  share. At 5.8 ms per row over all six processes, 5,000 rows need 29 of the 32 cores, and the runs used about 25. The workers' most frequent
+  wait is for the lock of the store's overlay. Splitting that lock and batching signatures across writes were not tried, nor were six machines.
+
 ## Truncated hashes
 
 An Argon2 hash does not state its digest's length, and its digest depends on that length. So a column that is too narrow gives a valid hash of no
