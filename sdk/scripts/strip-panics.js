@@ -8,6 +8,9 @@ import { readFileSync, writeFileSync } from "node:fs";
 import binaryen from "binaryen";
 
 const PANIC_FUNCTION = /^core(\[\w+\])?::(panicking::|cell::panic_|[\w:]*_fail(ed)?$)/;
+/** Only a contended lock reaches these. With one thread that is a deadlock, and parking panics. */
+const CONTENDED_LOCK_FUNCTION =
+  /^parking_lot(::raw_mutex::RawMutex::(un)?lock_slow|_core::parking_lot::lock_bucket)\b/;
 const LOCATION_BYTES = 16;
 const MAX_PATH_BYTES = 256;
 
@@ -33,7 +36,7 @@ const path = process.argv[2];
 const module = binaryen.readBinary(readFileSync(path));
 for (let index = 0; index < module.getNumFunctions(); index++) {
   const { name, body } = binaryen.getFunctionInfo(module.getFunctionByIndex(index));
-  if (PANIC_FUNCTION.test(name) && isDiverging(body)) {
+  if ((PANIC_FUNCTION.test(name) && isDiverging(body)) || CONTENDED_LOCK_FUNCTION.test(name)) {
     binaryen.Function.setBody(module.getFunction(name), module.unreachable());
   }
 }
