@@ -204,3 +204,17 @@ Working out the bound of 10 for a rebuilt node found a fault in the node: see [a
 
 One excuse has no bound. `permit_all_refusals` marks all operators as faulty, for a load generator that does not know the faults. Its
 report then has no obligations, which shows it.
+
+### A third reading
+
+A language model that wrote none of the checker compared each of the 21 excuses with its limit, its bounds and its corrupted histories. Three fell short.
+
+| Excuse | Fault | Now |
+|---|---|---|
+| Pending resets | No interval began when a precedence ended. A brief reset and a later outage thus excused a write for any time between them, and since `45135f6` also one without a result. | An interval begins there. Two corrupted histories miss the bound by 2 µs. |
+| Unproven rejections | It covered an operator that answered and then stopped, which the threat model did not. | The client excludes a crashed one, and the threat model states the silent one. The checker still excuses both. |
+| `chaos --permit-timeouts` | It had no bound. | It needs 2 s of measured stalls during the operation. |
+
+With the first of these, seeds 0 to 3,999 passed. Of seeds 6,400 to 16,399, run on three successive commits, two failed. Seed 10876 was a
+[fault of the client](security-review.md#seventh-review-commits-6be528a-to-d731876). Seed 12977 was the checker's: a change waited 8 s for an entry to expire,
+committed, and lost its quorum during the lease. The checker assumed that a write without a result had never needed capacity, which holds only for its last 6 s.

@@ -1,6 +1,6 @@
 # Security review
 
-These are six reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are seven reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -356,3 +356,31 @@ No random scenario forges a hint on a datagram, so no seed could have found 45 o
 | The fault proxy closes idle connections at its bound; the harness's administrator passes `--cluster` | As strict. The first removes an outage that no history recorded, and the second follows the runbook. |
 | A proposed bound of 64 operations per core in the fault harness | Equal from six cores on. **Weaker** on fewer: two cores get a backlog of 128 in place of 384. |
 | The suites with real processes run one at a time; the login service's waits | No assertion or limit is looser. The suites meet less contention. |
+
+## Seventh review: commits 6be528a to d731876
+
+The model read share recovery in full, the changes to cryptography, attempts and the kept blinded element, the history checker, and the Rust and SDK tests that were
+removed or changed. It did not read the login service or the import. No `unsafe` code changed. It found no way for two operators to get a third share or an offline
+test, for one liar to make a wrong share stay, or for a client to exceed the guess bound.
+
+| Finding | How it was found | Result |
+|---|---|---|
+| Through a relay, on an account with L/4 entries, an operator with a pending claim got neither a finish nor the token. It kept a correct password's entry, for good if its peers restarted first. One that refused after evaluating got only a release. | Seed 5257 at `49ce120` | Both get the token. |
+| A replaced password ended as `unavailable` if a stale operator answered and then crashed. | Known before | That operator is excluded once its connections fail. One that falls silent is a stated limit. |
+| Behind a relay that forged shedding hints, a refused connection was repeated only after 8 s. | Seed 10876 at `538e017` | Connections are no longer spaced out once one has answered. |
+| A signed position that arrived during a new node's first pass did not stop that pass. | Reading | The declaration is checked again. |
+| No command or status showed unverified shares. | Reading | `operator status` counts them, and commands warn. |
+| Many badly dealt accounts with chosen names make an operator that has erased a key refuse the unknown names near them, and no honest account. | Reading | A stated limit |
+
+The first three have tests that failed before their fixes. The third leaves one case, found by reading: hints are forged, two of the three operators
+that a client probes are down, and the third refuses its probe during a restart. A fourth probe should cure that. In the load model it lowered the
+goodput through a relay from 83% to 82% at three times the capacity and from 15% to 11% at ten times, so it was left out. The fix itself changed neither figure.
+
+### Replaced tests
+
+| Change | Verdict |
+|---|---|
+| `datagrams.rs`, `floods.rs` and `priority.rs` moved to virtual time and `sockets.rs` | As strict. The equal order of a backlog at two operators is now shown by equal ranks and by the logins that a quorum serves in an overload. |
+| The interrupted restore | As strict, with one more case |
+| An attempt across a change counts once, and a dormant account no longer keeps a key | They follow the new behaviour, which `login::versions` and `recovery::shares` test. |
+| The short chaos run got `--permit-timeouts` | **Weaker.** It excused any number of timeouts on an idle machine, and the simulator has no sockets. A timeout is now excused only if the kernel reports 2 s of stalls during it. On a loaded machine, or one without that report, the run still judges no timeout before its final logins. |
