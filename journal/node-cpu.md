@@ -7,6 +7,16 @@ The targets are 110 us for a node, 400 and 150 for a relay, and 600 for the clie
 three times each. Cells are microseconds of CPU per login in the process: the median, then the range. "Client" is the whole load generator,
 of which about a tenth is its schedule and Argon2id.
 
+An idle EPYC with AVX2 only, with two cores for each node and the relay, about half busy. 40,000 accounts and 5 s, so no checkpoint or scrub is
+included. No login failed. The batches raise the median latency on loopback from 7.6 to 15 ms by datagram, and from 17 to 27 ms through a relay.
+
+| Program | Logins/s | 0.2.0 | `73fe23e` |
+|---|---|---|---|
+| Node | 3,300 | 365 (364-389) | 332 (324-339) |
+| Relay, new connection | 1,800 | 614 (606-622) | 481 (468-494) |
+| Relay, open connection | 3,300 | 348 (333-350) | 278 (272-292) |
+| Client and verifier, by datagram | 3,300 | 1,897 (1,878-2,043) | 2,009 (1,987-2,069) |
+
 A Zen 5 with IFMA, shared, at a load average of 19 to 40 on 32 cores. Each node and the relay had one core, with 50,000 accounts, for 8 s.
 No login failed. The generators were over 70% busy and lagged, which fills batches.
 
@@ -17,10 +27,10 @@ No login failed. The generators were over 70% busy and lagged, which fills batch
 | Relay, open connection | 1,500 | 307 (302-335) | 254 (184-284) |
 | Client and verifier, by datagram | 2,250 | 1,088 (1,039-1,143) | 1,064 (1,058-1,114) |
 
-A second series, against `d731876`, shared its cores with another measurement by mistake, and showed almost no gain: 240 against 256 for the node,
+A second series, against `d731876`, shared its cores with other measurements by mistake, and showed almost no gain: 240 against 256 for the node,
 619 against 565 and 392 against 393 for the relay, and 1,246 against 1,231 for the client.
 
-An idle EPYC with AVX2 only, with two cores for each node and the relay. The rates had been chosen for IFMA, so **the generators were saturated**,
+An earlier series on such an idle AVX2 machine. The rates had been chosen for IFMA, so **the generators were saturated**,
 with medians of up to 4.6 s. These are not figures at half of capacity.
 
 | Program | Logins/s | 0.2.0 | `b01d9c6` |
