@@ -216,5 +216,6 @@ A language model that wrote none of the checker compared each of the 21 excuses 
 | `chaos --permit-timeouts` | It had no bound. | It needs 2 s of measured stalls during the operation. |
 
 With the first of these, seeds 0 to 3,999 passed. Of seeds 6,400 to 16,399, run on three successive commits, two failed. Seed 10876 was a
-[fault of the client](security-review.md#seventh-review-commits-6be528a-to-d731876). Seed 12977 was the checker's: a change waited 8 s for an entry to expire,
+[fault of the client](security-review.md#seventh-review-commits-6be528a-to-e7113ab). Seed 12977 was the checker's: a change waited 8 s for an entry to expire,
 committed, and lost its quorum during the lease. The checker assumed that a write without a result had never needed capacity, which holds only for its last 6 s.
+Another model reviewed that change. This reading also covers `773e0b2`, which lets a rejected reset hold writes back while its code may have been current.

@@ -1,8 +1,8 @@
 # Promise checks
 
-## Sixth check, at `d731876`
+## Sixth check, at `e7113ab`
 
-This is a check by a language model that wrote none of the checked code, apart from three client fixes from its [review](security-review.md#seventh-review-commits-6be528a-to-d731876).
+This is a check by a language model that wrote none of the checked code, apart from three client fixes from its [review](security-review.md#seventh-review-commits-6be528a-to-e7113ab).
 It is neither a person's review nor an audit. Its Python recorder and checker are new, share nothing with `tools/history`, and are not in the repository.
 
 Five nodes of a release build ran in network namespaces, with L = 12, the minimal Argon2 profile and data on disk. Twelve threads ran the
@@ -27,6 +27,7 @@ Every run that got past its setup is reported. None had a wrong result. Other jo
 | `538e017` | 8, 4 | 18 at its end | 4,526, 0 | 54,630, 0 | 0.6 s |
 | `d731876` | 8, 4; six shared with a benchmark | 48 at its end | 5,230, 0 | 54,632, 2,384 | 15 s |
 | `d731876`, the same seed | 8 other cores, 4 | 34 at its end | 4,578, 0 | 54,630, 0 | 1.5 s |
+| `e7113ab` | 8, 4 | 53 at its start | 4,640, 0 | 54,630, 0 | 0.8 s |
 
 The background timeouts came with a starved generator, while the same nodes served the command line in all runs but the first. They still show a weakness:
 a client process that an outage pushes past its processor's capacity can stay there while requests keep arriving, because each login that times out
@@ -35,20 +36,20 @@ its median in the following 5 s was 949 ms against 8 ms, in one run each.
 
 | Promise | Evidence from the command line in the last run |
 |---|---|
-| Durability | 887 acknowledged writes, with one winner per version. None of 3,304 uses of a current secret was rejected. |
-| Revocation | None of 292 uses of a replaced secret succeeded. `verify` accepted none of 316 logins that were held across a write. |
-| Availability | All 2,997 operations with three operators up were served, 714 of them during a fault and 220 for the owner of a throttled account. |
-| Guess limit | Of 624 guesses, an account had at most 10 of 10 tested for an outsider, 13 of 13 with tickets, and 15 of 20 with a stolen device key. |
-| Shares | All 72 dormant accounts worked after the recoveries, 30 of them with no link between the nodes. With three helpers and no consent, 20,315 shares stayed missing, and a second replacement and `status --check` were refused. |
-| Sessions | All 492 current sessions were accepted, with the same key and subject, and none of 81 replays. |
-| Secrecy | No data file, log or client state held a password, or one of 2,972 codes and session keys, as text. |
+| Durability | 886 acknowledged writes, with one winner per version. None of 3,343 uses of a current secret was rejected. |
+| Revocation | None of 288 uses of a replaced secret succeeded. `verify` accepted none of 310 logins that were held across a write. |
+| Availability | All 3,050 operations with three operators up were served, 672 of them during a fault and 218 for the owner of a throttled account. |
+| Guess limit | Of 628 guesses, an account had at most 10 of 10 tested for an outsider, 13 of 13 with tickets, and 15 of 20 with a stolen device key. |
+| Shares | All 72 dormant accounts worked after the recoveries, 30 of them with no link between the nodes. With three helpers and no consent, 20,411 shares stayed missing, and a second replacement and `status --check` were refused. |
+| Sessions | All 535 current sessions were accepted, with the same key and subject, and none of 85 replays. |
+| Secrecy | No data file, log or client state held a password, or one of 3,028 codes and session keys, as text. |
 
 **Controls.** The checker detected all 187 edits of the record, of ten kinds. The run ends with a real rollback of all five machines, which
 no promise covers. For each of its four accounts the checker reported the lost password, the revived one and the accepted session.
 
 **Upgrade.** `scripts/check-upgrade` ran twice from `6be528a` to `d731876`. With three nodes on the cores of another benchmark it failed: logins
 that began around the first node's stop timed out, because the other old nodes were overloaded. On other cores all 36,000 logins and 720 changes succeeded,
-with a p99 of at most 128 ms.
+with a p99 of at most 128 ms. They did again at `e7113ab`, with 360 ms at a load average of 76.
 
 **Not checked:** power loss, clock steps, resharding and malicious operators, which only the simulator has; floods; latency; the guess bound
 over a full hour; and secrecy or augmentation beyond that search.

@@ -357,7 +357,7 @@ No random scenario forges a hint on a datagram, so no seed could have found 45 o
 | A proposed bound of 64 operations per core in the fault harness | Equal from six cores on. **Weaker** on fewer: two cores get a backlog of 128 in place of 384. |
 | The suites with real processes run one at a time; the login service's waits | No assertion or limit is looser. The suites meet less contention. |
 
-## Seventh review: commits 6be528a to d731876
+## Seventh review: commits 6be528a to e7113ab
 
 The model read share recovery in full, the changes to cryptography, attempts and the kept blinded element, the history checker, and the Rust and SDK tests that were
 removed or changed. It did not read the login service or the import. No `unsafe` code changed. It found no way for two operators to get a third share or an offline
@@ -372,15 +372,18 @@ test, for one liar to make a wrong share stay, or for a client to exceed the gue
 | No command or status showed unverified shares. | Reading | `operator status` counts them, and commands warn. |
 | Many badly dealt accounts with chosen names make an operator that has erased a key refuse the unknown names near them, and no honest account. | Reading | A stated limit |
 
-The first three have tests that failed before their fixes. The third leaves one case, found by reading: hints are forged, two of the three operators
-that a client probes are down, and the third refuses its probe during a restart. A fourth probe should cure that. In the load model it lowered the
-goodput through a relay from 83% to 82% at three times the capacity and from 15% to 11% at ten times, so it was left out. The fix itself changed neither figure.
+The first three have tests that failed before their fixes. The third left one case, found by reading: hints are forged, two of the three operators
+that a client probes are down, and the third refuses its probe during a restart. In the load model a fixed fourth probe lowered the
+goodput through a relay from 83% to 82% at three times the capacity and from 15% to 11% at ten times, so the reviewer left it out. The fix itself changed neither figure.
+Seed 5107 then hit that case, and `7e96c3d` adds a probe for each one that fails. The review found that correct, and did not measure its goodput.
 
 ### Replaced tests
 
 | Change | Verdict |
 |---|---|
 | `datagrams.rs`, `floods.rs` and `priority.rs` moved to virtual time and `sockets.rs` | As strict. The equal order of a backlog at two operators is now shown by equal ranks and by the logins that a quorum serves in an overload. |
+| One operator is left out in an overload, and retries go to one first | The assertions follow the new counts, and are exact where they were. |
+| Five distinct connections behind a shedding relay, after three | Stricter than the 5 to 25 of 0.2.0 |
 | The interrupted restore | As strict, with one more case |
 | An attempt across a change counts once, and a dormant account no longer keeps a key | They follow the new behaviour, which `login::versions` and `recovery::shares` test. |
 | The short chaos run got `--permit-timeouts` | **Weaker.** It excused any number of timeouts on an idle machine, and the simulator has no sockets. A timeout is now excused only if the kernel reports 2 s of stalls during it. On a loaded machine, or one without that report, the run still judges no timeout before its final logins. |
