@@ -93,6 +93,9 @@ The final code, for 30 s. Under stuffing, goodput counts the operations that thr
 | 10 times, stuffing | 101%, relay 88% | All | 141, relay 203 |
 | 10 times, logins | 41% | All | 176 |
 
+Random fault seeds then showed that three probes do not suffice if their connections fail, so each failed one now adds another. Through a relay
+that gives 82% at three times the capacity, and 15% at ten.
+
 **Ten times the capacity in logins that retry misses the target by far.** Receiving and hinting each first request alone takes about 40% of a node.
 Through a relay the goodput was 15%. With cores at 0.3 of the speed the model served nothing, and 62% of the returning devices failed.
 
