@@ -49,7 +49,7 @@ export function isLive(row: AccountRow | undefined): row is Account {
   return Boolean(row?.email);
 }
 
-export function isUnmoved(account: Account): boolean {
+export function isUnmoved(account: Pick<Account, "has_legacy_account" | "subject">): boolean {
   return account.has_legacy_account === 1 && account.subject === null;
 }
 

@@ -7,6 +7,7 @@ import type { Token } from "splitpass";
 
 import type { AccountRow } from "./accounts.js";
 import { finishGrants } from "./grants.js";
+import { lowerDecoyFraction } from "./legacy.js";
 import { logError } from "./log.js";
 import { createCounter } from "./metrics.js";
 import type { Service } from "./service.js";
@@ -20,6 +21,7 @@ const countFailure = createCounter("job_failures", "Failed runs of background jo
   "expiry",
   "accounts",
   "grants",
+  "decoys",
 ]);
 
 export async function runCleanup(service: Service, provider: Provider, signal: AbortSignal) {
@@ -41,6 +43,7 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
     repeatJob("expiry", 5000, () => deleteExpiredRows(service)),
     repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
     repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
+    repeatJob("decoys", 600_000, () => lowerDecoyFraction(service.config, service.database)),
   ]);
 }
 

@@ -1,12 +1,11 @@
-import Sqlite from "better-sqlite3";
 import type { Request } from "express";
-import { LegacyAccounts } from "splitpass";
 
 import { Accounts } from "./accounts.js";
 import { openCluster } from "./cluster.js";
-import { type Config, readSecrets, readTextFile } from "./config.js";
+import { type Config, readSecrets } from "./config.js";
 import { openDatabase } from "./database.js";
 import { type EventType, getSource, recordEvent } from "./events.js";
+import { openLegacyAccounts } from "./legacy.js";
 import { Links } from "./links.js";
 import { Mailer } from "./mail.js";
 import { Sessions } from "./sessions.js";
@@ -18,15 +17,7 @@ export async function openService(config: Config) {
   const database = await openDatabase(config.database);
   const cluster = await openCluster(config, database);
   const accounts = new Accounts(database, secrets.lookupKey);
-  const legacy =
-    config.legacy &&
-    (await LegacyAccounts.open({
-      cluster: cluster.document,
-      migrationKey: readTextFile(config.legacy.migrationKeyFile),
-      table: new Sqlite(config.legacy.table, { fileMustExist: true }),
-      decoyFraction: config.legacy.decoyFraction,
-      registrarKey: readTextFile(config.registrarKeyFile),
-    }));
+  const legacy = await openLegacyAccounts(config, database, cluster.document);
   return {
     config,
     secrets,

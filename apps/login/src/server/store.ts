@@ -72,6 +72,18 @@ export class Store<Value> {
     return row?.counter;
   }
 
+  /** Sets the item with `counter`, unless its counter is already that low. */
+  async lowerCounter(key: string, value: Value, counter: number, lifetimeMs: number) {
+    const row = { ...this.#createRow(key, value, lifetimeMs), counter };
+    await this.database
+      .insertInto("items")
+      .values(row)
+      .onConflict((conflict) =>
+        conflict.column("key").doUpdateSet(row).where("items.counter", ">", counter),
+      )
+      .execute();
+  }
+
   /** Returns whether an item existed. */
   async delete(key: string): Promise<boolean> {
     const result = await this.database

@@ -59,6 +59,8 @@ interface Options {
   /** Default: the development key, which has every action. */
   registrarKeyFile?: string;
   legacyUsers?: LegacyUser[];
+  /** Whether to omit `legacy.decoyFraction`, which is otherwise 0.5. Default: `false`. */
+  derivesDecoyFraction?: boolean;
   /** Whether to start Chromium and the relying party. Default: `true`. */
   hasBrowser?: boolean;
 }
@@ -88,6 +90,7 @@ export class Deployment {
     clusterArguments = [],
     registrarKeyFile,
     legacyUsers,
+    derivesDecoyFraction = false,
     hasBrowser = true,
   }: Options): Promise<void> {
     const port = (await reservePorts()) as number;
@@ -153,7 +156,11 @@ export class Deployment {
       ],
       // All of the tests' users share one address.
       rateLimits: { requestsPerMinute: 1e6, legacyChecksPerMinute: 1e6, mailsPerHour: 1e6 },
-      legacy: legacyUsers && { migrationKeyFile: "migration.key", table: "legacy.sqlite" },
+      legacy: legacyUsers && {
+        migrationKeyFile: "migration.key",
+        table: "legacy.sqlite",
+        decoyFraction: derivesDecoyFraction ? undefined : 0.5,
+      },
     };
     writeFileSync(join(this.directory, "login.json"), JSON.stringify(this.config));
     await this.runCommand("create-secrets");

@@ -1,0 +1,73 @@
+// Imported accounts and their decoys. The decoy fraction is in the database, so that all instances
+// give the same answers, and it never rises, so that no answer returns to `true`.
+
+import Sqlite from "better-sqlite3";
+import { LegacyAccounts } from "splitpass";
+
+import { isUnmoved } from "./accounts.js";
+import { type Config, readTextFile } from "./config.js";
+import type { Database } from "./database.js";
+import { Store } from "./store.js";
+
+const KEY = "percentage";
+const LIFETIME_MS = 100 * 365 * 86_400_000;
+/** Usernames are pseudorandom, so the first ones in their index are a uniform sample. */
+const SAMPLE_SIZE = 10_000;
+/** The fixed default of release 0.2.0, which may have answered for a database that has logins. */
+const PREVIOUS_PERCENTAGE = 50;
+
+export async function openLegacyAccounts(config: Config, database: Database, cluster: string) {
+  if (!config.legacy) return undefined;
+  const options = {
+    cluster,
+    migrationKey: readTextFile(config.legacy.migrationKeyFile),
+    table: new Sqlite(config.legacy.table, { fileMustExist: true }),
+    decoyFraction: config.legacy.decoyFraction,
+    registrarKey: readTextFile(config.registrarKeyFile),
+  };
+  const accounts = await LegacyAccounts.open(options);
+  await lowerDecoyFraction(config, database);
+
+  // A `LegacyAccounts` has one fraction, and the stored one changes at most 100 times.
+  let latest = { decoyFraction: NaN, accounts };
+  async function isPending(id: string): Promise<boolean> {
+    if (options.decoyFraction !== undefined) return accounts.isPending(id);
+    const item = await new Store(database, "decoys").find(KEY);
+    const decoyFraction = (item?.counter ?? PREVIOUS_PERCENTAGE) / 100;
+    if (decoyFraction !== latest.decoyFraction) {
+      latest = {
+        decoyFraction,
+        accounts: await LegacyAccounts.open({ ...options, decoyFraction }),
+      };
+    }
+    return latest.accounts.isPending(id);
+  }
+
+  return {
+    isPending,
+    checkPassword: accounts.checkPassword.bind(accounts),
+    deleteAccount: accounts.deleteAccount.bind(accounts),
+  };
+}
+
+/** Lowers the stored fraction to `legacy.decoyFraction`, or else to that of the pending accounts. */
+export async function lowerDecoyFraction({ legacy }: Config, database: Database): Promise<void> {
+  if (!legacy) return;
+  const store = new Store<null>(database, "decoys");
+  const lowerTo = (percentage: number) => store.lowerCounter(KEY, null, percentage, LIFETIME_MS);
+  if (legacy.decoyFraction !== undefined) return lowerTo(Math.floor(100 * legacy.decoyFraction));
+
+  const rows = await database
+    .selectFrom("accounts")
+    .select(["has_legacy_account", "subject"])
+    .where("email", "is not", null)
+    .orderBy("username")
+    .limit(SAMPLE_SIZE)
+    .execute();
+  const pendingCount = rows.filter(isUnmoved).length;
+  const isFresh = !rows.some((row) => row.subject);
+  const limit = isFresh || (await store.find(KEY)) ? 100 : PREVIOUS_PERCENTAGE;
+  // Without a pending account, `import-users` may not have run yet, and 0 would be permanent.
+  const percentage = pendingCount > 0 ? Math.ceil((100 * pendingCount) / rows.length) : 100;
+  await lowerTo(Math.min(percentage, limit));
+}

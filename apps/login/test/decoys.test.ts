@@ -1,0 +1,96 @@
+// Which unknown addresses are reported as pending while imported users move.
+
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+
+import { lowerDecoyFraction } from "../src/server/legacy.js";
+import type { Config } from "../src/server/config.js";
+import { Store } from "../src/server/store.js";
+import { createAddress, DATABASES, Deployment } from "./support/deployment.js";
+import { createLegacyUser } from "./support/legacy.js";
+
+const legacyUsers = Array.from({ length: 10 }, (_, index) => createLegacyUser(index));
+const addresses = Array.from({ length: 200 }, createAddress);
+
+for (const database of DATABASES) {
+  describe(`the decoy fraction with ${database}`, () => {
+    const deployment = new Deployment();
+    before(() =>
+      deployment.start({ database, legacyUsers, derivesDecoyFraction: true, hasBrowser: false }),
+    );
+    after(() => deployment.stop());
+
+    /** Returns the decoys among `addresses`, on which all instances must agree. */
+    async function listDecoys(): Promise<string[]> {
+      const lists = [];
+      for (const port of deployment.routes.instancePorts) {
+        const decoys = [];
+        for (const email of addresses) {
+          const response = await fetch(`http://127.0.0.1:${port}/api/lookup`, {
+            method: "POST",
+            headers: {
+              origin: deployment.origin,
+              "content-type": "application/json",
+              connection: "close",
+            },
+            body: JSON.stringify({ email }),
+          });
+          assert.equal(response.status, 200);
+          if (((await response.json()) as { isLegacy: boolean }).isLegacy) decoys.push(email);
+        }
+        lists.push(decoys);
+        assert.deepEqual(decoys, lists[0]);
+      }
+      return lists[0] ?? [];
+    }
+
+    /** Leaves `pendingCount` users pending, and runs the job as a further instance would. */
+    async function setPendingCount(pendingCount: number): Promise<void> {
+      for (const [index, { id }] of legacyUsers.entries()) {
+        const isPending = index < pendingCount;
+        await deployment.database
+          .updateTable("accounts")
+          .set({ has_legacy_account: isPending ? 1 : 0, subject: isPending ? null : id })
+          .where("id", "=", id)
+          .execute();
+      }
+      await lowerDecoyFraction(deployment.config as Config, deployment.database);
+    }
+
+    function restartWithFraction(decoyFraction: number | undefined): Promise<void> {
+      const legacy = deployment.config.legacy ?? assert.fail("legacy is not configured");
+      return deployment.restartInstances({ legacy: { ...legacy, decoyFraction } });
+    }
+
+    it("follows the pending users downwards only, unless it is configured", async () => {
+      assert.deepEqual(await listDecoys(), addresses);
+      await setPendingCount(8);
+      const earlierDecoys = await listDecoys();
+      await setPendingCount(2);
+      const decoys = await listDecoys();
+      assert.ok(decoys.every((email) => earlierDecoys.includes(email)));
+
+      await setPendingCount(9);
+      await deployment.restartInstances();
+      assert.deepEqual(await listDecoys(), decoys);
+
+      await restartWithFraction(0.8);
+      assert.deepEqual(await listDecoys(), earlierDecoys);
+      await restartWithFraction(0.2);
+      assert.deepEqual(await listDecoys(), decoys);
+      await restartWithFraction(0);
+      await restartWithFraction(undefined);
+      assert.deepEqual(await listDecoys(), []);
+    });
+
+    it("keeps the answers of 0.2.0 in a database that has logins", async () => {
+      await setPendingCount(9);
+      await restartWithFraction(0.5);
+      const expectedDecoys = await listDecoys();
+      await deployment.stopInstances();
+      assert.ok(await new Store(deployment.database, "decoys").delete("percentage"));
+      await restartWithFraction(undefined);
+      assert.deepEqual(await listDecoys(), expectedDecoys);
+    });
+  });
+}
