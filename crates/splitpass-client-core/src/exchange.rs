@@ -11,7 +11,7 @@ use futures::FutureExt;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
-use splitpass_protocol::transport::RequestId;
+use splitpass_protocol::transport::{Hint, RequestId};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use super::delivery::timers::LINGER_DURATION;
@@ -280,6 +280,9 @@ impl Exchange {
                 Some(DriverEvent::Reply(operator, id, reply)) => {
                     self.handle_reply(operator, id, &reply)
                 }
+                Some(DriverEvent::Shed(operator, Hint::RateLimited)) => {
+                    self.operation.client.shared.record_rate_limit(operator)
+                }
                 Some(DriverEvent::Shed(..) | DriverEvent::NewRoute) => {}
                 None => return Poll::Ready(()),
             }
@@ -288,6 +291,9 @@ impl Exchange {
 
     fn handle_reply(&mut self, operator: OperatorIndex, id: RequestId, reply: &[u8]) {
         let result = self.operation.read_reply(operator, reply);
+        if let Err(Failure::Refused(Refusal::RateLimited(_))) = result {
+            self.operation.client.shared.record_rate_limit(operator);
+        }
         // The first depends on the source address, and the second on a node's memory of duplicates.
         if let Err(Failure::Refused(Refusal::RateLimited(_) | Refusal::UnknownHandshake)) = result {
             self.driver.scheduler.deliveries[operator.to_offset()].avoid_relay();

@@ -232,6 +232,14 @@ impl Client {
         Self { storage: None, password_check: None, is_legacy: true, ..self.with_config(config) }
     }
 
+    /// Returns whether `operator` has refused any request of this client for the rate of its source
+    /// address. Anyone on the path can forge that, so use it only for diagnostics.
+    #[doc(hidden)]
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn is_rate_limited(&self, operator: OperatorIndex) -> bool {
+        self.shared.is_rate_limited(operator)
+    }
+
     /// Returns the platform that the client was created with.
     pub fn get_platform(&self) -> &dyn Platform {
         &*self.shared.platform

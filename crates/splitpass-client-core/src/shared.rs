@@ -33,6 +33,8 @@ struct State {
     next_update_times: [[Duration; OPERATOR_COUNT]; 2],
     refreshing_accounts: Vec<AccountId>,
     blind_seed: Option<BlindSeed>,
+    #[cfg(not(target_arch = "wasm32"))]
+    is_rate_limited: [bool; OPERATOR_COUNT],
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
@@ -68,6 +70,19 @@ impl Shared {
 
     pub fn get_cluster(&self) -> Arc<Cluster> {
         Arc::clone(&self.documents.read().get_view().cluster)
+    }
+
+    /// Only the import reads this, so WebAssembly omits it.
+    pub fn record_rate_limit(&self, _operator: OperatorIndex) {
+        #[cfg(not(target_arch = "wasm32"))]
+        {
+            self.state.lock().is_rate_limited[_operator.to_offset()] = true;
+        }
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn is_rate_limited(&self, operator: OperatorIndex) -> bool {
+        self.state.lock().is_rate_limited[operator.to_offset()]
     }
 
     pub fn list_provisional_clusters(&self) -> Vec<Arc<Cluster>> {

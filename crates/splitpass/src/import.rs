@@ -16,7 +16,7 @@ use splitpass_import::{
     Error, FirebaseConfig, HashOptions, ImportEvent, ImportOptions, ImportSummary, LegacyAccounts,
     MigrationKey,
 };
-use splitpass_protocol::OPERATOR_COUNT;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::reserve_descriptors;
 use splitpass_setup::files::{Access, create_file, parse_file};
 
@@ -105,6 +105,7 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     let accounts = arguments.migration.open_or_create(&client)?;
 
     let mut next_log_time = LOG_PERIOD;
+    let mut unreported_operators = OperatorIndex::ALL.to_vec();
     let report_event = |event| match event {
         ImportEvent::Rejected { lines: [first, last], error } => {
             bar.suspend(|| match first == last {
@@ -113,6 +114,14 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
             })
         }
         ImportEvent::Progress(summary) => {
+            for operator in unreported_operators.extract_if(.., |it| client.is_rate_limited(*it)) {
+                bar.suspend(|| {
+                    eprintln!(
+                        "Operator {operator} rate-limits this import. Have it list this machine's \
+                         address in rate_limit.providers."
+                    )
+                });
+            }
             bar.set_position((&input).stream_position().unwrap_or_default());
             bar.set_message(describe_progress(&summary, &bar));
             if bar.is_hidden() && bar.elapsed() >= next_log_time {

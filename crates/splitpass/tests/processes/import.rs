@@ -30,7 +30,11 @@ impl Provider {
         Self::start_with(ClusterOptions::default())
     }
 
-    fn start_with(mut options: ClusterOptions) -> Self {
+    fn start_with(options: ClusterOptions) -> Self {
+        Self::start_with_exemption(options, "127.0.0.0/8")
+    }
+
+    fn start_with_exemption(mut options: ClusterOptions, provider_network: &str) -> Self {
         // Without the exemption, these limits would admit one row a second.
         options.node_template.extend(toml::toml! {
             [rate_limit]
@@ -38,7 +42,7 @@ impl Provider {
             starts_per_second = 1
             connections_per_second = 1
             burst_seconds = 1
-            providers = ["127.0.0.0/8"]
+            providers = [provider_network]
         });
         options.settings.sign_up = SignUp::Grant;
         options.settings.argon2_profiles = vec![Argon2Profile::DEFAULT];
@@ -372,4 +376,17 @@ fn a_table_opens_only_with_its_key() {
     fs::remove_file(&provider.key_path).unwrap();
     provider.import_text(&text).assert_error("migration.key");
     assert!(!fs::exists(&provider.key_path).unwrap());
+}
+
+#[test]
+fn import_names_each_operator_that_rate_limits_it_once() {
+    let exempt_output = Provider::start().import_text(&build_csv(0..4));
+    assert!(!exempt_output.stderr.contains("rate_limit"), "{}", exempt_output.stderr);
+
+    let provider = Provider::start_with_exemption(ClusterOptions::default(), "127.0.0.2/32");
+    let stderr = provider.import_text(&build_csv(0..4)).stderr;
+    let mut warnings =
+        Vec::from_iter(stderr.lines().filter(|it| it.contains("rate_limit.providers")));
+    warnings.sort();
+    assert!(warnings.len() >= 3 && warnings.is_sorted_by(|a, b| a < b), "{stderr}");
 }
