@@ -54,11 +54,11 @@ download_postgresql() {
     chmod +x "$1"/bin/{initdb,postgres}
 }
 
-# Builds the parser of `splitpass import` into apps/login/generated, for `import-users`.
-build_rows_module() {
+# Builds crates/splitpass-login-wasm into apps/login/generated.
+build_parsers_module() {
     local directory="${CARGO_TARGET_DIR:-$PWD/target}/rows" target=wasm32-unknown-unknown
     require_wasm_target
     require_wasm_bindgen
-    cargo rustc --package splitpass-rows --crate-type cdylib --profile wasm --target $target --target-dir "$directory"
-    wasm-bindgen --target web --out-name rows --out-dir apps/login/generated "$directory/$target/wasm/splitpass_rows.wasm"
+    cargo build --package splitpass-login-wasm --profile wasm --target $target --target-dir "$directory"
+    wasm-bindgen --target web --out-name parsers --out-dir apps/login/generated "$directory/$target/wasm/splitpass_login_wasm.wasm"
 }

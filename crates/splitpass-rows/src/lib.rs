@@ -9,8 +9,6 @@ mod keycloak;
 mod source;
 #[cfg(test)]
 mod tests;
-#[cfg(target_arch = "wasm32")]
-mod wasm;
 
 use std::io::{self, BufReader, Chain, Cursor, Read};
 

@@ -137,6 +137,12 @@ export class Verifier {
     return this.#core.deriveAccount(checkText("username", username));
   }
 
+  /** Asks the operators for updates, and returns the latest `cluster.json` so far, in binary. */
+  pollCluster(): Uint8Array {
+    this.#core.preconnect("cluster");
+    return this.#core.encodeCluster();
+  }
+
   /** Returns the operators' active signing keys. A token's signatures alone prove no login. */
   getJwks(): JsonWebKeySet {
     const keys = this.#core.listSigningKeys() as {

@@ -22,6 +22,7 @@ const countFailure = createCounter("job_failures", "Failed runs of background jo
   "accounts",
   "grants",
   "decoys",
+  "cluster",
 ]);
 
 export async function runCleanup(service: Service, provider: Provider, signal: AbortSignal) {
@@ -43,6 +44,7 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
     repeatJob("expiry", 5000, () => deleteExpiredRows(service)),
     repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
     repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
+    repeatJob("cluster", 10_000, () => service.cluster.adoptUpdates()),
     repeatJob("decoys", 600_000, () => lowerDecoyFraction(service.config, service.database)),
   ]);
 }

@@ -2,12 +2,15 @@ import { Client, type TicketAction, TicketIssuer, Verifier } from "splitpass";
 
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
+import { formatCluster } from "./parsers.js";
 import { Store } from "./store.js";
 
 /** The page asks for a ticket when its form is submitted, and uses it at once. */
 const TICKET_OPTIONS = { lifetimeSeconds: 300 };
 /** How long a user waits before an outage is reported. A check takes one round trip. */
 const OPERATOR_TIMEOUT_MS = 4000;
+/** Per operator, so that its updates cannot make a response header too large for a proxy. */
+const MAX_ORIGIN_BYTES = 400;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
@@ -15,47 +18,87 @@ export async function openCluster(config: Config, database: Database) {
   const store = new Store<string>(database, "verifier");
   const options = { cluster, audience: config.origin, store, timeoutMs: OPERATOR_TIMEOUT_MS };
   const verifier = await Verifier.create(options);
-  const issuer = await TicketIssuer.create({ cluster, registrarKey });
+  let issuer = await TicketIssuer.create({ cluster, registrarKey });
   const isGranted = (action: TicketAction) => issuer.actions.includes(action);
 
-  const { isChangeRequired } = issuer;
-  for (const action of isChangeRequired
-    ? (["register", "change"] as const)
-    : (["register"] as const)) {
-    if (!isGranted(action)) {
-      throw new Error(`${config.clusterFile} does not give the registrar key the action ${action}`);
+  function checkActions(): void {
+    for (const action of issuer.isChangeRequired
+      ? (["register", "change"] as const)
+      : (["register"] as const)) {
+      if (!isGranted(action)) {
+        throw new Error(
+          `${config.clusterFile} does not give the registrar key the action ${action}`,
+        );
+      }
     }
+  }
+  checkActions();
+
+  const pinnedOrigins = listOrigins(JSON.parse(cluster));
+  let [document, operatorOrigins] = [cluster, pinnedOrigins];
+  let adoptedBytes: Uint8Array = new Uint8Array();
+
+  /** Adopts the updates that the verifier has accepted. Throws while the key lacks a required action. */
+  async function adoptUpdates(): Promise<void> {
+    const bytes = verifier.pollCluster();
+    if (Buffer.compare(bytes, adoptedBytes) === 0) return;
+    document = formatCluster(bytes);
+    operatorOrigins = [...new Set([...pinnedOrigins, ...listNewestOrigins(document)])];
+    issuer = await TicketIssuer.create({ cluster: document, registrarKey });
+    checkActions();
+    adoptedBytes = bytes;
   }
 
   /** Returns `undefined` if the key lacks `action`, or if the cluster does not need the ticket. */
   function issueTicket(username: string, action: TicketAction): string | undefined {
-    const isUsable = action === "change" ? isChangeRequired : isGranted(action);
+    const isUsable = action === "change" ? issuer.isChangeRequired : isGranted(action);
     return isUsable ? issuer.issueTicket(username, action, TICKET_OPTIONS) : undefined;
   }
 
   let eraser: Promise<Client> | undefined;
   async function eraseAccount(username: string): Promise<void> {
-    eraser ??= Client.create({ cluster, storage: { get: () => undefined, set: () => undefined } });
+    eraser ??= Client.create({
+      cluster: document,
+      storage: { get: () => undefined, set: () => undefined },
+    });
     await (await eraser).delete(username, undefined, { ticket: issueTicket(username, "erase") });
   }
 
   return {
-    document: cluster,
-    operatorOrigins: listOperatorOrigins(cluster),
+    get document() {
+      return document;
+    },
+    get operatorOrigins() {
+      return operatorOrigins;
+    },
+    get isChangeRequired() {
+      return issuer.isChangeRequired;
+    },
     verifier,
-    isChangeRequired,
+    adoptUpdates,
     isGranted,
     issueTicket,
     eraseAccount,
   };
 }
 
-/** Returns the origin of every node that the genesis document or an update names. */
-function listOperatorOrigins(cluster: string): string[] {
+/** Returns the origins of the nodes that a part of `cluster.json` names, and a header can hold. */
+function listOrigins(part: unknown): string[] {
   const origins = new Set<string>();
-  JSON.parse(cluster, (key, value: unknown) => {
-    if (key === "client_address") origins.add(new URL(`https://${String(value)}`).origin);
+  JSON.stringify(part, (key, value: unknown) => {
+    const url = `https://${key === "client_address" ? String(value) : ""}`;
+    if (/^https:\/\/[\w.:[\]-]+$/.test(url) && URL.canParse(url)) origins.add(new URL(url).origin);
     return value;
   });
   return [...origins];
+}
+
+/** Returns the origins that each operator has added last. */
+export function listNewestOrigins(document: string): string[] {
+  const { operator_updates = [] } = JSON.parse(document) as { operator_updates?: unknown[] };
+  return operator_updates.flatMap((updates) => {
+    let byteCount = 0;
+    const origins = listOrigins(updates).reverse();
+    return origins.filter((origin) => (byteCount += origin.length + 1) <= MAX_ORIGIN_BYTES);
+  });
 }

@@ -1,9 +1,9 @@
-import { closeSync, openSync, readFileSync, readSync } from "node:fs";
+import { closeSync, openSync, readSync } from "node:fs";
 
-import { initSync, UserReader } from "../../generated/rows.js";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
+import { UserReader } from "./parsers.js";
 
 const BATCH_SIZE = 2000;
 /** OpenID Connect allows at most 255 ASCII characters in `sub`. */
@@ -90,7 +90,6 @@ export async function importUsers(config: Config, path: string) {
 
 /** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */
 function* readRows(path: string): Generator<Row> {
-  initSync({ module: readFileSync(new URL("../../generated/rows_bg.wasm", import.meta.url)) });
   const descriptor = openSync(path, "r");
   try {
     const reader = new UserReader((maxByteCount: number) => {

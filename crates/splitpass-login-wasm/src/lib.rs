@@ -1,12 +1,21 @@
-//! The interface of `apps/login/src/server/import-users.ts`.
+//! The interface of `apps/login/src/server/parsers.ts`.
+
+#![cfg(target_arch = "wasm32")]
 
 use std::io::{self, Read};
 
 use js_sys::{Function, Uint8Array};
 use serde_json::json;
+use splitpass_protocol::cluster::ClusterDocument;
+use splitpass_protocol::encoding::decode;
+use splitpass_rows::{Column, Row, RowReader};
 use wasm_bindgen::prelude::*;
 
-use crate::{Column, Row, RowReader};
+/// Returns the text of a `cluster.json` that is given in its binary encoding.
+#[wasm_bindgen(js_name = formatCluster)]
+pub fn format_cluster(bytes: &[u8]) -> Result<String, JsError> {
+    Ok(decode::<ClusterDocument>(bytes)?.to_json())
+}
 
 /// Reads the columns `id`, `email` and `email_verified`.
 #[wasm_bindgen]

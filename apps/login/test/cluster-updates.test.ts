@@ -1,0 +1,91 @@
+// The service follows the signed updates of `cluster.json` without a restart.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, it } from "node:test";
+
+import { Client } from "splitpass";
+
+import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
+import { listNewestOrigins } from "../src/server/cluster.js";
+import {
+  createCookies,
+  Deployment,
+  NEW_PASSWORD,
+  PASSWORD,
+  waitUntil,
+} from "./support/deployment.js";
+import { runProgram } from "./support/programs.js";
+
+const deployment = new Deployment();
+const registrarKeyFile = join(deployment.directory, "registrar.key");
+const publicKey = runCommand(BINARY, ["setup", "registrar-key", registrarKeyFile], {}).trim();
+before(() => {
+  const clusterArguments = [`--add-registrar=${publicKey}=register`];
+  return deployment.start({
+    database: "SQLite",
+    clusterArguments,
+    registrarKeyFile,
+    hasBrowser: false,
+  });
+});
+after(() => deployment.stop());
+
+function runOperator(operator: number, ...args: string[]) {
+  const directory = join(deployment.cluster.directory, `operator-${operator}`);
+  return runProgram(BINARY, ["operator", `--dir=${directory}`, ...args]);
+}
+
+function fetchCluster(): Promise<Response> {
+  return fetch(`${deployment.origin}/cluster.json`, { headers: { connection: "close" } });
+}
+
+it("adopts a new node and new actions while it is idle", async () => {
+  const user = await deployment.createUser();
+  const cookies = createCookies();
+  const username = await deployment.getUsername(user.email);
+  await deployment.post("login", await deployment.prove(username, PASSWORD), cookies);
+  assert.deepEqual(await deployment.post("account/change-ticket", {}, cookies), {});
+
+  const address = `127.0.0.1:${deployment.sparePort}`;
+  await runOperator(5, "add-node", `${address},127.0.0.1:${deployment.sparePort + 1}`);
+  const proposal = join(deployment.directory, "proposal.json");
+  const changes = [
+    `--add-registrar=${publicKey}=register,change,reset`,
+    "--require-change-ticket=true",
+  ];
+  await runOperator(1, "propose-settings", proposal, ...changes);
+  for (const operator of [2, 3]) await runOperator(operator, "sign", proposal, "--yes");
+  await runOperator(1, "apply", proposal);
+
+  let cluster = "";
+  await waitUntil("the service serves both updates", async () => {
+    cluster = await (await fetchCluster()).text();
+    const { settings_updates } = JSON.parse(cluster) as { settings_updates: unknown[] };
+    return settings_updates.length === 1 && cluster.includes(address);
+  });
+  const policy = (await fetchCluster()).headers.get("content-security-policy") ?? "";
+  const origins = /connect-src ([^;]*)/.exec(policy)?.[1]?.split(" ") ?? [];
+  assert.equal(origins.length, 7);
+  assert.ok(origins.includes(`https://${address}`), policy);
+
+  assert.deepEqual(await deployment.post("account/change-ticket", {}, cookies), {
+    code: "link_required",
+  });
+  const link = new URL(await deployment.requestLink("forgot-password", user.email)).hash.slice(1);
+  const { tickets } = await deployment.post("link/claim", { link }, cookies);
+  const storage = { get: () => undefined, set: () => undefined };
+  const client = await Client.create({ cluster, storage, timeoutMs: 60_000 });
+  await client.reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
+  await deployment.logIn({ email: user.email, password: NEW_PASSWORD });
+});
+
+it("keeps one operator's addresses from breaking the content security policy", () => {
+  const addresses = Array.from({ length: 4096 }, (_, index) => `node-${index}.example:443`);
+  const operator_updates = [addresses, ["a.example:8443", "b;c.example:443", "*:443", "[:443"]].map(
+    (list) => list.map((client_address) => ({ client_address })),
+  );
+  const origins = listNewestOrigins(JSON.stringify({ operator_updates }));
+  assert.deepEqual(origins.slice(-2), ["https://node-4081.example", "https://a.example:8443"]);
+  assert.equal(origins[0], "https://node-4095.example");
+});
