@@ -1,6 +1,8 @@
 // Which unknown addresses are reported as pending while imported users move.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { lowerDecoyFraction } from "../src/server/legacy.js";
@@ -91,6 +93,16 @@ for (const database of DATABASES) {
       assert.ok(await new Store(deployment.database, "decoys").delete("percentage"));
       await restartWithFraction(undefined);
       assert.deepEqual(await listDecoys(), expectedDecoys);
+    });
+
+    it("rises with the pending users when more are imported", async () => {
+      await setPendingCount(1);
+      const earlierCount = (await listDecoys()).length;
+      const rows = Array.from({ length: 90 }, (_, index) => `new-${index},${createAddress()}\n`);
+      const path = join(deployment.directory, "more-users.csv");
+      writeFileSync(path, `id,email\n${rows.join("")}`);
+      await deployment.runCommand("import-users", path);
+      assert.ok(earlierCount < 60 && (await listDecoys()).length > 140);
     });
   });
 }

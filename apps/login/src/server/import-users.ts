@@ -3,6 +3,7 @@ import { closeSync, openSync, readSync } from "node:fs";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
+import { resetDecoyFraction } from "./legacy.js";
 import { UserReader } from "./parsers.js";
 
 const BATCH_SIZE = 2000;
@@ -82,6 +83,7 @@ export async function importUsers(config: Config, path: string) {
       }
     }
     if (entries.length > 0) await addBatch(entries);
+    if (counts.added > 0) await resetDecoyFraction(config, database);
   } finally {
     await database.destroy();
   }

@@ -1,5 +1,5 @@
 // Imported accounts and their decoys. The decoy fraction is in the database, so that all instances
-// give the same answers, and it never rises, so that no answer returns to `true`.
+// give the same answers, and only an import raises it, because only then do real answers become `true`.
 
 import Sqlite from "better-sqlite3";
 import { LegacyAccounts } from "splitpass";
@@ -70,4 +70,12 @@ export async function lowerDecoyFraction({ legacy }: Config, database: Database)
   // Without a pending account, `import-users` may not have run yet, and 0 would be permanent.
   const percentage = pendingCount > 0 ? Math.ceil((100 * pendingCount) / rows.length) : 100;
   await lowerTo(Math.min(percentage, limit));
+}
+
+/** Derives the fraction anew, after an import has added pending accounts. */
+export async function resetDecoyFraction(config: Config, database: Database): Promise<void> {
+  const store = new Store<null>(database, "decoys");
+  await store.delete(KEY);
+  await store.lowerCounter(KEY, null, 100, LIFETIME_MS);
+  await lowerDecoyFraction(config, database);
 }
