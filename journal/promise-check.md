@@ -1,5 +1,10 @@
 # Promise checks
 
+## Repeat, at `be15e6c`
+
+The sixth check's recorder and checker ran once more, unchanged, after the last changes to the client and the login service. There was no violation
+in 4,616 operations of the command line and 54,630 of the generator, and every control was detected.
+
 ## Sixth check, at `e7113ab`
 
 This is a check by a language model that wrote none of the checked code, apart from three client fixes from its [review](security-review.md#seventh-review-commits-6be528a-to-e7113ab).
