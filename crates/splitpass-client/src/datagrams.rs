@@ -65,11 +65,19 @@ impl Datagrams {
     }
 
     pub async fn receive(self: Arc<Self>) -> Vec<u8> {
-        let received = poll_fn(|context| self.queue.lock().poll_recv(context)).await;
-        let (source, datagram) = received.expect("self.sender keeps the queue open");
+        let received = poll_fn(|context| {
+            // In a busy runtime the socket's task runs late, and a waiting reply must not time out.
+            self.iter_sockets().for_each(SharedSocket::dispatch_datagrams);
+            self.queue.lock().poll_recv(context)
+        });
+        let (source, datagram) = received.await.expect("self.sender keeps the queue open");
         let mut used = self.named_addresses.lock();
         used.iter_mut().for_each(|(address, has_replied)| *has_replied |= *address == source);
         datagram
+    }
+
+    fn iter_sockets(&self) -> impl Iterator<Item = &SharedSocket> {
+        self.sockets.iter().filter_map(|socket| socket.get()?.as_deref())
     }
 
     /// Sends to an address that has replied. Before any has, the first datagram goes to the first
@@ -108,9 +116,9 @@ impl Datagrams {
 
 impl Drop for Datagrams {
     fn drop(&mut self) {
-        for socket in self.sockets.iter().filter_map(|socket| socket.get()?.as_ref()) {
+        for socket in self.iter_sockets() {
             let mut receivers = socket.receivers.lock();
-            self.ids.get_mut().iter().for_each(|id| drop(receivers.remove(id)));
+            self.ids.lock().iter().for_each(|id| drop(receivers.remove(id)));
         }
     }
 }
@@ -136,6 +144,7 @@ impl NameCache {
 mod tests {
     use std::collections::HashSet;
 
+    use futures::FutureExt;
     use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody};
     use splitpass_protocol::{NodeId, OperatorIndex};
     use tokio::net::UdpSocket;
@@ -155,14 +164,18 @@ mod tests {
         RequestPacket { operator, node, cookie: None, priority: None, body }.encode(0)
     }
 
+    fn build_reply(request: &[u8]) -> ReplyPacket {
+        let id = RequestPacket::decode(request).unwrap().get_id();
+        ReplyPacket { id, body: ReplyBody::Hint(Hint::TooLarge) }
+    }
+
     /// Returns the counter and the source of the request that it has answered.
     async fn answer_request(server: &UdpSocket) -> (u32, SocketAddr) {
         let mut bytes = [0; 64];
         let (length, source) = server.recv_from(&mut bytes).await.unwrap();
-        let id = RequestPacket::decode(&bytes[..length]).unwrap().get_id();
-        let reply = ReplyPacket { id, body: ReplyBody::Hint(Hint::TooLarge) };
+        let reply = build_reply(&bytes[..length]);
         server.send_to(&reply.encode(), source).await.unwrap();
-        (id.counter, source)
+        (reply.id.counter, source)
     }
 
     async fn receive_counter(datagrams: Arc<Datagrams>) -> u32 {
@@ -189,6 +202,25 @@ mod tests {
         tokio::time::pause();
         tokio::time::sleep(Duration::from_secs(3)).await;
         assert_eq!(socket.strong_count(), 0, "an unused socket closes");
+    }
+
+    /// The last task stands for an operation whose timer has expired.
+    #[test]
+    fn operation_gets_its_reply_before_the_task_of_the_socket_has_run() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().event_interval(1).build().unwrap().block_on(async {
+            let server = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            let datagrams =
+                Arc::new(Datagrams::new(Arc::default(), Arc::new(SocketPool::new(None))));
+            datagrams.send(&server.local_addr().unwrap().to_string(), &build_request(7));
+            tokio::spawn(async move {
+                let mut bytes = [0; 64];
+                let (length, source) = server.recv_from(&mut bytes).unwrap();
+                server.send_to(&build_reply(&bytes[..length]).encode(), source).unwrap();
+            });
+            let counter = tokio::spawn(async { receive_counter(datagrams).now_or_never() });
+            assert_eq!(counter.await.unwrap(), Some(7));
+        });
     }
 
     #[tokio::test]

@@ -12,6 +12,7 @@ use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestId};
 use tokio::net::UdpSocket;
 use tokio::runtime::{self, Handle};
 use tokio::sync::mpsc;
+use tokio::task::coop::cooperative;
 
 /// The most sockets per address family and Tokio runtime. Together they buffer some thousands of replies.
 pub(crate) const MAX_SOCKET_COUNT: usize = 16;
@@ -19,6 +20,8 @@ pub(crate) const MAX_SOCKET_COUNT: usize = 16;
 pub(crate) const OPERATIONS_PER_SOCKET: usize = 16;
 /// The operating system may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// The most datagrams that one call reads, so that a flood cannot starve other tasks.
+const MAX_DISPATCH_COUNT: usize = 256;
 /// A socket that no operation uses closes within this time, so its port links no later operation.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -78,12 +81,14 @@ impl SharedSocket {
         SockRef::from(&self.socket).send_to(datagram, &address.into()).is_ok()
     }
 
-    async fn dispatch_datagrams(&self) {
+    /// Passes the datagrams that have arrived to their operations. It makes no system call unless the
+    /// runtime has found the socket readable.
+    pub fn dispatch_datagrams(&self) {
         let mut bytes = [0; MAX_DATAGRAM_BYTES];
-        loop {
-            // Windows reports ICMP messages as errors. They say nothing about an operator.
-            if let Ok((length, source)) = self.socket.recv_from(&mut bytes).await
-                && let Ok(id) = ReplyPacket::decode_id(&bytes[..length])
+        for _ in 0..MAX_DISPATCH_COUNT {
+            // Windows reports ICMP messages as errors. They leave the socket readable.
+            let Ok((length, source)) = self.socket.try_recv_from(&mut bytes) else { return };
+            if let Ok(id) = ReplyPacket::decode_id(&bytes[..length])
                 && let Some(receiver) = self.receivers.lock().get(&id)
             {
                 // A full queue is a loss.
@@ -91,12 +96,18 @@ impl SharedSocket {
             }
         }
     }
+
+    async fn receive_datagrams(&self) {
+        while cooperative(self.socket.readable()).await.is_ok() {
+            self.dispatch_datagrams();
+        }
+    }
 }
 
 /// Receives until no operation holds `socket`.
 async fn run_socket(mut socket: Arc<SharedSocket>) {
     loop {
-        tokio::time::timeout(IDLE_TIMEOUT, socket.dispatch_datagrams()).await.ok();
+        tokio::time::timeout(IDLE_TIMEOUT, socket.receive_datagrams()).await.ok();
         match Arc::try_unwrap(socket) {
             Ok(_) => return,
             Err(shared) => socket = shared,
