@@ -193,6 +193,7 @@ export abstract class BaseClient {
     checkText("username", username);
     signal?.throwIfAborted();
     const ticketText = typeof ticket === "function" ? await ticket() : ticket;
+    await this.#runtime.waitForTimeSlice?.();
     signal?.throwIfAborted();
     const earlierWorkerError = host.workerError;
     const operation = start(checkOptionalText("ticket", ticketText));

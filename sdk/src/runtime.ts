@@ -16,9 +16,11 @@ export interface Environment {
   createStorage(): DeviceStorage;
   /** Starts the slow part of the first access to that storage in the background. */
   prepareStorage?: () => void;
+  /** Resolves when an operation may start. */
+  waitForTimeSlice?: () => Promise<void>;
 }
 
-export interface Runtime {
+export interface Runtime extends Pick<Environment, "waitForTimeSlice"> {
   core: Core;
   host: Host;
   workers: WorkerPool;
@@ -60,7 +62,7 @@ export async function createRuntime(
       passwordPolicy?.migration === true,
       ...routes,
     );
-    return { core, host, workers };
+    return { core, host, workers, waitForTimeSlice: environment.waitForTimeSlice };
   } catch (error) {
     throw typeof cluster === "string" ? error : addJsonPath(error as Error, clusterJson);
   }

@@ -1,8 +1,10 @@
 // The verifier in Node.js, against five node processes that require registration grants.
 
 import assert from "node:assert/strict";
+import { Socket } from "node:dgram";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { createLocalJWKSet, flattenedVerify, generalVerify } from "jose";
 import { Client, createFileStorage, TicketIssuer, Verifier } from "splitpass";
@@ -60,6 +62,22 @@ test("registration needs a ticket for the same username", async () => {
   await expectRejection(client.register("bob", PASSWORD), /ticket/);
   await expectRejection(register("bob", "carol"), /not signed for this username/);
   await register("bob", "BOB");
+});
+
+test("a burst of checks or logins lets the event loop run before all have started", async (t) => {
+  const { token } = await logIn();
+  for (const [count, start] of [
+    [1000, async () => assert.equal(await verifier.isCurrent(token), true)],
+    [100, (_, index) => expectRejection(client.login(`unknown-${index}`, PASSWORD), /password/)],
+  ]) {
+    const { mock } = t.mock.method(Socket.prototype, "send");
+    const results = Promise.all(Array.from({ length: count }, start));
+    while (mock.callCount() === 0) await setImmediate();
+    const sendCount = mock.callCount();
+    await results;
+    mock.restore();
+    assert.ok(sendCount < count, `${sendCount} datagrams left in one iteration`);
+  }
 });
 
 test("a login is accepted once, also when it arrives twice at the same time", async () => {

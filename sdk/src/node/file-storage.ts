@@ -1,4 +1,5 @@
-import { mkdir, open, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { readFileSync } from "node:fs";
+import { mkdir, open, rename, rm, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, isAbsolute, join } from "node:path";
 
@@ -17,9 +18,10 @@ const UNWRITABLE_STORAGE: DeviceStorage = {
 export function createFileStorage(directory = findStateDirectory()): DeviceStorage {
   if (directory === undefined) return UNWRITABLE_STORAGE;
   return {
-    async get(key) {
+    // The files are small, and an operation must reach its key exchanges within its time slice.
+    get(key) {
       try {
-        return await readFile(join(directory, key));
+        return readFileSync(join(directory, key));
       } catch (error) {
         if ((error as NodeJS.ErrnoException).code === "ENOENT") return undefined;
         throw error;

@@ -4,6 +4,7 @@ import { type Core, VerifierCore } from "../generated/splitpass.js";
 import { createRuntime } from "../runtime.js";
 import type { Challenge, CommonOptions, Token } from "../types.js";
 import { environment } from "./environment.js";
+import { waitForTimeSlice } from "./event-loop.js";
 import { createAsyncStore, type ExpiringStore } from "./expiring-store.js";
 
 export interface VerifierOptions extends CommonOptions {
@@ -112,6 +113,7 @@ export class Verifier {
     if (username !== undefined && typeof username !== "string") {
       throw createRejection("the username is not a string");
     }
+    await waitForTimeSlice();
     const result: unknown = await this.#verifier.verify(tokenJson, proof, username);
     const { sessionKey, claims } = result as Pick<VerifiedSession, "sessionKey" | "claims">;
     return { subject: claims.sub, sessionKey, token, claims };
@@ -124,6 +126,7 @@ export class Verifier {
    */
   async isCurrent(token: Token, options?: CheckOptions): Promise<boolean> {
     const maxAgeMs = checkInteger("maxAgeMs", options?.maxAgeMs ?? 0, 0);
+    await waitForTimeSlice();
     try {
       return (await this.#verifier.isCurrent(encodeToken(token), maxAgeMs)) as boolean;
     } catch (error) {
