@@ -20,7 +20,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use crate::hash::LegacyHash;
 use crate::table::{Entry, Origin, Table};
 use crate::window::Window;
-use crate::{DeletionKey, Error, HashOptions, LegacyAccounts, RowError};
+use crate::{DeletionKey, Error, FirebaseConfig, HashOptions, LegacyAccounts, RowError};
 
 /// How often the table is written and progress is reported.
 const COMMIT_PERIOD: Duration = Duration::from_millis(250);
@@ -126,9 +126,11 @@ impl LegacyAccounts {
         &self,
         input: impl Read,
         registrar_key: &SigningKey,
-        options: ImportOptions,
+        mut options: ImportOptions,
         report_event: impl FnMut(ImportEvent),
     ) -> Result<ImportSummary, Error> {
+        options.source ^=
+            options.hashes.firebase.as_ref().map_or(0, FirebaseConfig::compute_key_id);
         let mut importer = Importer {
             accounts: self,
             registrar_key: Arc::new(registrar_key.clone()),

@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
-use splitpass_crypto::Zeroizing;
+use splitpass_crypto::{Zeroizing, compute_digest};
 
 use super::parse::{decode_base64, parse_number};
 use super::{LegacyHash, Parameters};
@@ -26,6 +26,12 @@ pub struct FirebaseConfig {
 }
 
 impl FirebaseConfig {
+    /// Identifies the signer key, on which each digest depends although no row of the table has it.
+    pub(crate) fn compute_key_id(&self) -> u64 {
+        let digest = compute_digest("splitpass/1/import-source", &[&self.signer_key]);
+        u64::from_le_bytes(std::array::from_fn(|offset| digest.0[offset]))
+    }
+
     pub(super) fn parse_hash(&self, hash: &str, salt: &str) -> Result<LegacyHash, RowError> {
         let mut digest = Zeroizing::new(decode_base64("digest", hash)?);
         if digest.len() != self.signer_key.len() {

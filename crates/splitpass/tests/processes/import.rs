@@ -158,6 +158,21 @@ fn exports_of_other_systems_are_imported_as_they_are() {
 }
 
 #[test]
+fn a_repetition_with_another_firebase_signer_key_is_no_success() {
+    let provider = Provider::start();
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../splitpass-import/tests/data");
+    let correct_path = format!("{directory}/firebase-hash-config.txt");
+    let text = fs::read_to_string(&correct_path).unwrap();
+    let wrong_path = provider.write_input(&text.replace("key: j", "key: k"));
+    let import_with_config = |path: &str| {
+        let mut command = provider.build_import_command(&format!("{directory}/firebase.csv"));
+        run_command(command.args(["--firebase-hash-config", path]), "")
+    };
+    import_with_config(&wrong_path).assert_success();
+    import_with_config(&correct_path).assert_error("already imported with another hash");
+}
+
+#[test]
 fn bad_rows_are_named_and_all_others_are_imported() {
     let provider = Provider::start();
     let costly_hash = HASH.replace("$04$", "$31$");
