@@ -18,6 +18,8 @@ the cluster from the browser and the service's database from the server, and the
 | Noticing a new password | The page's report, which a cut loses and other clients never send | The token's `gen`, and `isCurrent` at each use of a session |
 | Order of a deletion | The cluster first. A cut leaves an account that nobody can log in to or delete. | The row first, then the page deletes the record, and a background job finishes with `erase`. |
 | A lost recovery code | A `recovery-code` ticket at the next login. A password alone would then give a code. | The browser's backup, and otherwise a notice and a link |
+| Salts in the other instances' tables | A log of moves with a cursor per table. It needs a column, and misses the moves of 0.2.0. | Each instance compares 500 accounts a second with its table, in a cycle from a random start. |
+| `cluster.json` after a restart | Waiting for the operators, who may be down. Trusting a stored copy, with which the database's writer could replace the cluster. | A stored copy, merged into the pinned file as an operator's reply is |
 
 oidc-provider 9 names Node.js 22 as its minimum. Version 8 supports 20, but is no longer the maintained line, and 9 passes these tests on 20.
 

@@ -1,6 +1,6 @@
 # Security review
 
-These are seven reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
+These are eight reviews by a language model, not audits. In each, the model wrote none of the reviewed code. Nothing here is a proof.
 
 ## First review: up to commit 414c2ef
 
@@ -387,3 +387,34 @@ Seed 5107 then hit that case, and `7e96c3d` adds a probe for each one that fails
 | The interrupted restore | As strict, with one more case |
 | An attempt across a change counts once, and a dormant account no longer keeps a key | They follow the new behaviour, which `login::versions` and `recovery::shares` test. |
 | The short chaos run got `--permit-timeouts` | **Weaker.** It excused any number of timeouts on an idle machine, and the simulator has no sockets. A timeout is now excused only if the kernel reports 2 s of stalls during it. On a loaded machine, or one without that report, the run still judges no timeout before its final logins. |
+
+## Eighth review: the login service and the import at commit 6e9f984
+
+The model read the service's server and page, the crates `splitpass-import`, `splitpass-rows` and `splitpass-login-wasm`, and the SDK's
+legacy accounts. It found no way to use a session or token after its end, no cross-site request or open redirect, no unescaped text, and no
+loss in the migrations or in a resumed import. It did not time answers, or read the example, the development command or the benchmark.
+
+Each finding has a test that failed before its fix.
+
+| Finding | Fix |
+|---|---|
+| Users whom Firebase, Keycloak or ASP.NET Identity had disabled were imported as ordinary ones. | They become suspended. |
+| An unclosed quotation mark was noticed only if it absorbed a hash that names its algorithm. Otherwise rows vanished with status 0, and one user's id got another's address or hash. Firebase's exporter does not escape that mark in names. | A field of several lines is also rejected if it has a row's field count and a possible address or hash. |
+| After each restart the service used its pinned `cluster.json` until its next poll, 10 s later. It deleted an account without the link that the cluster had since required. | The database keeps the updates, and a start verifies them. |
+| Only the instance at which a user moved erased the salt. | Each instance compares its table with the accounts. |
+| Without a pending user the decoy fraction kept its last value, 181 of 200 addresses in the test, so the other answer pointed to an account. | It falls to 0. An import that fails midway also raises it. |
+| An instance that stalled in a PostgreSQL transaction kept its lock, and the account could not be suspended. | The server ends such a transaction after 5 s. |
+| Anyone could store any number of events for an account. | The latest 100 of each type of failure stay. |
+| A browser's permit from a link outlasted a suspension, and so did a link that was requested during it. | Permits end with the links, and a resumption ends both. |
+| After an import with a wrong Firebase signer key, a repetition with the right one reported success and changed nothing. | It rejects the rows. The provider must start with a new key and table. |
+
+One run also stopped the service between its line `Serving` and its signal handlers, which now come first.
+
+These limits remain. All were derived from the code.
+
+- A quoted field of several lines that merely resembles a row is rejected. JSON has no such ambiguity.
+- An Argon2 digest of 64 bytes that is cut to exactly 32 can pass as complete.
+- While `import-users` adds users to a running service, the decoy fraction is still the earlier one.
+- A ticket that was issued before a suspension works at the operators for its five minutes.
+- Any user can use up the three hourly links to another's intended new address.
+- An imported id is the logged subject and outlasts a deletion, even if the old system used e-mail addresses as ids.

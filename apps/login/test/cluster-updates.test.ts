@@ -8,6 +8,7 @@ import { Client } from "splitpass";
 
 import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
 import { listNewestOrigins } from "../src/server/cluster.js";
+import { Store } from "../src/server/store.js";
 import {
   createCookies,
   Deployment,
@@ -40,7 +41,7 @@ function fetchCluster(): Promise<Response> {
   return fetch(`${deployment.origin}/cluster.json`, { headers: { connection: "close" } });
 }
 
-it("adopts a new node and new actions while it is idle", async () => {
+it("adopts a new node and new actions while it is idle, and keeps them across a restart", async () => {
   const user = await deployment.createUser();
   const cookies = createCookies();
   const username = await deployment.getUsername(user.email);
@@ -78,6 +79,27 @@ it("adopts a new node and new actions while it is idle", async () => {
   const client = await Client.create({ cluster, storage, timeoutMs: 60_000 });
   await client.reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
   await deployment.logIn({ email: user.email, password: NEW_PASSWORD });
+
+  await deployment.restartInstances();
+  const proof = await deployment.prove(username, NEW_PASSWORD);
+  assert.deepEqual(await deployment.post("account/delete", proof, createCookies()), {
+    code: "link_required",
+  });
+  assert.ok((await (await fetchCluster()).text()).includes(address));
+});
+
+it("serves no update from its database that the operators have not signed", async () => {
+  await deployment.stopInstances();
+  const store = new Store<string>(deployment.database, "cluster");
+  const document = (await store.get("document")) ?? assert.fail("no document is stored");
+  const forged = document.replace(
+    `127.0.0.1:${deployment.sparePort}`,
+    `localhost:${deployment.sparePort}`,
+  );
+  assert.notEqual(forged, document);
+  await store.set("document", forged, 600_000);
+  await deployment.startInstances();
+  assert.doesNotMatch(await (await fetchCluster()).text(), /localhost/);
 });
 
 it("keeps one operator's addresses from breaking the content security policy", () => {

@@ -48,10 +48,11 @@ async function importUsers(...contents: (string | Buffer)[]) {
     return run("import-users", "users.csv");
   });
   await using database = await openDatabase(join(directory, "login.sqlite"));
-  const query = database.selectFrom("accounts").select(["id", "email", "is_email_verified"]);
+  const rows = await database.selectFrom("accounts").selectAll().orderBy("id").execute();
   return {
     ...results.at(-1),
-    rows: (await query.orderBy("id").execute()).map((row) => Object.values(row).join(" ")),
+    rows: rows.map((row) => `${row.id} ${row.email} ${row.is_email_verified}`),
+    suspendedIds: rows.filter((row) => row.is_suspended).map(({ id }) => id),
   };
 }
 
@@ -100,6 +101,35 @@ describe("import-users", () => {
     const users = [{ localId: "7", email: "b@example.com", emailVerified: true }];
     const { rows } = await importUsers(JSON.stringify({ users }, null, 2));
     assert.deepEqual(rows, ["7 b@example.com 1"]);
+  });
+
+  it("suspends the users whom the old system has disabled", async () => {
+    const createJson = (...members: object[]) =>
+      JSON.stringify({
+        users: members.map((member, id) => ({ id, email: `${id}@example.com`, ...member })),
+      });
+    const createCsv = (header: string, ...values: string[]) =>
+      header + values.map((value, id) => `${id},${id}@example.com,${value}\n`).join("");
+    const firebaseValues = ["true", "false", ""].map((flag) => `true${",".repeat(24)}${flag},,`);
+    const lockoutEnd = new Date(Date.now() + 300_000).toISOString();
+    for (const content of [
+      createJson({ disabled: true }, { disabled: false }, {}),
+      createJson({ enabled: false }, { enabled: true }, {}),
+      createCsv("", ...firebaseValues),
+      createCsv("Id,Email,LockoutEnd\n", "9999-12-31 23:59:59.9999999 +00:00", lockoutEnd, "NULL"),
+      createCsv("Id,Email,LockoutEnd\n", "infinity", "2020-01-01 00:00:00+00", ""),
+      createCsv("Id,Email,LockoutEndDateUtc\n", "2200-01-01 00:00:00.000", lockoutEnd, ""),
+    ]) {
+      const { rows, suspendedIds } = await importUsers(content);
+      assert.deepEqual([rows.length, suspendedIds], [3, ["0"]], content);
+    }
+  });
+
+  it("gives no user another's address after an unclosed quotation mark", async () => {
+    const csv = 'id,name,email\n1,"Al,a@example.com\n2,Bo,b@example.com\n3,Cy",c@example.com\n';
+    const { rows, status, stderr } = await importUsers(csv);
+    assert.deepEqual([status, rows], [1, []]);
+    assert.match(stderr ?? "", /^users.csv:2-4: .*unclosed/);
   });
 
   it("names each bad row, and imports the others", async () => {

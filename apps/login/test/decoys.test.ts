@@ -104,5 +104,17 @@ for (const database of DATABASES) {
       await deployment.runCommand("import-users", path);
       assert.ok(earlierCount < 60 && (await listDecoys()).length > 140);
     });
+
+    it("is 0 without a pending user, and rises also with an import that fails midway", async () => {
+      await deployment.database.deleteFrom("accounts").where("id", "like", "new-%").execute();
+      await setPendingCount(0);
+      assert.equal((await listDecoys()).length, 0);
+
+      const users = Array.from({ length: 2500 }, (_, id) => ({ id, email: `${id}@example.com` }));
+      const path = join(deployment.directory, "truncated.json");
+      writeFileSync(path, JSON.stringify(users).slice(0, -9));
+      await assert.rejects(deployment.runCommand("import-users", path), { stderr: /truncated/ });
+      assert.deepEqual(await listDecoys(), addresses);
+    });
   });
 }

@@ -4,14 +4,16 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect, createServer, type Socket } from "node:net";
+import { connect, createServer, Socket } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
-import { after, before, describe, it } from "node:test";
+import { after, before, describe, it, mock } from "node:test";
 
+import Sqlite from "better-sqlite3";
 import { createRemoteJWKSet, jwtVerify } from "jose";
 import { sql } from "kysely";
 
+import { connectToPostgresql } from "../src/server/database.js";
 import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   APP_DIRECTORY,
@@ -39,9 +41,9 @@ type Report = Record<"subject" | "username" | "audit_account_id" | "state", stri
 
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();
-  const legacyUser = createLegacyUser(0);
+  const [legacyUser, pendingUser] = [createLegacyUser(0), createLegacyUser(1)];
   const hasBrowser = database === "SQLite";
-  before(() => deployment.start({ database, legacyUsers: [legacyUser], hasBrowser }));
+  before(() => deployment.start({ database, legacyUsers: [legacyUser, pendingUser], hasBrowser }));
   after(() => deployment.stop());
 
   async function runJson<T = Report>(...args: string[]): Promise<T> {
@@ -124,6 +126,38 @@ function defineTests(database: DatabaseName): void {
       await runJson("resume-account", user.email);
       assert.equal((await agent.refresh(tokens)).error, "invalid_grant");
       await deployment.logIn(user, agent);
+    });
+
+    it("ends, with a suspension, what a browser has gained by a link", async () => {
+      const user = await deployment.createUser();
+      const agent = new UserAgent(deployment);
+      const requestLink = async () => ({
+        link: new URL(await deployment.requestLink("login", user.email)).hash.slice(1),
+      });
+      await agent.post("link/claim", await requestLink());
+      await runJson("suspend-account", user.email);
+      const laterLink = await requestLink();
+      await runJson("resume-account", user.email);
+      const change = { ...(await prove(user)), email: `new-${user.email}` };
+      const replies = [
+        await agent.post("account/address", change),
+        await agent.post("link/claim", laterLink),
+      ];
+      assert.deepEqual(replies, [{ code: "link_required" }, { code: "invalid_link" }]);
+    });
+
+    it("keeps only the latest failures of a flood", async () => {
+      const { email, subject } = await deployment.createUser();
+      const agent = new UserAgent(deployment);
+      for (let count = 0; count < 300; count++) {
+        await agent.post("report", { email, failure: "wrong_password" });
+      }
+      await agent.post("report", { email, failure: "throttled" });
+      await waitUntil("the last failure is stored", async () => {
+        const { failures } = await runJson("show-account", email);
+        return failures.some(({ type }) => type === "reported_throttled");
+      });
+      assert.ok((await countEvents(subject)) < 150);
     });
 
     it("suspends an imported user, and sees its wrong passwords", async () => {
@@ -292,7 +326,47 @@ function defineTests(database: DatabaseName): void {
     assert.doesNotMatch(readFileSync(deployment.logPath, "utf8"), /@example/);
   });
 
+  it("erases a moved user's salt in each instance's copy of the table", async () => {
+    const table = new Sqlite(join(deployment.directory, "legacy.sqlite"));
+    const query = table.prepare("SELECT parameters ->> 'salt' FROM pending WHERE line = 2");
+    const salt = query.pluck().get() as string;
+    const copyPath = join(deployment.directory, "copy.sqlite");
+    await table.backup(copyPath).finally(() => table.close());
+
+    const agent = new UserAgent(deployment);
+    await runJson("resume-account", legacyUser.email);
+    const url = await deployment.requestLink("forgot-password", legacyUser.email);
+    const link = new URL(url).hash.slice(1);
+    const { username, tickets } = await agent.post("link/claim", { link });
+    const client = await deployment.createClient();
+    await client.register(username, PASSWORD, { ticket: tickets.register });
+    await deployment.logIn({ email: legacyUser.email, password: PASSWORD }, agent);
+
+    assert.ok(readFileSync(copyPath).includes(salt));
+    const legacy = { migrationKeyFile: "migration.key", table: copyPath };
+    await deployment.restartInstances({ legacy });
+    await waitUntil("the salt is erased", () => !readFileSync(copyPath).includes(salt));
+    assert.ok((await agent.post("legacy/check", pendingUser)).ticket);
+  });
+
   if (database === "SQLite") return;
+
+  it("releases the locks of an instance that stalls in a transaction", async () => {
+    const { email, subject } = await deployment.createUser();
+    await using stalled = connectToPostgresql(deployment.config.database ?? "", true);
+    // A paused process runs no timer, so it does not close its socket either.
+    const setTimeout = mock.method(Socket.prototype, "setTimeout", function (this: Socket) {
+      return this;
+    });
+    const commit = stalled.transaction().execute(async (transaction) => {
+      setTimeout.mock.restore();
+      await sql`SELECT FROM accounts WHERE id = ${subject} FOR UPDATE`.execute(transaction);
+      await waitUntil("the account is suspended", () =>
+        runJson("suspend-account", email).catch(() => false),
+      );
+    });
+    await assert.rejects(commit, /connection/);
+  });
 
   it("fails only the request whose database connection breaks, stalls or waits for a lock", async (context) => {
     const url = new URL(deployment.config.database ?? "");
@@ -324,7 +398,8 @@ function defineTests(database: DatabaseName): void {
       assert.equal(await lookUp(), "internal_error");
       for (let count = 0; count < 5; count++) assert.equal(await lookUp(), undefined);
     }
-    const transaction = await deployment.database.startTransaction().execute();
+    await using other = connectToPostgresql(url.href, false);
+    const transaction = await other.startTransaction().execute();
     await sql`LOCK TABLE accounts`.execute(transaction);
     assert.equal(await lookUp(), "internal_error");
     await transaction.rollback().execute();

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 
 use js_sys::{Function, Uint8Array};
 use serde_json::json;
-use splitpass_protocol::cluster::ClusterDocument;
+use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::decode;
 use splitpass_rows::{Column, Row, RowReader};
 use wasm_bindgen::prelude::*;
@@ -17,7 +17,15 @@ pub fn format_cluster(bytes: &[u8]) -> Result<String, JsError> {
     Ok(decode::<ClusterDocument>(bytes)?.to_json())
 }
 
-/// Reads the columns `id`, `email` and `email_verified`.
+/// Returns the `cluster.json` in `pinned` with the updates of `untrusted` whose signatures are valid.
+#[wasm_bindgen(js_name = mergeCluster)]
+pub fn merge_cluster(pinned: &str, untrusted: &str) -> Result<String, JsError> {
+    let pinned = Cluster::from_json(pinned)?;
+    let merged = pinned.merge(&ClusterDocument::from_json(untrusted)?)?;
+    Ok(merged.unwrap_or(pinned).get_document().to_json())
+}
+
+/// Reads the columns `id`, `email`, `email_verified`, `disabled`, `enabled` and `lockout_end`.
 #[wasm_bindgen]
 pub struct UserReader(RowReader<CallbackInput>);
 
@@ -28,16 +36,26 @@ impl UserReader {
     /// `read(maxByteCount)` returns the input's next bytes, and none at its end.
     #[wasm_bindgen(constructor)]
     pub fn new(read: Function) -> Result<Self, JsError> {
-        let columns = &[Column::Id, Column::Email, Column::EmailVerified];
+        let columns = &[
+            Column::Id,
+            Column::Email,
+            Column::EmailVerified,
+            Column::Disabled,
+            Column::Enabled,
+            Column::LockoutEnd,
+        ];
         Ok(Self(RowReader::new(CallbackInput(read), columns)?))
     }
 
     /// Returns the JSON of `{line, fields}` or of `{line, error}`, and nothing at the end.
     #[wasm_bindgen(js_name = readRow)]
     pub fn read_row(&mut self) -> Result<Option<String>, JsError> {
-        Ok(self.0.read_row()?.map(|Row { lines: [line, _], fields }| match fields {
-            Ok(fields) => json!({ "line": line, "fields": fields }).to_string(),
-            Err(error) => json!({ "line": line, "error": error.to_string() }).to_string(),
+        Ok(self.0.read_row()?.map(|Row { lines: [first, last], fields }| {
+            let line = if first == last { first.to_string() } else { format!("{first}-{last}") };
+            match fields {
+                Ok(fields) => json!({ "line": line, "fields": fields }).to_string(),
+                Err(error) => json!({ "line": line, "error": error.to_string() }).to_string(),
+            }
         }))
     }
 }

@@ -15,6 +15,12 @@ pub enum Column {
     Email,
     /// Whether the user has confirmed the address. It may be absent.
     EmailVerified,
+    /// Whether the old system refuses the user's logins. It may be absent.
+    Disabled,
+    /// The opposite, as Keycloak states it. It may be absent.
+    Enabled,
+    /// The time until which ASP.NET Identity refuses them. It may be absent.
+    LockoutEnd,
 }
 
 /// The text of each requested column without the white space around it, or why the row has none.
@@ -28,7 +34,7 @@ impl Column {
     }
 
     pub(crate) fn is_required(self) -> bool {
-        !matches!(self, Self::Salt | Self::EmailVerified)
+        matches!(self, Self::Id | Self::Hash | Self::Email)
     }
 
     /// Returns the index of the first of the column's names that `names` has, in any case.
@@ -67,6 +73,9 @@ impl Column {
             Self::Salt => &["salt"],
             Self::Email => &["email"],
             Self::EmailVerified => &["email_verified", "email_confirmed"],
+            Self::Disabled => &["disabled"],
+            Self::Enabled => &["enabled"],
+            Self::LockoutEnd => &["lockout_end", "LockoutEndDateUtc"],
         }
     }
 }

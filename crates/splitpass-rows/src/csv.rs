@@ -14,6 +14,9 @@ const MAX_HEADER_RECORD_COUNT: usize = 20;
 /// `firebase auth:export` writes these columns, then at least 20 others, and no header.
 const FIREBASE_NAMES: [&str; 5] = ["localId", "email", "emailVerified", "passwordHash", "salt"];
 const MIN_FIREBASE_FIELD_COUNT: usize = 25;
+const FIREBASE_DISABLED_INDEX: usize = 26;
+/// The base64 of the shortest digest that an import accepts.
+const MIN_HASH_BYTES: usize = 22;
 
 pub(crate) struct CsvReader {
     parser: Reader,
@@ -69,15 +72,28 @@ impl CsvReader {
         let names = fields.iter().map(|field| field.trim_start_matches('\u{feff}'));
         fields.iter().all(|field| field.trim().is_empty())
             || names.eq(&self.header.names)
-            || (lines[0] < self.header.line && !fields.iter().any(|it| has_hash(it)))
+            || (lines[0] < self.header.line
+                && !self.resembles_row(fields.iter().map(String::as_str)))
+    }
+
+    /// Returns whether `fields` has a hash that names its algorithm, or else a row's field count and
+    /// a possible address or hash.
+    fn resembles_row<'a>(&self, fields: impl Iterator<Item = &'a str> + Clone) -> bool {
+        let mut words = fields.clone().flat_map(str::split_whitespace);
+        fields.clone().any(has_hash)
+            || (fields.count() >= self.header.names.len()
+                && words.any(|word| word.contains('@') || word.len() >= MIN_HASH_BYTES))
     }
 
     fn select_fields(&self, mut fields: Vec<String>) -> Fields {
         let Header { ref names, ref columns, hash_index, .. } = self.header;
         // Such a field has probably absorbed the following rows. Reading them as rows instead would
         // let a user's own text, such as a name, add a row.
-        let has_hash_line = |text: &String| text.trim().contains(['\n', '\r']) && has_hash(text);
-        if fields.iter().any(has_hash_line) {
+        let has_rows = |text: &String| {
+            text.trim().contains(['\n', '\r'])
+                && self.resembles_row(text.split(char::from(self.delimiter)))
+        };
+        if fields.iter().any(has_rows) {
             return Err(FormatError::UnclosedQuote);
         }
         // Scripts often do not quote the commas in `m=65536,t=3,p=4` and `i=1000,l=32`.
@@ -119,6 +135,9 @@ impl Header {
             let field_count = names.len();
             (line, names) = (0, FIREBASE_NAMES.map(String::from).into());
             names.resize(field_count, String::new());
+            if let Some(name) = names.get_mut(FIREBASE_DISABLED_INDEX) {
+                name.push_str(Column::Disabled.get_name());
+            }
         }
         let find_index = |column: Column| column.find_index(names.iter().map(|name| unquote(name)));
         if columns.iter().any(|column| column.is_required() && find_index(*column) == Ok(None)) {

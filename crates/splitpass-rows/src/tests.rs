@@ -78,6 +78,17 @@ fn a_quotation_mark_neither_hides_nor_adds_rows() {
 }
 
 #[test]
+fn rows_whose_hash_names_no_algorithm_are_not_hidden() {
+    let hash = "AAABAgMEBQYHCAkKCwwNDg+ukCEMDf0yyQ29NYubggHIVY0sdEUfdyeM+E1LtH1uJg==";
+    let rows = read_rows(&format!("id,name,hash\n1,\"Al,{hash}\n2,\"Bo,{hash}\n"));
+    assert_eq!(rows, [([2, 3], Err(FormatError::UnclosedQuote))]);
+    let rows = read_rows(&format!("By a@example.com\n1,{hash}\nid,hash\n"));
+    assert_eq!(rows, [([2, 2], Ok(vec!["1".to_owned(), hash.to_owned()]))]);
+    let rows = read_rows("id,hash,address\n1,\"#\",\"1 Main St, Flat 2,\nLeeds, UK\"\n");
+    assert_eq!(rows, [([2, 3], build_row(0, "1").1)]);
+}
+
+#[test]
 fn each_bad_json_row_is_named_and_the_next_is_read() {
     let long = " ".repeat(MAX_ROW_BYTES + 1);
     let text = format!(

@@ -23,6 +23,7 @@ const countFailure = createCounter("job_failures", "Failed runs of background jo
   "grants",
   "decoys",
   "cluster",
+  "salts",
 ]);
 
 export async function runCleanup(service: Service, provider: Provider, signal: AbortSignal) {
@@ -46,6 +47,7 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
     repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
     repeatJob("cluster", 10_000, () => service.cluster.adoptUpdates()),
     repeatJob("decoys", 600_000, () => lowerDecoyFraction(service.config, service.database)),
+    service.legacy && repeatJob("salts", 1000, service.legacy.eraseSalts),
   ]);
 }
 

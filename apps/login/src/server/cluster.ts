@@ -2,7 +2,7 @@ import { Client, type TicketAction, TicketIssuer, Verifier } from "splitpass";
 
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
-import { formatCluster } from "./parsers.js";
+import { formatCluster, mergeCluster } from "./parsers.js";
 import { Store } from "./store.js";
 
 /** The page asks for a ticket when its form is submitted, and uses it at once. */
@@ -11,13 +11,16 @@ const TICKET_OPTIONS = { lifetimeSeconds: 300 };
 const OPERATOR_TIMEOUT_MS = 4000;
 /** Per operator, so that its updates cannot make a response header too large for a proxy. */
 const MAX_ORIGIN_BYTES = 400;
+const DOCUMENT_LIFETIME_MS = 100 * 365 * 86_400_000;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
   const registrarKey = readTextFile(config.registrarKeyFile);
   const store = new Store<string>(database, "verifier");
-  const options = { cluster, audience: config.origin, store, timeoutMs: OPERATOR_TIMEOUT_MS };
-  const verifier = await Verifier.create(options);
+  const documents = new Store<string>(database, "cluster");
+  let document = addUpdates(cluster, await documents.get("document"));
+  const options = { audience: config.origin, store, timeoutMs: OPERATOR_TIMEOUT_MS };
+  const verifier = await Verifier.create({ ...options, cluster: document });
   let issuer = await TicketIssuer.create({ cluster, registrarKey });
   const isGranted = (action: TicketAction) => issuer.actions.includes(action);
 
@@ -35,16 +38,24 @@ export async function openCluster(config: Config, database: Database) {
   checkActions();
 
   const pinnedOrigins = listOrigins(JSON.parse(cluster));
-  let [document, operatorOrigins] = [cluster, pinnedOrigins];
+  let operatorOrigins = pinnedOrigins;
   let adoptedBytes: Uint8Array = new Uint8Array();
+
+  async function applyDocument(): Promise<void> {
+    operatorOrigins = [...new Set([...pinnedOrigins, ...listNewestOrigins(document)])];
+    issuer = await TicketIssuer.create({ cluster: document, registrarKey });
+  }
+  await applyDocument();
 
   /** Adopts the updates that the verifier has accepted. Throws while the key lacks a required action. */
   async function adoptUpdates(): Promise<void> {
     const bytes = verifier.pollCluster();
     if (Buffer.compare(bytes, adoptedBytes) === 0) return;
     document = formatCluster(bytes);
-    operatorOrigins = [...new Set([...pinnedOrigins, ...listNewestOrigins(document)])];
-    issuer = await TicketIssuer.create({ cluster: document, registrarKey });
+    await applyDocument();
+    // A restart must not return to the settings of `clusterFile`. Another instance may be ahead.
+    const newest = addUpdates(document, await documents.get("document"));
+    await documents.set("document", newest, DOCUMENT_LIFETIME_MS);
     checkActions();
     adoptedBytes = bytes;
   }
@@ -80,6 +91,15 @@ export async function openCluster(config: Config, database: Database) {
     issueTicket,
     eraseAccount,
   };
+}
+
+/** Returns `document` with the signed updates of `stored`, which may be forged or another cluster's. */
+function addUpdates(document: string, stored: string | undefined): string {
+  try {
+    return stored ? mergeCluster(document, stored) : document;
+  } catch {
+    return document;
+  }
 }
 
 /** Returns the origins of the nodes that a part of `cluster.json` names, and a header can hold. */

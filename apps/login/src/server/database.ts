@@ -13,6 +13,9 @@ import { migrateDatabase } from "./migrations.js";
 const STATEMENT_TIMEOUT_MS = 5000;
 /** Closes a connection whose server has not even reported the statement's timeout. */
 const SOCKET_TIMEOUT_MS = 2 * STATEMENT_TIMEOUT_MS;
+/** The second setting releases the locks of an instance that is paused or cut off. */
+const TIMEOUT_SETTINGS = `SET statement_timeout = ${STATEMENT_TIMEOUT_MS};
+  SET idle_in_transaction_session_timeout = ${STATEMENT_TIMEOUT_MS}`;
 
 /** SQLite has no Boolean type. */
 type Flag = 0 | 1;
@@ -132,9 +135,9 @@ export function connectToPostgresql(url: string, hasTimeouts: boolean): Database
     idleTimeoutMillis: STATEMENT_TIMEOUT_MS,
     ...(hasTimeouts && {
       stream: createSocket,
-      // PgBouncer refuses this setting as a startup parameter.
+      // PgBouncer refuses these settings as startup parameters.
       // eslint-disable-next-line @typescript-eslint/no-misused-promises -- the pool awaits it
-      onConnect: (client) => client.query(`SET statement_timeout = ${STATEMENT_TIMEOUT_MS}`),
+      onConnect: (client) => client.query(TIMEOUT_SETTINGS),
     }),
   });
   pool.on("error", (error) => logError("an idle database connection failed", error));

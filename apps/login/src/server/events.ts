@@ -33,6 +33,9 @@ export const EVENT_TYPES = {
   ],
 } as const;
 
+/** Per account and type. Anyone can cause failures, which must not fill the database. */
+const MAX_FAILURE_COUNT = 100;
+
 export type EventCategory = keyof typeof EVENT_TYPES;
 export type EventType = (typeof EVENT_TYPES)[EventCategory][number];
 
@@ -57,6 +60,12 @@ export async function recordEvent(
 ): Promise<void> {
   countEvent(type);
   writeLog("info", "event", { type, subject: accountId, source });
+  await storeEvent(database, accountId, type, source).catch((error) =>
+    logError(`cannot store the event ${type}`, error),
+  );
+}
+
+async function storeEvent(database: Database, accountId: string, type: EventType, source: string) {
   await database
     .insertInto("events")
     .columns(["account_id", "time", "type", "source"])
@@ -68,8 +77,13 @@ export async function recordEvent(
         .where("id", "=", accountId)
         .where("email", "is not", null),
     )
-    .execute()
-    .catch((error) => logError(`cannot store the event ${type}`, error));
+    .execute();
+  if (!EVENT_TYPES.failures.some((failure) => failure === type)) return;
+  const events = sql`events WHERE account_id = ${accountId} AND type = ${type}`;
+  await sql`
+    DELETE FROM ${events} AND time < (
+      SELECT time FROM ${events} ORDER BY time DESC LIMIT 1 OFFSET ${MAX_FAILURE_COUNT - 1}
+    )`.execute(database);
 }
 
 /** Each category has its own limit, so that a flood of failures hides no change. */

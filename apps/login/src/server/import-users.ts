@@ -9,32 +9,36 @@ import { UserReader } from "./parsers.js";
 const BATCH_SIZE = 2000;
 /** OpenID Connect allows at most 255 ASCII characters in `sub`. */
 const ID_PATTERN = /^[\x20-\x7e]{1,255}$/;
+/** ASP.NET Identity locks a user out for minutes after wrong passwords. A longer lockout is a ban. */
+const MAX_LOCKOUT_MS = 86_400_000;
 
 interface Row {
-  line: number;
-  /** The columns `id`, `email` and `email_verified`. */
+  /** A number, or a range such as `2-4`. */
+  line: string;
+  /** The columns `id`, `email`, `email_verified`, `disabled`, `enabled` and `lockout_end`. */
   fields?: string[];
   error?: string;
 }
 
 interface Entry {
-  line: number;
+  line: string;
   id: string;
   email: string;
   is_email_verified: 0 | 1;
+  is_suspended: 0 | 1;
 }
 
 /**
- * Adds the users of a CSV or JSON file with the columns `id`, `email` and optionally `email_verified`.
+ * Adds the users of a CSV or JSON file with the columns `id` and `email`.
  * An id that exists or was deleted is left alone, so the import can be repeated.
  */
 export async function importUsers(config: Config, path: string) {
   const database = await openDatabase(config.database);
   const accounts = new Accounts(database, readSecrets(config.secretsFile).lookupKey);
   const counts = { added: 0, existing: 0, rejected: 0 };
-  const reject = (line: unknown, reason: string) => {
+  const reject = (line: string, reason: string) => {
     counts.rejected++;
-    console.error(`${path}:${String(line)}: ${reason}`);
+    console.error(`${path}:${line}: ${reason}`);
   };
 
   async function addBatch(entries: Entry[]): Promise<void> {
@@ -69,13 +73,12 @@ export async function importUsers(config: Config, path: string) {
 
   try {
     let entries: Entry[] = [];
-    for (const { line, fields: [id = "", address = "", flag = ""] = [], error } of readRows(path)) {
+    for (const { line, fields: [id = "", address = "", ...flags] = [], error } of readRows(path)) {
       const email = normalizeAddress(address);
-      const isVerified = /^(1|t|true|yes)$/i.test(flag);
       if (error) reject(line, error);
       else if (!ID_PATTERN.test(id)) reject(line, "the id must have 1 to 255 ASCII characters");
       else if (!email) reject(line, "the column email holds no address");
-      else entries.push({ line, id, email, is_email_verified: isVerified ? 1 : 0 });
+      else entries.push({ line, id, email, ...parseFlags(flags) });
       if (entries.length === BATCH_SIZE) {
         await addBatch(entries);
         entries = [];
@@ -83,11 +86,24 @@ export async function importUsers(config: Config, path: string) {
       }
     }
     if (entries.length > 0) await addBatch(entries);
-    if (counts.added > 0) await resetDecoyFraction(config, database);
   } finally {
+    if (counts.added > 0) await resetDecoyFraction(config, database);
     await database.destroy();
   }
   return counts;
+}
+
+function parseFlags([verified = "", disabled = "", enabled = "", lockoutEnd = ""]: string[]) {
+  const isTrue = (text: string) => /^(1|t|true|yes)$/i.test(text);
+  const isSuspended =
+    isTrue(disabled) ||
+    /^(0|f|false|no)$/i.test(enabled) ||
+    lockoutEnd === "infinity" ||
+    Date.parse(lockoutEnd) > Date.now() + MAX_LOCKOUT_MS;
+  return {
+    is_email_verified: isTrue(verified) ? 1 : 0,
+    is_suspended: isSuspended ? 1 : 0,
+  } as const;
 }
 
 /** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */
@@ -115,10 +131,11 @@ async function insertEntries(
   const rows = await database
     .insertInto("accounts")
     .values(
-      entries.map(({ id, email, is_email_verified }) => ({
+      entries.map(({ id, email, is_email_verified, is_suspended }) => ({
         id,
         email,
         is_email_verified,
+        is_suspended,
         username: getUsername(email),
         has_legacy_account: 1,
       })),

@@ -1,6 +1,9 @@
 // Imported accounts and their decoys. The decoy fraction is in the database, so that all instances
 // give the same answers, and only an import raises it, because only then do real answers become `true`.
 
+import { randomUUID } from "node:crypto";
+import { setImmediate } from "node:timers/promises";
+
 import Sqlite from "better-sqlite3";
 import { LegacyAccounts } from "splitpass";
 
@@ -15,6 +18,8 @@ const LIFETIME_MS = 100 * 365 * 86_400_000;
 const SAMPLE_SIZE = 10_000;
 /** The fixed default of release 0.2.0, which may have answered for a database that has logins. */
 const PREVIOUS_PERCENTAGE = 50;
+/** At one batch a second, a pass over 40 million accounts takes a day. */
+const SALT_BATCH_SIZE = 500;
 
 export async function openLegacyAccounts(config: Config, database: Database, cluster: string) {
   if (!config.legacy) return undefined;
@@ -43,10 +48,36 @@ export async function openLegacyAccounts(config: Config, database: Database, clu
     return latest.accounts.isPending(id);
   }
 
+  const withoutDecoys = await LegacyAccounts.open({ ...options, decoyFraction: 0 });
   return {
     isPending,
+    eraseSalts: await createSaltEraser(database, withoutDecoys),
     checkPassword: accounts.checkPassword.bind(accounts),
     deleteAccount: accounts.deleteAccount.bind(accounts),
+  };
+}
+
+/**
+ * Returns a function that visits the next accounts, in a cycle, and erases the salts that no account
+ * needs. A table has those if it is a restored backup, or if the users moved at another instance.
+ */
+async function createSaltEraser(database: Database, accounts: LegacyAccounts) {
+  const query = database.selectFrom("accounts").select(["id", "has_legacy_account"]);
+  // With a random start, frequent restarts leave out no account.
+  const startQuery = query.where("username", ">", randomUUID()).orderBy("username").limit(1);
+  let lastId = (await startQuery.executeTakeFirst())?.id ?? "";
+  return async () => {
+    const rows = await query
+      .where("id", ">", lastId)
+      .orderBy("id")
+      .limit(SALT_BATCH_SIZE)
+      .execute();
+    for (const { id } of rows.filter((row) => !row.has_legacy_account)) {
+      if (await accounts.isPending(id)) await accounts.deleteAccount(id);
+      // Both calls block the thread.
+      await setImmediate();
+    }
+    lastId = rows[SALT_BATCH_SIZE - 1]?.id ?? "";
   };
 }
 
@@ -67,8 +98,7 @@ export async function lowerDecoyFraction({ legacy }: Config, database: Database)
   const pendingCount = rows.filter(isUnmoved).length;
   const isFresh = !rows.some((row) => row.subject);
   const limit = isFresh || (await store.find(KEY)) ? 100 : PREVIOUS_PERCENTAGE;
-  // Without a pending account, `import-users` may not have run yet, and 0 would be permanent.
-  const percentage = pendingCount > 0 ? Math.ceil((100 * pendingCount) / rows.length) : 100;
+  const percentage = rows.length > 0 ? Math.ceil((100 * pendingCount) / rows.length) : 100;
   await lowerTo(Math.min(percentage, limit));
 }
 

@@ -106,8 +106,9 @@ export class Links {
     return (await this.#permits.get(this.#getPermitKey(request, account, evidence))) === true;
   }
 
-  #getPermitKey(request: Request, { id, email }: Account, evidence: string): string {
-    return JSON.stringify([this.#getBrowserId(request), id, email, evidence]);
+  /** Whatever ends an account's links also ends its permits. */
+  #getPermitKey(request: Request, { id, link_epoch }: Account, evidence: string): string {
+    return JSON.stringify([this.#getBrowserId(request), id, link_epoch, evidence]);
   }
 
   #getBrowserId(request: Request): string {

@@ -50,8 +50,10 @@ async function runCommand(): Promise<number> {
   if (isCommand("serve", 0)) {
     const config = readConfig(values.config);
     const stopServer = await (await import("./server.js")).startServer(config);
+    // A supervisor may send its signal as soon as it has read the next line.
+    const stopSignal = Promise.race([once(process, "SIGINT"), once(process, "SIGTERM")]);
     console.log(`Serving ${config.origin} on ${config.host}:${config.port}`);
-    await Promise.race([once(process, "SIGINT"), once(process, "SIGTERM")]);
+    await stopSignal;
     await stopServer();
     return 0;
   }

@@ -32,6 +32,7 @@ interface Context {
 }
 
 const END_SESSIONS = { session_epoch: incrementColumn("session_epoch") };
+const END_LINKS = { link_epoch: incrementColumn("link_epoch") };
 
 /** Each command's first operand is the account's address. */
 const COMMANDS = {
@@ -40,13 +41,19 @@ const COMMANDS = {
   "suspend-account": (context: Context) =>
     changeAccount(
       context,
-      { ...END_SESSIONS, is_suspended: 1, link_epoch: incrementColumn("link_epoch") },
+      { ...END_SESSIONS, ...END_LINKS, is_suspended: 1 },
       "suspended",
       "Suspended the account, and ended its sessions and links.",
     ),
 
+  /** A thief of the mailbox may have requested links during the suspension. */
   "resume-account": (context: Context) =>
-    changeAccount(context, { is_suspended: 0 }, "resumed", "The account can log in again."),
+    changeAccount(
+      context,
+      { ...END_LINKS, is_suspended: 0 },
+      "resumed",
+      "The account can log in again.",
+    ),
 
   "end-sessions": (context: Context) =>
     changeAccount(context, END_SESSIONS, "sessions_ended", "Ended the account's sessions."),

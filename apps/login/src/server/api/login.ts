@@ -153,7 +153,7 @@ async function applyLink(
   account: Account,
   link: Link,
 ): Promise<Account> {
-  const { accounts, mailer, recordEvent } = service;
+  const { accounts, links, mailer, recordEvent } = service;
   const isNewAddress = link.purpose === "address";
   if (isNewAddress && (await accounts.lookUp(link.email)).account) {
     throw new ApiError("address_taken");
@@ -167,6 +167,7 @@ async function applyLink(
   const expected = { link_epoch: link.epoch, generation: account.generation };
   const updated = await accounts.update(account.id, changes, expected);
   if (!isLive(updated)) throw new ApiError("invalid_link");
+  if (link.purpose === "password") await links.addPermit(request, updated, "mail");
   if (isNewAddress) {
     mailer.notify(account.email, "address-changed");
     await recordEvent(account.id, "address_changed", request);
