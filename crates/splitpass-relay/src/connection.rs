@@ -25,7 +25,6 @@ use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::backlog::Backlog;
 use crate::relay::Relay;
 use crate::request::serve_request;
 
@@ -39,15 +38,13 @@ const MAX_STREAM_COUNT: u32 = 256;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What an HTTP/2 client can send before the relay reads it.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
-/// A pass then takes a few milliseconds, which bounds the delay of logins in progress.
-const HANDSHAKES_PER_PASS: usize = 4;
-const MAX_ACCEPTS_PER_PASS: usize = 256;
-
-struct Connection {
-    stream: TcpStream,
-    address: IpAddr,
-    permits: (ConnectionPermit, Option<SourcePermit>),
-}
+/// In refused connections. A pass takes a few milliseconds, which bounds the delay of logins in progress.
+const MAX_PASS_COST: usize = 256;
+const HANDSHAKE_COST: usize = 64;
+/// Of each worker's listener. A worker serves these in about 200 ms, after which a client retransmits.
+pub(crate) const LISTEN_BACKLOG: i32 = 512;
+/// A backlog that lasts longer is an overload.
+const BURST_DURATION: Duration = Duration::from_millis(250);
 
 pub(crate) fn load_tls_acceptor(
     files: &PublicCertificateConfig,
@@ -70,51 +67,52 @@ pub(crate) fn load_tls_acceptor(
 }
 
 /// Serves the connections of `listener` on the calling worker.
+///
+/// Each pass through the run queue begins a few handshakes, so logins in progress come first. In an
+/// overload the kernel's queue fills, and the kernel drops further SYN packets. Accepting and resetting
+/// those connections would take most of the worker: see `journal/relay-overload.md`.
 pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
-    let (start_time, mut backlog) = (Instant::now(), Backlog::new());
     loop {
-        // The kernel's queue is emptied in every pass, because a wait there cannot be measured.
-        let mut connection = match backlog.is_empty() {
-            true => Some(accept_connection(|| listener.accept()).await),
-            false => None,
-        };
-        let now = start_time.elapsed();
-        for _ in 0..MAX_ACCEPTS_PER_PASS {
-            let accept_ready = || unconstrained(listener.accept()).now_or_never()?.ok();
-            let Some((stream, address)) = connection.take().or_else(accept_ready) else { break };
-            match admit_connection(&relay, stream, address.ip().to_canonical()) {
-                Ok(connection) => backlog.push(connection, now),
-                Err(result) => relay.metrics.count_connection(result),
+        let mut connection = Some(accept_connection(|| listener.accept()).await);
+        let (overload_time, mut cost) = (Instant::now() + BURST_DURATION, 0);
+        while let Some((stream, address)) = connection {
+            let address = address.ip().to_canonical();
+            match admit_connection(&relay, address) {
+                Ok(permits) => {
+                    cost += HANDSHAKE_COST;
+                    let relay = Arc::clone(&relay);
+                    tokio::spawn(async move {
+                        serve_connection(&relay, stream, address).await;
+                        drop(permits);
+                    });
+                }
+                Err(result) => {
+                    cost += 1;
+                    relay.metrics.count_connection(result);
+                }
             }
+            if Instant::now() > overload_time {
+                relay.metrics.delayed_connections.inc();
+            }
+            if cost >= MAX_PASS_COST {
+                cost = 0;
+                tokio::task::yield_now().await;
+            }
+            connection = unconstrained(listener.accept()).now_or_never().and_then(Result::ok);
         }
-        while let Some(connection) = backlog.pop_refused(now) {
-            // A reset is one packet, and sends the client to another route at once.
-            reset_on_close(&connection.stream);
-            relay.metrics.count_connection("shed");
-        }
-        for connection in std::iter::from_fn(|| backlog.pop_next()).take(HANDSHAKES_PER_PASS) {
-            let relay = Arc::clone(&relay);
-            tokio::spawn(async move {
-                serve_connection(&relay, connection.stream, connection.address).await;
-                drop(connection.permits);
-            });
-        }
-        tokio::task::yield_now().await;
     }
 }
 
 /// The error is the label of the refusal's metric.
 fn admit_connection(
     relay: &Relay,
-    stream: TcpStream,
     address: IpAddr,
-) -> Result<Connection, &'static str> {
+) -> Result<(ConnectionPermit, Option<SourcePermit>), &'static str> {
     let limits = relay.source_limits.as_ref();
     let limits = limits.filter(|_| !contains_address(&relay.trusted_proxies, address));
     let source_permit =
         limits.map(|it| it.admit_connection(address).ok_or("rate_limited")).transpose()?;
-    let permits = (relay.connections.try_acquire().ok_or("too_many")?, source_permit);
-    Ok(Connection { stream, address, permits })
+    Ok((relay.connections.try_acquire().ok_or("too_many")?, source_permit))
 }
 
 async fn serve_connection(relay: &Arc<Relay>, mut stream: TcpStream, address: IpAddr) {

@@ -3,7 +3,6 @@
 //! A relay is trusted for nothing: it holds no secret of the cluster and no durable state. [`run`]
 //! serves the relay that a [`RelayConfig`] describes. `docs/guide/relay.md` is its manual.
 
-mod backlog;
 mod config;
 mod connection;
 mod limits;

@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     connections: Family<Label<&'static str>, Counter>,
     requests: Family<Label<&'static str>, Counter>,
     packets: Family<PacketLabels, Counter>,
+    pub(crate) delayed_connections: Counter,
     pub(crate) round_durations: Histogram,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -41,6 +42,7 @@ impl Default for Metrics {
             connections: Family::default(),
             requests: Family::default(),
             packets: Family::default(),
+            delayed_connections: Counter::default(),
             round_durations: Histogram::new(DURATION_BUCKETS_S),
             has_reload_failed: Gauge::default(),
         }
@@ -75,6 +77,8 @@ impl Metrics {
 
     pub(crate) fn register(&self, registry: &mut Registry) {
         registry.register("connections", "Client connections", self.connections.clone());
+        let help = "Client connections that waited in a lasting backlog";
+        registry.register("delayed_connections", help, self.delayed_connections.clone());
         registry.register("requests", "Client requests", self.requests.clone());
         registry.register("link_events", "Events on the links to nodes", self.packets.clone());
         let help = "Time from a request's body to its response";

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use crate::RelayConfig;
-use crate::connection::{load_tls_acceptor, serve_clients};
+use crate::connection::{LISTEN_BACKLOG, load_tls_acceptor, serve_clients};
 use crate::limits::SourceLimits;
 use crate::link::{Links, Route};
 use crate::metrics::{Label, Metrics};
@@ -86,7 +86,8 @@ impl Relay {
         let tls = config.certificate.as_ref().map(load_tls_acceptor).transpose()?;
         let max_connections = reserve_client_descriptors(config.max_connections.get())
             .map_err(ServerError::Runtime)?;
-        let listeners = bind_listeners(config.listen_address, executors.workers.len())?;
+        let listeners =
+            bind_listeners(config.listen_address, executors.workers.len(), LISTEN_BACKLOG)?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
         let metrics = Metrics::default();
         let links = Links::start(config.relay_key.clone(), executors.workers.len(), &metrics)?;

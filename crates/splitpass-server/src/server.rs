@@ -24,8 +24,8 @@ use crate::relay_link::RelayLinks;
 use crate::runtimes::{Executors, Runtimes};
 use crate::shutdown::Shutdown;
 use crate::sockets::{
-    ConnectionLimit, bind_datagram_sockets, bind_listener, bind_listeners, register_listener,
-    reserve_client_descriptors,
+    BACKLOG, ConnectionLimit, bind_datagram_sockets, bind_listener, bind_listeners,
+    register_listener, reserve_client_descriptors,
 };
 use crate::tls::TlsContext;
 use crate::{NodeConfig, PeerClient, ServerError, memory};
@@ -120,7 +120,7 @@ impl Server {
 
         // Until here connections are refused, which clients and peers handle faster than silence.
         let worker_count = executors.workers.len();
-        let client_listeners = bind_listeners(config.listen.client, worker_count)?;
+        let client_listeners = bind_listeners(config.listen.client, worker_count, BACKLOG)?;
         let datagram_sockets = (executors.workers.iter().step_by(WORKERS_PER_RECEIVER))
             .map(|worker| {
                 Ok((worker, bind_datagram_sockets(config.listen.client, SOCKETS_PER_RECEIVER)?))

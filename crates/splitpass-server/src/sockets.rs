@@ -13,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 use crate::ServerError;
 
 /// The kernel lowers this to its own maximum.
-const BACKLOG: i32 = 4096;
+pub(crate) const BACKLOG: i32 = 4096;
 /// Holds about 3,500 datagrams. Linux lowers it to `net.core.rmem_max` and `wmem_max`.
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 /// The delay after an error such as an exhausted descriptor table, which would otherwise spin.
@@ -120,7 +120,7 @@ pub(crate) fn is_closed_by_peer(_socket: impl std::os::fd::AsFd) -> bool {
 /// Binds a nonblocking listener whose connections inherit `TCP_NODELAY`.
 pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, ServerError> {
     create_socket(address)
-        .and_then(|socket| listen(socket, address))
+        .and_then(|socket| listen(socket, address, BACKLOG))
         .map_err(|reason| ServerError::Listen { address, reason })
 }
 
@@ -129,6 +129,7 @@ pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener, Serve
 pub fn bind_listeners(
     address: SocketAddr,
     count: usize,
+    backlog: i32,
 ) -> Result<Vec<std::net::TcpListener>, ServerError> {
     let bind_all = || {
         // `SO_REUSEPORT` alone would silently share the port with another node of the same user.
@@ -136,7 +137,7 @@ pub fn bind_listeners(
         let bind_one = |_| {
             let socket = create_socket(address)?;
             socket.set_reuse_port(true)?;
-            let listener = listen(socket, address)?;
+            let listener = listen(socket, address, backlog)?;
             // Acknowledgements then travel with replies. `listen` resets this option.
             socket2::SockRef::from(&listener).set_tcp_quickack(false)?;
             defer_accepts(&listener)?;
@@ -172,8 +173,10 @@ fn defer_accepts(listener: &std::net::TcpListener) -> io::Result<()> {
 pub fn bind_listeners(
     address: SocketAddr,
     count: usize,
+    backlog: i32,
 ) -> Result<Vec<std::net::TcpListener>, ServerError> {
-    let listener = bind_listener(address)?;
+    let listener = create_socket(address).and_then(|socket| listen(socket, address, backlog));
+    let listener = listener.map_err(|reason| ServerError::Listen { address, reason })?;
     (0..count).map(|_| listener.try_clone().map_err(ServerError::Runtime)).collect()
 }
 
@@ -227,11 +230,11 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-fn listen(socket: Socket, address: SocketAddr) -> io::Result<std::net::TcpListener> {
+fn listen(socket: Socket, address: SocketAddr, backlog: i32) -> io::Result<std::net::TcpListener> {
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
     socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
+    socket.listen(backlog)?;
     Ok(socket.into())
 }
 
@@ -259,8 +262,8 @@ mod tests {
 
     #[test]
     fn a_second_node_cannot_share_the_client_port() {
-        let listeners = bind_listeners("127.0.0.1:0".parse().unwrap(), 1).unwrap();
-        let error = bind_listeners(listeners[0].local_addr().unwrap(), 2).unwrap_err();
+        let listeners = bind_listeners("127.0.0.1:0".parse().unwrap(), 1, BACKLOG).unwrap();
+        let error = bind_listeners(listeners[0].local_addr().unwrap(), 2, BACKLOG).unwrap_err();
         assert!(matches!(error, ServerError::Listen { .. }), "{error}");
     }
 }

@@ -132,6 +132,27 @@ fn a_client_passes_a_paused_or_dead_relay() {
     cluster.run_client(&["login", "alice", "--relay", &url], &[PASSWORD]).assert_result("ok");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn the_kernel_drops_the_connections_that_a_stalled_relay_cannot_serve_in_time() {
+    let cluster = TestCluster::start();
+    let mut relay = cluster.start_relay(&["--no-rate-limit"]);
+    let address = relay.url.trim_start_matches("http://").parse().unwrap();
+    relay.process.send_signal(Signal::STOP).unwrap();
+    let mut streams = std::iter::from_fn(|| {
+        let mut stream = TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()?;
+        stream.write_all(b"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").unwrap();
+        Some(stream)
+    });
+    let first_streams: Vec<_> = streams.by_ref().take(200).collect();
+    let connection_count = first_streams.len() + streams.take(2000).count();
+    relay.process.send_signal(Signal::CONT).unwrap();
+    assert!((512..1100).contains(&connection_count), "{connection_count} wait for two workers");
+    for stream in first_streams {
+        assert!(std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 404"));
+    }
+}
+
 #[test]
 fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
     let cluster = TestCluster::start();
