@@ -116,7 +116,7 @@ were throttled in each run. They were probably those of the one busy account, wh
 
 ## The reference scenario
 
-200 seeds of the final code:
+200 seeds of that code, before [the third copy](#the-third-copy) became a signal:
 
 | Criterion | Seeds that meet it |
 |---|---|
@@ -137,6 +137,90 @@ and sheds, and a third stalls for 500 ms. The stalled node then serves its backl
 
 None was kept. They brought no seed within its limit, and the median p99 is 5 ms from its own. The changes for overloads did not move these
 figures either: of the first 20 seeds, 13 and 13 met the two limits before, and 13 and 12 after.
+
+## The third copy
+
+Traces of seeds 1000 to 1023 attributed the slow logins:
+
+| Faults when the login began | Of 192,903 over 200 ms | Of 10,206 over 300 ms |
+|---|---|---|
+| The pause, the slow node, and a long stall or the 1.5 s after it | 13% | 47% |
+| The pause and the slow node, with or without a short stall | 47% | 21% |
+| The pause and two long stalls | 2% | 19% |
+| The pause and one stall | 32% | 12% |
+
+Of the first column, 69% were two round trips to the third signer plus under 30 ms, which no order of service shortens. In the second, 40% had a
+shedding hint and 0.4% a reservation. A node could not tell which logins lacked a quorum without it. The third copy was meant to say so, but it
+came 400 ms after the second, a hint suppressed it, and finished logins sent it too during their cleanup. That is probably why the earlier cures failed.
+
+Now a blocked client sends it early, also after one hint, and a finished client never does. A node serves it first. In an overload it only gets
+half a random rank, because a fixed priority would go to any bot that sends three copies.
+
+The options ran on seeds 1000 to 1047, with load only from 58 to 123 s. The ratio is the worst period's p99 over its limit. In these runs a finished
+client repeated no start at all. Each row after the second changes that row. Differences of two or three seeds are probably noise.
+
+| Option | Seeds of 48 with every 5 s in the limit | Mean ratio | Highest |
+|---|---|---|---|
+| Before | 28 | 1.23 | 2.41 |
+| The three changes to the client, and the third copy is a first request with half a rank | 36 | 0.97 | 1.90 |
+| A hint still stops copies | 32 | 1.04 | 1.94 |
+| A finished login still sends them | 29 | 1.07 | 2.02 |
+| The third copy still waits 400 ms | 29 | 1.09 | 2.33 |
+| A fourth early copy | 35 | 0.98 | 1.76 |
+| A quarter of a rank, which favours bots | 39 | 0.97 | 1.91 |
+| A request is late after 40 ms in the socket, not 100 | 29 | 1.00 | 1.74 |
+| No job waits for its batch. The p50 falls by 1.5 ms. | 37 | 0.97 | 1.85 |
+| The second copy is redundant, so copies need no level of their own. The rows below include this. | 35 | 0.97 | 1.90 |
+| Late after 160 ms, and after 250 | 37, 35 | 0.96, 0.98 | 1.96, 1.54 |
+| **The third copy goes first outside an overload** | 39 | 0.94 | 1.44 |
+| It also goes first while a node serves a third of its packets | 40 | 0.93 | 1.39 |
+
+A fault test then showed that one lost reply left an entry, so a finished client still sends the second copy. Seeds 0 to 199, in full:
+
+| Measure | Before | After | If finishes also never wait for a batch |
+|---|---|---|---|
+| Every 5 s within the limit | 112 | 144 | 142 |
+| p99 at most 200 ms. The floor by capacity allows 158. | 131 | **121** | 121 |
+| Both | 94 | 104 | 107 |
+| A period beyond 1.5 times its limit | 66 | 2 | 3 |
+| The worst period, ms | 1,196 | 890 | 904 |
+| The median and the highest p99, ms | 195, 249 | 196, **345** | 196, 336 |
+| A typo's delay: seeds with a p90 within 50 ms, and the median p99 | 198, 691 | **189**, 418 | 190, 416 |
+
+No login failed. The last column was not kept, because it gains little and its cost on real processors was not measured.
+
+**This is a trade-off.** A node that serves the logins that waited for it delays new ones, so fewer take a second and more take over 200 ms. One seed,
+with overlapping stalls in the pause just as the slow period begins, now exceeds 300 ms. Twelve hard seeds from 1000 on show the choice:
+
+| Outside an overload, the third copy ranks | Mean p99 | Mean ratio |
+|---|---|---|
+| As before the change | 195 | 1.87 |
+| After first requests | 196 | 1.52 |
+| With them | 204 | 1.18 |
+| **Before them** | 205 | 1.11 |
+
+The promise to users is 300 ms, and 200 is its margin, so the last row was chosen.
+
+**Wrong guesses.** I expected a lower threshold for late requests to shorten short stalls, and more copies to help. Both did harm. A third copy after half
+the delay gave 30 seeds against 37, in an earlier version. And I took a loss of two seeds at 200 ms in the tuning runs for noise.
+
+### Overloads
+
+Goodput at three times the capacity, in single runs of seed 1000. The last row is an earlier version of the change.
+
+| Version | Datagram | Relay | One paused | Relay, one paused | Two paused | Two faster operators |
+|---|---|---|---|---|---|---|
+| Before | 89% | 83% | 78% | 76% | 52% | 74% |
+| After | 90% | 84% | 78% | 78% | 49% | 87% |
+| Three operators per login | 106% | 96% | 62% | 47% | 42% | 83% |
+
+Three operators would meet the target, and were rejected again: they cost more with one paused than they gain without, and the p99 after the
+overload rose from 168 to 299 ms.
+
+**The bound at ten times the capacity**, computed from the costs. After commits a node has 940 ms a second, and serving four fifths of a capacity
+of logins takes 773. Receiving the first requests takes 177, which allows 99% only if shed logins cost nothing more. Three hints for each lower
+that to 73%, and a relay's four to 64%. The measured retries and SYNs take about 206 ms, which leaves 45% by datagram. So 90% needs clients that
+give up in silence, and a lost or blocked datagram would then fail a login.
 
 ## The model against real processes
 

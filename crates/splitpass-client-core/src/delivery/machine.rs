@@ -275,14 +275,18 @@ impl Delivery {
                 Some(Output::Hint(node, hint))
             }
             ReplyBody::Hint(hint) => {
-                schedule.state = State::Stopped;
-                request.is_large |= (hint, carrier) == (Hint::TooLarge, Datagram);
+                // A node may shed alone, so `conditions` decide whether it gets copies.
+                if !matches!((hint, carrier), (Hint::Overloaded, Datagram)) {
+                    schedule.state = State::Stopped;
+                }
+                request.is_large |= matches!((hint, carrier), (Hint::TooLarge, Datagram));
                 self.silence.is_shed[carrier as usize] |= is_shed;
                 if is_last_carrier {
                     self.silence.error = Some(hint.to_string());
                     self.silence.has_connection_failed = false;
                 }
-                (is_last_carrier || hint == Hint::UnknownKey).then_some(Output::Hint(node, hint))
+                (is_last_carrier || matches!(hint, Hint::UnknownKey))
+                    .then_some(Output::Hint(node, hint))
             }
         }
     }
@@ -547,8 +551,16 @@ impl Delivery {
             {
                 return None;
             }
-            // One early copy, like TCP's tail loss probe, and only if it can shorten the operation.
-            (Datagram, _) if is_blocked && count == 1 && timeout_count == 0 => {
+            // A node takes the third copy of a first request to mean that its client needs the reply.
+            (Datagram, _)
+                if conditions.mode == Mode::Lingering
+                    && count >= 2
+                    && request.packet.get_id().counter == 0 =>
+            {
+                return None;
+            }
+            // Two early copies, like TCP's tail loss probe, and only if they can shorten the operation.
+            (Datagram, _) if is_blocked && count <= 2 && timeout_count == 0 => {
                 timeout =
                     self.get_round_trip(carrier, conditions).map_or(timeout, get_probe_timeout);
                 // A start matters less once three others have been answered.

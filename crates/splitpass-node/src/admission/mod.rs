@@ -48,9 +48,8 @@ const MAX_RECEIVER_LAG: Duration = Duration::from_millis(10);
 const FLOOD_FACTOR: u64 = 32;
 /// In a flood, this multiple of the served jobs gets a cookie.
 const COOKIE_FACTOR: u64 = 4;
-/// A redundant request ranks like any other once this many copies have arrived. A client sends the
-/// second copy whenever a reply is slightly late, and the third only if it needs the operator.
-const REDUNDANT_COPY_COUNT: u64 = 2;
+/// A client sends the second copy whenever a reply is slightly late, and this one if it needs the operator.
+const NEEDED_COPY_NUMBER: u64 = 3;
 /// The connections that a worker without a backlog accepts between two passes.
 const MAX_ACCEPT_COUNT: usize = 64;
 
@@ -223,33 +222,38 @@ impl<T> Admission<T> {
             return Rank { level: Level::Continuation, hash: 0, is_deferrable };
         }
         let (load, class, id) = (self.get_load(), arrival.origin.class, packet.get_id());
-        let hash = match &packet.body {
-            RequestBody::Sealed(sealed) => self.hash_rank([0, sealed.shedding_tag.into()], now),
-            RequestBody::GetCluster(_) => self.hash_rank([1, u64::from_le_bytes(id.channel)], now),
+        let channel = u64::from_le_bytes(id.channel);
+        let [kind, tag] = match &packet.body {
+            RequestBody::Sealed(sealed) => [0, sealed.shedding_tag.into()],
+            RequestBody::GetCluster(_) => [1, channel],
         };
-        let request_hash = [hash, u64::from_le_bytes(id.channel), id.counter.into(), class as u64];
-        let request_hash = self.rank_hasher.hash(request_hash.map(u64::to_le_bytes).as_flattened());
-        // Without a backlog the order does not matter, so the token is neither checked nor charged.
-        let has_token = load.has_backlog && self.admit_token(packet, now);
+        let request = [tag, channel, id.counter.into(), class as u64];
+        let request_hash = self.rank_hasher.hash(request.map(u64::to_le_bytes).as_flattened());
+        let copy_number =
+            (1..=NEEDED_COPY_NUMBER).find(|it| self.used_ranks.insert(request_hash ^ it));
+        let is_needed = copy_number == Some(NEEDED_COPY_NUMBER) && id.counter == 0;
+        let mut hash = self.hash_rank([kind, tag], now);
         // Four operators still leave a login one spare, and they serve a quarter more logins than five.
-        if load.is_ranked
-            && !has_token
-            && self.get_operator_position(hash) == OPERATOR_COUNT - 1
-            && (1..=REDUNDANT_COPY_COUNT).any(|index| self.used_ranks.insert(request_hash ^ index))
-        {
-            return Rank { level: Level::Redundant, hash: request_hash, is_deferrable };
-        }
-        let is_copy = !self.used_ranks.insert(request_hash);
+        let is_spare = load.is_ranked && self.get_operator_position(hash) == OPERATOR_COUNT - 1;
         // A client that has found a low rank can use it once, and once more with a cookie. Whoever
         // sends another's tag first only gives that request another random rank.
-        let hash = if self.used_ranks.insert(hash ^ class as u64) { hash } else { request_hash };
+        if !self.used_ranks.insert(hash ^ class as u64) {
+            hash = self.hash_rank([2, request_hash], now);
+        }
         let is_late = arrival.datagram_age > Some(LATE_AGE);
         let level = match class {
-            _ if has_token => Level::Token,
+            // Without a backlog the order does not matter, so the token is neither checked nor charged.
+            _ if load.has_backlog && self.admit_token(packet, now) => Level::Token,
             _ if is_late && id.counter > 0 => Level::Low,
             SourceClass::Unvalidated if is_flood(load) => Level::Low,
-            _ if is_copy => Level::Copy,
+            // Anyone can send copies, so two of them get only the odds of two first requests.
+            _ if is_needed && load.is_overloaded => {
+                hash /= NEEDED_COPY_NUMBER - 1;
+                Level::First
+            }
+            _ if is_needed => Level::Needed,
             _ if is_late => Level::Late,
+            _ if is_spare || copy_number != Some(1) => Level::Redundant,
             _ if id.counter > 0 => Level::Retry,
             _ => Level::First,
         };
@@ -452,9 +456,8 @@ impl<T> Admission<T> {
             return is_selected.then(|| Hint::Cookie(self.issue_cookie(origin.address, now)));
         }
         let has_hint = match rank.level {
-            // A client that retransmits lacks the hints that would stop it.
-            Level::Continuation | Level::Token | Level::Copy => true,
-            // A hint would stop the retransmission by which a client asks for this operator.
+            Level::Continuation | Level::Token | Level::Needed => true,
+            // A hint could stop the retransmission by which a client asks for this operator.
             Level::Redundant => false,
             _ if shed_count <= served_count => true,
             // Three hints tell a client that no quorum is left, so the fourth operator saves its

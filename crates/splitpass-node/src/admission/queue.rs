@@ -44,16 +44,16 @@ pub enum Level {
     Continuation,
     /// It has a valid priority token.
     Token,
+    /// A first request whose client lacks a quorum without this operator, outside an overload.
+    Needed,
     /// The first request of an operation.
     First,
     /// A later request, which would sustain an overload if it competed with first requests.
     Retry,
-    /// A request that is left to the other four operators until its client retransmits it.
+    /// A request that is left to the other four operators, or a copy that shows no need.
     Redundant,
     /// A first request that has waited in the socket.
     Late,
-    /// A retransmission.
-    Copy,
     /// A retry that has waited in the socket, or a request from an unproved address in a flood.
     Low,
     /// A TLS handshake. These have a fixed share.

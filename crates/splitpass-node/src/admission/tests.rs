@@ -220,17 +220,36 @@ fn one_operator_leaves_a_login_to_the_others_in_a_backlog_until_its_third_copy()
         let packet = worker.build_packet(tag, 0);
         [(); 4].map(|()| worker.submit_packet(tag, &packet, ORIGIN, Duration::ZERO))
     };
-    let ordinary_levels = [Level::First, Level::Copy, Level::Copy, Level::Copy];
+    let ordinary_levels = [Level::First, Level::Redundant, Level::First, Level::Redundant];
     for worker in &mut workers {
-        assert_eq!(list_levels(worker, 100), ordinary_levels);
+        assert_eq!(
+            list_levels(worker, 100),
+            [Level::First, Level::Redundant, Level::Needed, Level::Redundant]
+        );
         worker.run_passes(1500, |it| it.submit_starts(3 * CAPACITY));
     }
     for tag in 0..100 {
         let mut levels = workers.each_mut().map(|worker| list_levels(worker, tag));
         levels.sort();
         assert_eq!(levels[..4], [ordinary_levels; 4]);
-        assert_eq!(levels[4], [Level::Redundant, Level::Redundant, Level::First, Level::Copy]);
+        assert_eq!(levels[4], [Level::Redundant, Level::Redundant, Level::First, Level::Redundant]);
     }
+}
+
+#[test]
+fn in_an_overload_three_copies_have_about_the_odds_of_three_requests() {
+    let [copy_count, request_count] = [0, 1].map(|tag_step| {
+        let mut worker = Worker::new(0);
+        worker.run_passes(1500, |it| it.submit_starts(3 * CAPACITY));
+        let arrival = Arrival { origin: ORIGIN, datagram_age: None, has_channel: false };
+        let ranks = (0..30_000).map(|index| {
+            let packet = worker.build_packet(index / 3 * 3 + index % 3 * tag_step, 0);
+            worker.admission.rank_packet(&packet, arrival, worker.get_now())
+        });
+        ranks.filter(|rank| (rank.level, rank.hash) < (Level::First, u64::MAX / 10)).count()
+    });
+    // An operator leaves a fifth of the requests to the others, but no third copy.
+    assert!(copy_count * 4 <= request_count * 5, "{copy_count}, {request_count}");
 }
 
 #[test]
@@ -260,14 +279,14 @@ fn ranks_are_uniform_equal_at_all_operators_and_change_with_time_and_key() {
 }
 
 #[test]
-fn a_copy_ranks_last_and_another_request_with_the_same_tag_at_random() {
+fn a_copy_is_redundant_and_another_request_with_the_same_tag_ranks_at_random() {
     let worker = Worker::new(0);
     let rank_packet = |packet: &RequestPacket| {
         let arrival = Arrival { origin: ORIGIN, datagram_age: None, has_channel: false };
         worker.admission.admit_packet(packet, arrival, worker.get_now()).unwrap()
     };
     let mut packet = worker.build_packet(7, 0);
-    assert_eq!([(); 2].map(|()| rank_packet(&packet).level), [Level::First, Level::Copy]);
+    assert_eq!([(); 2].map(|()| rank_packet(&packet).level), [Level::First, Level::Redundant]);
     let ranks = (0..1000_u16).map(|index| {
         let RequestBody::Sealed(sealed) = &mut packet.body else { unreachable!() };
         sealed.encapsulated_key.0[..2].copy_from_slice(&index.to_le_bytes());

@@ -66,6 +66,18 @@ fn stalls_and_a_burst_within_the_capacity_of_a_second_shed_nothing() {
 }
 
 #[test]
+fn a_slow_node_serves_the_logins_that_a_pause_and_a_stall_leave_without_a_quorum() {
+    let scenario = Scenario::build_idle().with_peak_load(0..8, 0.6);
+    let mut scenario = scenario.with_fault(0, 0..20, 0.0).with_fault(1, 0..20, 0.5);
+    let period = convert_milliseconds(4000..4500);
+    scenario.faults.push(Fault { operator: 2, period, speed: 0.0 });
+    let Interval { latencies, .. } = run_load(&scenario, 1).get_interval(3..8);
+    // The limit is the stall plus one round trip to the farthest operator.
+    let p99 = Interval::compute_quantile(&latencies, 0.99);
+    assert!(p99 <= 620.0, "p99 is {p99} ms");
+}
+
+#[test]
 fn shedding_ends_within_two_seconds_of_a_pause_or_a_slow_host_at_80_percent() {
     for speed in [0.0, 0.5] {
         let scenario = build_scenario().with_peak_load(0..12, 0.8).with_fault(0, 1..6, speed);
