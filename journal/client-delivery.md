@@ -104,3 +104,34 @@ Validating an element only after a failed search (1.6%) would change when a liar
   it when the write left. The pool now makes only the handshake, and the write takes that connection even while it is in progress.
 - **Tokens to an overloaded node.** Every operator that had answered a start without a finish got `Confirm`, which costs three signature checks.
   One that has only reserved now gets `Release`. That is the only path to a needless `Confirm` that reading found; the run was not repeated.
+
+## Replies that waited behind timers
+
+Shared sockets made a saturated client collapse. Only a socket's own task read it, and tokio lets a task read 128 datagrams per turn. With a long run
+queue, operations timed out while their replies waited in the socket. Their retransmissions and connections then lengthened that queue.
+I had suspected full socket buffers, and runs with many source addresses, and so many sockets, hid the fault among this machine's noise.
+
+An operation now reads the socket itself before it looks at its timers. To exclude the noise, two generators of each version ran at once against one cluster,
+with a core and one source address each. They got 1,800 logins/s for 6 s, about 1.5 times their capacity, and then 400 for 8 s. The ranges cover two such runs.
+
+| Version | Failed, of 14,000 | CPU per login, us | Median after the overload |
+|---|---|---|---|
+| 0.2.0 | 0 | 817 to 891 | 10 to 987 ms |
+| `6e9f984` | 10,437 to 11,455 | 9,903 to 16,716 | Infinite |
+| `f00e32a` | 0 | 822 to 882 | 10 to 733 ms |
+
+After a 5 s loss of quorum at 400 logins/s, the new generator recovers as 0.2.0's does, and both need over 10 s. They stand for separate devices, so they
+have no limit on connections, and about 40% of the profile is the kernel's search for a free port. A client's default limit of 128 was not measured.
+
+**Node.js had a relative of that fault, also in 0.2.0.** A burst's key exchanges blocked the event loop until every timer had expired. New operations now get 5 ms
+of each iteration. These are single runs on a shared machine, with the time per operation and the failures.
+
+| Operations started at once | 0.2.0 | `6e9f984` | With time slices |
+|---|---|---|---|
+| 200 session checks | 7.6 ms, 0 | 13.5 ms, 0 | 1.2 ms, 0 |
+| 1,000 | 5.6 ms, 0 | 13.2 ms, 129 | 0.5 ms, 0 |
+| 5,000 | 5.6 ms, 3,826 | 7.9 ms, 4,950 | 0.4 ms, 0 |
+| 300 logins | 23 ms, 0 | 25 ms, 0 | 11 ms, 0 |
+
+A login first reads its device's state. With `readFile`, hundreds passed one slice and then computed together, at 36 ms each, so the default storage
+now reads synchronously. An application's asynchronous storage can still do that. The queue first expired after 10 s, which refused 238 of 1,000 logins that needed 13 s.

@@ -60,7 +60,7 @@ adds the round trip of 110 ms once or twice. So that minute probably decides the
 **Why the relays collapsed.** The tunnel of each relay machine ran at 0.91 to 0.99 of a core, while the relay fell from 1.2 cores to 0.06 and the nodes
 were idle. So connections failed before they reached the relay, whose shedding cannot help there. Clients repeated their requests on new connections,
 and the generators ran out of descriptors. Nothing succeeded after the first 19 s, so the pause and the killed relay showed nothing. I did not
-isolate how much the clients' retries added. The run was cut to 113 s for its cost, and a larger relay tier was not tried.
+isolate how much the clients' retries added there. [On loopback](relay-overload.md) they multiply the connections by ten. The run was cut to 113 s for its cost, and a larger relay tier was not tried.
 
 **After the overload**, 8.5% of the logins failed in the first 2 s, 1.5% in the next 5 and 0.1% in the next 10. The generators dropped 815,376
 logins unsent, so the nodes saw about twice the peak. 13,744 logins were throttled, probably at the busy accounts.

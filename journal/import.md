@@ -88,7 +88,7 @@ a paused operator would then cost three rows in five a timeout, and two in five 
 
 ## On an idle machine
 
-The target of 5,000 rows a second was missed. These are alternating runs of `scripts/measure-import`, with the importer and five nodes on one
+Without IFMA, the target of 5,000 rows a second was missed. These are alternating runs of `scripts/measure-import`, with the importer and five nodes on one
 AMD EPYC (Zen 3, no IFMA) with 32 virtual cores. The script at first pinned nothing. It now gives each node five cores, and the importer seven.
 
 | Series | Program | Rows a second | Importer, ms per row | Each node, ms per row |
@@ -112,6 +112,10 @@ In the last series, the host withheld the virtual cores for 140 to 460 s per run
 - **What remains** is a flat profile. A node spends 19% on other operators' signatures, 12% on the ticket, 11% in system calls and 6% on its
   share. At 5.8 ms per row over all six processes, 5,000 rows need 29 of the 32 cores, and the runs used about 25. The workers' most frequent
   wait is for the lock of the store's overlay. Splitting that lock and batching signatures across writes were not tried, nor were six machines.
+
+With IFMA the target holds at the median. On an EPYC with 32 virtual cores, alternating runs of 120,000 rows gave 2,525, 2,328 and 3,212 rows a second
+for 0.2.0, and 4,719, 6,183 and 7,385 for `6e9f984`. Another job used one core during the first three of those six runs. An earlier series beside a job
+with up to twelve cores gave 1,180 to 2,345, against 4,173 to 4,980.
 
 ## Truncated hashes
 

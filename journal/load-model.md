@@ -233,5 +233,13 @@ The model ran with `--speed 0.8 --utilization 0.41`, which gives about that rate
 | 2 | 207 ms | 931 | 123, 664, 1,302 | 94, 183, 254 |
 | 3 | 14 s | 954 | 8% failed | 95, 182, 245 |
 
-Only the first run had generators that kept up. Its p99 is 16% above the model's. The comparison has not been made on an idle machine, nor
-at 60% of the capacity.
+Only the first run had generators that kept up. Its p99 is 16% above the model's.
+
+At `503faaa` the comparison was repeated on an otherwise idle machine with IFMA, at 2,650 logins/s against the model's defaults. A node used 64 to 68% of its
+core. Seeds 1 and 2 ran at the same time. No login of 477,000 failed in any run, and each p99 is within 7% of the model's.
+
+| Seed | Generator lag, p99 | Steal | Real p50, p99 and worst 5 s | The model's |
+|---|---|---|---|---|
+| 1 | 1.7 ms | 107 | 101, 202, 307 | 96, 189, 268 |
+| 2 | 1.8 ms | 107 | 101, 211, 319 | 97, 212, 439 |
+| 3 | 1.1 ms | 11 | 101, 191, 247 | 98, 192, 245 |

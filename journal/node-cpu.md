@@ -3,9 +3,19 @@
 ## With the peak's mix
 
 The targets are 110 us for a node, 400 and 150 for a relay, and 600 for the client with the verifier, with IFMA at half of capacity.
-**All four are missed, and no idle machine with IFMA was available.** `scripts/measure-cost` ran each version's own programs, alternately,
+**All four are missed.** `scripts/measure-cost` ran each version's own programs, alternately,
 three times each. Cells are microseconds of CPU per login in the process: the median, then the range. "Client" is the whole load generator,
 of which about a tenth is its schedule and Argon2id.
+
+An otherwise idle EPYC with IFMA, with two cores for each node and the relay, 55 to 80% busy. 100,000 accounts and 8 s. The first run of each version was
+the fastest. With 0.2.0, 99 logins failed, and none with the new code.
+
+| Program | Logins/s | 0.2.0 | `6e9f984` |
+|---|---|---|---|
+| Node | 7,000 | 216 (195-223) | 208 (177-212) |
+| Relay, new connection | 3,000 | 489 (414-509) | 414 (363-420) |
+| Relay, open connection | 5,500 | 295 (229-296) | 241 (204-254) |
+| Client and verifier, by datagram | 7,000 | 1,553 (1,317-1,639) | 1,562 (1,301-1,583) |
 
 An idle EPYC with AVX2 only, with two cores for each node and the relay, about half busy. 40,000 accounts and 5 s, so no checkpoint or scrub is
 included. No login failed. The batches raise the median latency on loopback from 7.6 to 15 ms by datagram, and from 17 to 27 ms through a relay.
@@ -42,7 +52,7 @@ with medians of up to 4.6 s. These are not figures at half of capacity.
 | Relay, open connection | 5,000 | 254 (252-266) | 333 (295-340) |
 | Client and verifier | 4,500 | 1,558 (1,361-1,637) | 1,450 (1,437-1,460) |
 
-The cause of the additional failures was not isolated. The open connections' cost probably includes the handshakes that a lagging HTTP/1.1 client adds.
+The probable cause of the additional failures was [the client's shared sockets](client-delivery.md#replies-that-waited-behind-timers). The open connections' cost probably includes the handshakes that a lagging HTTP/1.1 client adds.
 
 | Against `opaque-ke`, current code | Machine | Ratio |
 |---|---|---|

@@ -35,4 +35,14 @@ No operation failed.
 Four instances gave 3.1 to 3.25 times the userinfo calls, which misses the target. They did not wait for anything shared: each kept its core
 over 94% busy, and a call cost about a fifth more. The probable cause is that busy virtual cores share physical ones. Separate machines were not tried.
 
+On a machine with IFMA, two such runs gave 2,793 and 1,942 calls a second on one instance, and 3.1 and 3.3 times that on four. Its speed changed by a
+third between them, so the benchmark now alternates the two sizes. These are three rounds each at `503faaa`, when the machine was slower still:
+
+| Other cores | Userinfo on one | On four | Ratio | Logins on one | On four |
+|---|---|---|---|---|---|
+| Idle | 1,562, 1,540, 1,398 | 4,250, 4,383, 4,583 | 2.7, 2.8, 3.3 | 31, 38, 35 | 79, 75, 82 |
+| All in a loop of idle priority | 1,139, 1,388, 1,387 | 4,364, 4,695, 3,969 | 3.8, 3.4, 2.9 | 28, 27, 25 | 88, 80, 90 |
+
+The loops slow one instance and leave four as they were. That supports shared physical cores as a part of the cause, and does not show 3.5.
+
 A login's profile is flat. WebAssembly has 12%, and oidc-provider, the query builder and the service's own code 7% each. It was left alone.
