@@ -1,5 +1,52 @@
 # Promise checks
 
+## Seventh check, at `503faaa`
+
+This is a check by a language model that wrote none of the checked code. It is neither a person's review nor an audit. Its Python recorder and
+checker are new, share no code with `tools/history`, and are not in the repository. The checker searches for a valid order of each account's operations.
+
+Five nodes of a release build ran on loopback, with L = 12, the minimal Argon2 profile, debug logs and no rate limits. Sixteen threads ran the `splitpass`
+program over all carriers and random subsets of operators. They registered, logged in, changed, reset, deleted, raced two changes, verified sessions
+across writes and tried replaced secrets. Three kinds of attacker guessed throughout. `splitpass-bench load` added 60 logins and one change a second,
+on a core apart from the nodes'. The faults, in order:
+
+1. One, two and all five nodes were killed, and one, two and three paused. The relay was paused and killed.
+2. One node was rolled back together with its high-water mark. Two lost their disks, and one of those was killed again 1 s later.
+3. Three acknowledged writes that two missed. Two of the three paused, and the third returned with its own disk, an empty one or an old one.
+4. Three paused for 12 s. Then, 14 times, one paused while another restarted with its own, an empty or an old disk.
+5. With all nodes on one core, 4,000 stuffing attempts a second for 20 s made them shed 80% of the packets. One node paused for 5 s of that.
+6. All five were killed, and the accounts were tried again, each through three operators.
+
+Every run is reported. The first two used a development build from before `503faaa`'s change to admission.
+
+| Run | Load average, start and end | Operations: command line, generator | Generator's lag, p99 | Violations |
+|---|---|---|---|---|
+| Without faults 4 and 5 | 45, 29 | 8,003, 13,137 | 5 ms | 0 |
+| All faults | 19, 11 | 8,978, 16,493 | 326 ms | 0 |
+| `503faaa`, with the rollback written over the node's files, so that only peers revealed it | 117, 68 | 8,832, 16,493 | 397 ms | 0 |
+
+| Promise | Evidence in the last run |
+|---|---|
+| Durability | The command line had 1,048 acknowledged writes, with one winner per version. None of 3,480 uses of a current secret got `invalid_credentials`. |
+| Revocation | None of 1,062 uses of a replaced secret succeeded. `verify` accepted none of 614 sessions after a write, and none of 94 replays. |
+| Availability | With three operators up, all 17,132 operations that had to succeed did, 6,627 of them during a node's fault. In the flood, that includes only returning devices that were not limited to HTTPS. |
+| Guess limit | Of 2,304 guesses, an account had at most 10 of 10 rejected for an outsider, 13 of 13 with a ticket, and 18 of 20 with the device key too. None of 157 correct guesses past the bound succeeded. |
+| Secrecy | No data file, log or client state held a password, or one of 3,454 codes and session keys, as bytes, hex or base64. |
+
+**The flood.** Returning devices completed all 82 logins by datagram or relay, but **only 4 of 6 by HTTPS alone**, and 2 of 4 in the run before. A node
+reads a priority token only after the TLS handshake. The checker counts those failures among the users that a flood may deny, although the threat
+model at this commit says, without that exception, that such devices are served first. The generator completed 1,036 of 1,239 logins. All 835 operations with a
+current secret in the next 10 s succeeded, and no packet was shed from 2 to 12 s after the flood.
+
+**Controls.** In each run the checker detected all 144 edits of the record or a log, of 15 kinds.
+
+**Review.** The model also read the changes to `crates`, `sdk` and `tools/sim` since `6e9f984`, and found no weakened invariant. The relay's test of a
+20 ms wait under overload was removed with its queue; the new test bounds only the length of the kernel's queue. A third copy of a request now ranks
+before first requests outside an overload. Anyone can send one, and the changes add no test of a flood of such copies in pulses.
+
+**Not checked:** network partitions, power loss, clock steps, resharding, rotation, share recovery, malicious operators and rate limits; an overload of the relay; latency;
+the guess bound over a full hour, or for evaluations without a verdict; and secrecy or augmentation beyond that search.
+
 ## Repeat, at `be15e6c`
 
 The sixth check's recorder and checker ran once more, unchanged, after the last changes to the client and the login service. There was no violation
