@@ -3,7 +3,7 @@ import { Client, type TicketAction, TicketIssuer, Verifier } from "splitpass";
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
 import { formatCluster, mergeCluster } from "./parsers.js";
-import { Store } from "./store.js";
+import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
 
 /** The page asks for a ticket when its form is submitted, and uses it at once. */
 const TICKET_OPTIONS = { lifetimeSeconds: 300 };
@@ -11,7 +11,6 @@ const TICKET_OPTIONS = { lifetimeSeconds: 300 };
 const OPERATOR_TIMEOUT_MS = 4000;
 /** Per operator, so that its updates cannot make a response header too large for a proxy. */
 const MAX_ORIGIN_BYTES = 400;
-const DOCUMENT_LIFETIME_MS = 100 * 365 * 86_400_000;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
@@ -55,7 +54,7 @@ export async function openCluster(config: Config, database: Database) {
     await applyDocument();
     // A restart must not return to the settings of `clusterFile`. Another instance may be ahead.
     const newest = addUpdates(document, await documents.get("document"));
-    await documents.set("document", newest, DOCUMENT_LIFETIME_MS);
+    await documents.set("document", newest, PERMANENT_LIFETIME_MS);
     checkActions();
     adoptedBytes = bytes;
   }

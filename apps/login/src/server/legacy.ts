@@ -10,10 +10,9 @@ import { LegacyAccounts } from "splitpass";
 import { isUnmoved } from "./accounts.js";
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
-import { Store } from "./store.js";
+import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
 
 const KEY = "percentage";
-const LIFETIME_MS = 100 * 365 * 86_400_000;
 /** Usernames are pseudorandom, so the first ones in their index are a uniform sample. */
 const SAMPLE_SIZE = 10_000;
 /** The fixed default of release 0.2.0, which may have answered for a database that has logins. */
@@ -85,7 +84,8 @@ async function createSaltEraser(database: Database, accounts: LegacyAccounts) {
 export async function lowerDecoyFraction({ legacy }: Config, database: Database): Promise<void> {
   if (!legacy) return;
   const store = new Store<null>(database, "decoys");
-  const lowerTo = (percentage: number) => store.lowerCounter(KEY, null, percentage, LIFETIME_MS);
+  const lowerTo = (percentage: number) =>
+    store.lowerCounter(KEY, null, percentage, PERMANENT_LIFETIME_MS);
   if (legacy.decoyFraction !== undefined) return lowerTo(Math.floor(100 * legacy.decoyFraction));
 
   const rows = await database
@@ -106,6 +106,6 @@ export async function lowerDecoyFraction({ legacy }: Config, database: Database)
 export async function resetDecoyFraction(config: Config, database: Database): Promise<void> {
   const store = new Store<null>(database, "decoys");
   await store.delete(KEY);
-  await store.lowerCounter(KEY, null, 100, LIFETIME_MS);
+  await store.lowerCounter(KEY, null, 100, PERMANENT_LIFETIME_MS);
   await lowerDecoyFraction(config, database);
 }

@@ -2,6 +2,9 @@ import { hash } from "node:crypto";
 
 import type { Database } from "./database.js";
 
+/** The lifetime of an item that must not expire. */
+export const PERMANENT_LIFETIME_MS = 100 * 365 * 86_400_000;
+
 export function hashSecret(secret: string): string {
   return hash("sha256", secret, "base64url");
 }
