@@ -133,37 +133,33 @@ fn claimed_evaluation_that_misses_the_relay_responses_is_confirmed_by_the_token(
     }
 }
 
+/// Operators 3 to 5 are down when the login begins, and its relay forges `hint`.
+#[track_caller]
+fn assert_login_after_restart(seed: u64, hint: Hint, restarted_operators: &[u8]) {
+    let fixture = Fixture::new(seed);
+    let client = fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::FalseHint(hint)));
+    (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
+    let restart = fixture
+        .sleep(4 * SECOND - 100 * MILLISECOND)
+        .map(|()| restarted_operators.iter().for_each(|it| fixture.start(get_name(*it))));
+    let request = SessionRequest::default();
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+    let (result, ()) = fixture.block_on(futures::future::join(login, restart));
+    assert!(result.is_ok(), "seed {seed}: {result:?}");
+}
+
 #[test]
 fn forged_shedding_hints_do_not_keep_a_client_from_restarted_operators() {
     for (seed, hint) in (0..10).cartesian_product([Hint::Overloaded, Hint::RateLimited]) {
-        let fixture = Fixture::new(seed);
-        let client =
-            fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::FalseHint(hint)));
-        (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
-        let restart = fixture
-            .sleep(4 * SECOND - 100 * MILLISECOND)
-            .map(|()| (3..=5).for_each(|operator| fixture.start(get_name(operator))));
-        let request = SessionRequest::default();
-        let login = client.login(USERNAME, PASSWORD, &request, Default::default());
-        let (result, ()) = fixture.block_on(futures::future::join(login, restart));
-        assert!(result.is_ok(), "seed {seed}: {result:?}");
+        assert_login_after_restart(seed, hint, &[3, 4, 5]);
     }
 }
 
 #[test]
 fn forged_shedding_hints_do_not_keep_a_client_from_the_operators_that_it_did_not_probe() {
     for seed in 0..20 {
-        let fixture = Fixture::new(seed);
-        let behavior = RelayBehavior::FalseHint(Hint::RateLimited);
-        let client = fixture.create_routed_client(Udp::Absent, Some(behavior));
-        (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
         // Operators 4 and 5 stay down, and operator 3 returns after its probe.
-        let restart =
-            fixture.sleep(4 * SECOND - 100 * MILLISECOND).map(|()| fixture.start(get_name(3)));
-        let request = SessionRequest::default();
-        let login = client.login(USERNAME, PASSWORD, &request, Default::default());
-        let (result, ()) = fixture.block_on(futures::future::join(login, restart));
-        assert!(result.is_ok(), "seed {seed}: {result:?}");
+        assert_login_after_restart(seed, Hint::RateLimited, &[3]);
     }
 }
 
