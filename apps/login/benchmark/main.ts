@@ -7,14 +7,16 @@ import { join } from "node:path";
 import { parseArgs } from "node:util";
 
 import { sql } from "kysely";
+import { z } from "zod";
 
 import { connectToPostgresql } from "../src/server/database.js";
 import { APP_DIRECTORY, Deployment } from "../test/support/deployment.js";
 import type { Job } from "./worker.js";
 
 const WORKER_COUNT = 8;
-const WARM_UP_COUNT = 4;
-const ROUND_COUNT = 3;
+/** Lets V8 optimize, which takes a while on one core. */
+const WARM_UP_SECONDS = 30;
+const ROUND_COUNT = 5;
 /** The accounts that the cluster has too, and that make the requests. */
 const USERS_PER_WORKER = 32;
 const CONCURRENCY_PER_INSTANCE = { login: 16, userinfo: 64 };
@@ -23,11 +25,13 @@ const { values } = parseArgs({
   options: {
     "instance-cores": { type: "string", default: "0,1,2,3" },
     accounts: { type: "string", default: "1000000" },
-    seconds: { type: "string", default: "8" },
+    seconds: { type: "string", default: "2" },
+    operations: { type: "string", default: "userinfo,login" },
   },
 });
 const cores = values["instance-cores"].split(",");
-const seconds = Number(values.seconds);
+const sampleSeconds = Number(values.seconds);
+const operations = z.array(z.enum(["userinfo", "login"])).parse(values.operations.split(","));
 
 const deployment = new Deployment();
 await deployment.start({ database: "PostgreSQL", hasBrowser: false });
@@ -75,61 +79,83 @@ function readCpuMs({ pid }: ChildProcess): number {
 const instances = await Promise.all(cores.map(startInstance));
 const options = { serialization: "advanced" } as const;
 const workers = userLists.map(() => fork(join(import.meta.dirname, "worker.ts"), options));
-const sumCpuMs = (count: number) =>
-  instances.slice(0, count).reduce((sum, { child }) => sum + readCpuMs(child), 0);
+const cluster = deployment.cluster.readFile("cluster.json");
 
-async function measure(operation: Job["operation"], instanceCount: number, load: Job["load"]) {
-  const [startTime, startCpuMs] = [performance.now(), sumCpuMs(instanceCount)];
+interface Target {
+  instances: typeof instances;
+  /**
+   * Whether each worker's requests take turns, so that the slowest instance sets the rate of all.
+   * Otherwise each instance has equally many in progress, as behind a least-connections balancer.
+   */
+  isRoundRobin?: boolean;
+}
+
+async function runSample(target: Target, job: Pick<Job, "operation" | "seconds" | "load">) {
+  const sumCpuMs = () => target.instances.reduce((sum, { child }) => sum + readCpuMs(child), 0);
+  const [startTime, startCpuMs] = [performance.now(), sumCpuMs()];
+  const ports = target.instances.map(({ port }) => port);
   const runWorker = async (worker: ChildProcess, index: number) => {
     // A worker's relay is the first of its ports.
-    const instancePorts = instances
-      .slice(0, instanceCount)
-      .map((_, offset) => deployment.sparePort + ((index + offset) % instanceCount));
+    const start = index % ports.length;
+    const end = start + (target.isRoundRobin ? ports.length : 1);
     const site = {
       origin: deployment.origin,
       applicationUrl: deployment.applicationUrl,
-      routes: { instancePorts },
+      routes: { instancePorts: [...ports, ...ports].slice(start, end) },
     };
-    const cluster = deployment.cluster.readFile("cluster.json");
-    worker.send({
-      operation,
-      site,
-      cluster,
-      users: userLists[index] ?? [],
-      seconds,
-      load,
-    } satisfies Job);
+    worker.send({ ...job, site, cluster, users: userLists[index] ?? [] } satisfies Job);
     return ((await once(worker, "message")) as [number[]])[0];
   };
-  const latencies = (await Promise.all(workers.map(runWorker))).flat().sort((a, b) => a - b);
+  const latencies = (await Promise.all(workers.map(runWorker))).flat();
+  return { latencies, durationMs: performance.now() - startTime, cpuMs: sumCpuMs() - startCpuMs };
+}
+
+type Sample = Awaited<ReturnType<typeof runSample>>;
+
+function summarizeSamples(samples: Sample[]) {
+  const latencies = samples.flatMap((sample) => sample.latencies).sort((a, b) => a - b);
   const count = latencies.filter(Number.isFinite).length;
+  const sumField = (name: "durationMs" | "cpuMs") => samples.reduce((sum, it) => sum + it[name], 0);
+  const rate = (1000 * count) / sumField("durationMs");
+  const cpuMs = (sumField("cpuMs") / count).toFixed(2);
   return {
-    rate: (1000 * count) / (performance.now() - startTime),
-    cpuMs: (sumCpuMs(instanceCount) - startCpuMs) / count,
-    failureCount: latencies.length - count,
+    rate,
+    text: `${rate.toFixed(0)}/s, ${cpuMs} ms of CPU each, ${latencies.length - count} failures`,
     getLatency: (fraction: number) =>
       latencies[Math.floor(fraction * latencies.length)]?.toFixed(1),
   };
 }
 
-for (const operation of ["userinfo", "login"] as const) {
-  const measurePeak = (instanceCount: number) =>
-    measure(operation, instanceCount, {
-      concurrency: (CONCURRENCY_PER_INSTANCE[operation] * instanceCount) / WORKER_COUNT,
-    });
-  // Lets V8 optimize, which takes a while on one core.
-  for (let count = 0; count < WARM_UP_COUNT; count++) await measurePeak(cores.length);
-  // The sizes alternate, because a shared machine's speed changes within a minute.
+for (const operation of operations) {
+  const runClosedLoops = (target: Target, seconds = sampleSeconds) => {
+    const loopCount = CONCURRENCY_PER_INSTANCE[operation] * target.instances.length;
+    const load = { concurrency: loopCount / WORKER_COUNT };
+    return runSample(target, { operation, seconds, load });
+  };
   for (let round = 0; round < ROUND_COUNT; round++) {
-    for (const instanceCount of [1, cores.length]) {
-      const peak = await measurePeak(instanceCount);
-      const half = await measure(operation, instanceCount, {
-        rate: peak.rate / 2 / WORKER_COUNT,
-      });
+    await runClosedLoops({ instances }, round === 0 ? WARM_UP_SECONDS : 1);
+    // A virtual core's speed differs from the next one's, and changes within seconds. So each
+    // instance runs alone in turn, and short samples alternate.
+    const [alone, together, roundRobin]: [Sample[], Sample[], Sample[]] = [[], [], []];
+    for (const instance of instances) {
+      alone.push(await runClosedLoops({ instances: [instance] }));
+      together.push(await runClosedLoops({ instances }));
+      roundRobin.push(await runClosedLoops({ instances, isRoundRobin: true }));
+    }
+    const baseRate = summarizeSamples(alone).rate;
+    for (const [samples, target] of [
+      [alone, { instances: instances.slice(0, 1) }],
+      [together, { instances }],
+      [roundRobin, { instances, isRoundRobin: true }],
+    ] as [Sample[], Target][]) {
+      const peak = summarizeSamples(samples);
+      const load = { rate: peak.rate / 2 / WORKER_COUNT };
+      const sample = await runSample(target, { operation, seconds: 2 * sampleSeconds, load });
+      const half = summarizeSamples([sample]);
       console.log(
-        `${operation} on ${instanceCount}: ${peak.rate.toFixed(0)}/s, ${peak.cpuMs.toFixed(2)} ms of CPU each;`,
-        `at half of that ${half.cpuMs.toFixed(2)} ms of CPU, median ${half.getLatency(0.5)} ms, p99 ${half.getLatency(0.99)} ms;`,
-        `${peak.failureCount + half.failureCount} failures`,
+        `${operation} on ${target.instances.length}${target.isRoundRobin ? ", round-robin" : ""}:`,
+        `${peak.text}, ratio ${(peak.rate / baseRate).toFixed(2)}; at half load ${half.text},`,
+        `median ${half.getLatency(0.5)} ms, p99 ${half.getLatency(0.99)} ms`,
       );
     }
   }
