@@ -291,6 +291,31 @@ function defineTests(database: DatabaseName): void {
     }
   });
 
+  it("gives each of many concurrent userinfo calls its own, current answer", async () => {
+    const createLogin = async () => {
+      const user = await deployment.createUser();
+      const agent = await deployment.logIn(user);
+      return { user, agent, tokens: await agent.obtainTokens() };
+    };
+    const logins = await Promise.all(Array.from({ length: 4 }, createLogin));
+    const callUntilLogout = async ({ user, agent, tokens }: (typeof logins)[number]) => {
+      let [answerCount, isLoggedOut] = [0, false];
+      const runLoop = async () => {
+        for (;;) {
+          const wasLoggedOut = isLoggedOut;
+          const { status, sub } = await agent.fetchUserinfo(tokens);
+          if (status === 401 && answerCount >= 100) return;
+          assert.deepEqual([status, sub, wasLoggedOut], [200, user.subject, false]);
+          if (++answerCount !== 100) continue;
+          await agent.post("account/logout", { isEverywhere: false });
+          isLoggedOut = true;
+        }
+      };
+      await Promise.all(Array.from({ length: 25 }, runLoop));
+    };
+    await Promise.all(logins.map(callUntilLogout));
+  });
+
   it("has every metric that an alert names, on the private port only", async () => {
     const text = (await deployment.readMetrics()).join("\n");
     const rules = readFileSync(

@@ -2,12 +2,14 @@
 // half of its time. So the plain, successful call bypasses them: see journal/userinfo-cost.md.
 
 import type { IncomingMessage, ServerResponse } from "node:http";
+import { setImmediate } from "node:timers/promises";
 
 import { sql } from "kysely";
 
 import { ApiError } from "../protocol.js";
 import type { Account } from "./accounts.js";
-import { isPostgresUrl } from "./config.js";
+import { type Config, isPostgresUrl } from "./config.js";
+import type { Database } from "./database.js";
 import { logError } from "./log.js";
 import { describeRequest } from "./metrics.js";
 import type { Service } from "./service.js";
@@ -16,6 +18,7 @@ import { hashSecret } from "./store.js";
 
 export const USERINFO_PATH = "/oidc/userinfo";
 export const UNAVAILABLE_DESCRIPTION = "the service is temporarily unavailable";
+const MAX_BATCH_SIZE = 32;
 
 interface AccessToken {
   clientId: string;
@@ -38,23 +41,10 @@ export function readPlainUserinfoRequest({ method, url, headers }: IncomingMessa
 /** Returns a function that answers for a valid token, and otherwise returns `false`. */
 export function createUserinfoHandler({ config, database, sessions }: Service) {
   const clientIds = new Set(config.clients.map(({ client_id }) => client_id));
-  const grantId = isPostgresUrl(config.database)
-    ? sql<string>`items.value::json ->> 'grantId'`
-    : sql<string>`items.value ->> 'grantId'`;
-
-  // Compiled once, which saves 7% of a call. Each call replaces the time and the key.
-  const query = selectValidSessions(database, 0)
-    .innerJoin("grants", "grants.session_id", "sessions.id")
-    .innerJoin("items", (join) => join.on("grants.id", "=", grantId))
-    .select(["accounts.id", "email", "is_email_verified", "session_epoch", "token", "value"])
-    .where("key", "=", "")
-    .where("is_revoked", "=", sql.lit(0))
-    .compile();
+  const findRow = createRowFinder(config, database);
 
   async function findClaims(accessToken: string): Promise<object | undefined> {
-    const parameters = [Date.now(), `oidc-AccessToken:${hashSecret(accessToken)}`];
-    const boundQuery: typeof query = { ...query, parameters };
-    const [row] = (await database.executeQuery(boundQuery)).rows;
+    const row = await findRow(`oidc-AccessToken:${hashSecret(accessToken)}`);
     if (!row?.email) return undefined;
     const { clientId, scope = "", exp, jkt } = JSON.parse(row.value) as AccessToken;
     const scopes = scope.split(" ");
@@ -84,5 +74,38 @@ export function createUserinfoHandler({ config, database, sessions }: Service) {
     response.setHeader("cache-control", "no-store").setHeader("x-content-type-options", "nosniff");
     response.end(JSON.stringify(body));
     return true;
+  };
+}
+
+/**
+ * Returns a function that reads an access token with its valid session. The calls of one iteration
+ * of the event loop share a query, which starts after the last of them, so none reads older state.
+ */
+function createRowFinder(config: Config, database: Database) {
+  const grantId = isPostgresUrl(config.database)
+    ? sql<string>`items.value::json ->> 'grantId'`
+    : sql<string>`items.value ->> 'grantId'`;
+  const readRows = (keys: string[]) =>
+    selectValidSessions(database)
+      .innerJoin("grants", "grants.session_id", "sessions.id")
+      .innerJoin("items", (join) => join.on("grants.id", "=", grantId))
+      .select(["accounts.id", "email", "is_email_verified", "session_epoch", "token"])
+      .select(["key", "value"])
+      .where("key", "in", keys)
+      .where("is_revoked", "=", 0)
+      .execute();
+  let batch: { keys: string[]; rows: ReturnType<typeof readRows> } | undefined;
+
+  return async (key: string) => {
+    if (!batch || batch.keys.length === MAX_BATCH_SIZE) {
+      const keys: string[] = [];
+      const rows = setImmediate().then(() => {
+        batch = undefined;
+        return readRows(keys);
+      });
+      batch = { keys, rows };
+    }
+    batch.keys.push(key);
+    return (await batch.rows).find((row) => row.key === key);
   };
 }
