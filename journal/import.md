@@ -123,6 +123,15 @@ An Argon2 hash does not state its digest's length, and its digest depends on tha
 password. The import accepts 32 and 64 bytes, and others on request. Accepting 16 bytes, an old default of `argon2-cffi`, was rejected: a cut at
 that length decodes for one row in 16, and a repeated import cannot replace those rows. A prefix of a PBKDF2 digest is a valid shorter digest.
 
+A digest of 64 bytes that is cut after 43 symbols decodes as 32 bytes if the last symbol's two low bits are 0. These options were compared by reasoning.
+
+| Option | Cost |
+|---|---|
+| Require `--digest-length` for all Argon2 hashes | Everyone would pass the 32 that the message suggests. |
+| Read the input twice | It may be a pipe. |
+| Reject the length after the first malformed row | The rows before it are already imported, and cannot be replaced. |
+| **The same, with a lookahead of 256 rows** | Complete digests of that length in the same input need `--digest-length`. |
+
 ## Erasing a salt
 
 `secure_delete` and a checkpoint of the log seemed enough, and passed a test of 20,000 rows. With 400,000 rows of unequal lengths, 192 of 200,000

@@ -42,6 +42,8 @@ pub enum RowError {
          of that length, pass --digest-length {0}"
     )]
     DigestLength(usize),
+    #[error("`hash` has an Argon2 digest that is truncated after {0} bytes")]
+    TruncatedDigest(usize),
     #[error("`hash` has a truncated or malformed {0}")]
     MalformedHash(&'static str),
     #[error("`hash` has {name} {value}; it must be from {minimum} to {maximum}")]

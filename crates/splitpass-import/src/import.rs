@@ -13,11 +13,11 @@ use serde::Serialize;
 use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
 use splitpass_client_core::RowKey;
 use splitpass_crypto::SigningKey;
-use splitpass_rows::{Column, Row, RowReader};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::hash::LegacyHash;
+use crate::input::{HashReader, HashRow};
 use crate::table::{Entry, Origin, Table};
 use crate::window::Window;
 use crate::{DeletionKey, Error, FirebaseConfig, HashOptions, LegacyAccounts, RowError};
@@ -145,7 +145,7 @@ impl LegacyAccounts {
             commit_time: Instant::now(),
             summary: ImportSummary::default(),
         };
-        let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt])?;
+        let reader = HashReader::new(input, importer.options.hashes.clone())?;
         let result = importer.import_all(reader).await;
         let last_commit = importer.start_commit().await;
         result.and(last_commit).and(importer.finish_commit().await).map(|()| importer.summary)
@@ -209,13 +209,10 @@ impl LegacyAccounts {
 }
 
 impl<F: FnMut(ImportEvent)> Importer<'_, F> {
-    async fn import_all(&mut self, mut reader: RowReader<impl Read>) -> Result<(), Error> {
-        while let Some(Row { lines, fields }) = reader.read_row()? {
-            let parse_hash = |fields: Vec<String>| {
-                Ok((LegacyHash::parse(&fields[1], &fields[2], &self.options.hashes)?, fields))
-            };
-            match fields.map_err(RowError::from).and_then(parse_hash) {
-                Ok((hash, fields)) => self.start_row(lines, &fields[0], hash)?,
+    async fn import_all(&mut self, mut reader: HashReader<impl Read>) -> Result<(), Error> {
+        while let Some(HashRow { lines, user }) = reader.read_row()? {
+            match user {
+                Ok((id, hash)) => self.start_row(lines, &id, hash)?,
                 Err(error) => self.count_outcome(lines, Outcome::Rejected(error)),
             }
             while self.tasks.len() >= self.window.get_size() {

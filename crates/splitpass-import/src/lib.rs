@@ -23,6 +23,7 @@ mod accounts;
 mod error;
 mod hash;
 mod import;
+mod input;
 mod table;
 mod window;
 

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
-use base64::{Engine as _, alphabet};
+use base64::{DecodeError, Engine as _, alphabet};
 use splitpass_crypto::Zeroizing;
 
 use super::{BCRYPT_DIGEST_LENGTH, HashFunction, HashOptions, LegacyHash, Parameters};
@@ -109,6 +109,9 @@ fn parse_argon2(
     let memory_kib = parse_number("Argon2 memory m", memory, memory_range)?;
     let max_iterations = MAX_ARGON2_WORK_KIB / u64::from(memory_kib);
     let iterations = parse_number("Argon2 iteration count t", iterations, 1..=max_iterations)?;
+    if let Err(DecodeError::InvalidLastSymbol { .. }) = BASE64.decode(digest).map(Zeroizing::new) {
+        return Err(RowError::TruncatedDigest(digest.len() * 3 / 4));
+    }
     let (salt, digest) = (decode_base64("salt", salt)?, decode_base64("digest", digest)?);
     check_range("salt length", salt.len() as u64, 8..=MAX_SALT_BYTES)?;
     options.check_length(&digest, &[32, 64])?;

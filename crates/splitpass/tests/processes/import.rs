@@ -201,6 +201,22 @@ fn bad_rows_are_named_and_all_others_are_imported() {
 }
 
 #[test]
+fn an_argon2_digest_that_is_cut_to_a_usual_length_is_rejected() {
+    let provider = Provider::start();
+    // One cut in four leaves a last symbol that can also end the base64 of 32 bytes.
+    let build_row = |(id, last_symbol): (usize, char)| {
+        format!("{id};$argon2id$v=19$m=8,t=1,p=1$c2FsdHNhbHQ${}{last_symbol}\n", "x".repeat(42))
+    };
+    let rows: String = "AEBI".chars().enumerate().map(build_row).collect();
+    let mut command =
+        provider.build_import_command(&provider.write_input(&format!("id;hash\n{rows}al;{HASH}")));
+    let output = run_command(&mut command, "").assert_error("line 2: `hash` has a digest of 32");
+    assert_eq!(output.parse_json(), build_summary([1, 0, 0, 4]));
+    let output = run_command(command.arg("--digest-length=32"), "").assert_error("line 4: `hash`");
+    assert_eq!(output.parse_json(), build_summary([3, 1, 0, 1]));
+}
+
+#[test]
 fn the_providers_files_do_not_depend_on_the_password() {
     let provider = Provider::start();
     let text = build_csv(["alice@example.com"]);

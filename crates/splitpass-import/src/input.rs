@@ -1,0 +1,66 @@
+//! The rows of an import, with their parsed hashes.
+//!
+//! An Argon2 digest of 64 bytes that a narrow column cuts to 32 is well-formed in one row of four,
+//! and then matches no password. Only the other rows show the cut, so the reader looks ahead.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, Read};
+
+use splitpass_rows::{Column, Row, RowReader};
+
+use crate::hash::{LegacyHash, Parameters};
+use crate::{HashOptions, RowError};
+
+const LOOKAHEAD_ROW_COUNT: usize = 256;
+
+pub(crate) struct HashRow {
+    pub lines: [u64; 2],
+    /// The id and its hash.
+    pub user: Result<(String, LegacyHash), RowError>,
+}
+
+pub(crate) struct HashReader<R> {
+    reader: RowReader<R>,
+    options: HashOptions,
+    /// The results of `reader`, up to its end or its first error.
+    queue: VecDeque<io::Result<Option<HashRow>>>,
+    /// The lengths after which some Argon2 digest was cut, unless `options` states them.
+    truncated_lengths: BTreeSet<usize>,
+}
+
+impl<R: Read> HashReader<R> {
+    pub fn new(input: R, options: HashOptions) -> io::Result<Self> {
+        let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt])?;
+        Ok(Self { reader, options, queue: VecDeque::new(), truncated_lengths: BTreeSet::new() })
+    }
+
+    /// Returns the next row, or `None` at the end.
+    pub fn read_row(&mut self) -> io::Result<Option<HashRow>> {
+        while self.queue.len() <= LOOKAHEAD_ROW_COUNT
+            && matches!(self.queue.back(), None | Some(Ok(Some(_))))
+        {
+            let result = self.reader.read_row().map(|row| row.map(|row| self.parse_row(row)));
+            self.queue.push_back(result);
+        }
+        let Some(mut row) = self.queue.pop_front().transpose()?.flatten() else { return Ok(None) };
+        if let Ok((_, LegacyHash { parameters: Parameters::Argon2 { length, .. }, .. })) = row.user
+            && self.truncated_lengths.contains(&length)
+        {
+            row.user = Err(RowError::DigestLength(length));
+        }
+        Ok(Some(row))
+    }
+
+    fn parse_row(&mut self, Row { lines, fields }: Row) -> HashRow {
+        let user = fields.map_err(RowError::from).and_then(|mut fields| {
+            let hash = LegacyHash::parse(&fields[1], &fields[2], &self.options)?;
+            Ok((fields.swap_remove(0), hash))
+        });
+        if let Err(RowError::TruncatedDigest(length)) = user
+            && !self.options.digest_lengths.contains(&length)
+        {
+            self.truncated_lengths.insert(length);
+        }
+        HashRow { lines, user }
+    }
+}
