@@ -48,7 +48,10 @@ pub enum FormatError {
     TooLong,
     #[error("the row has {actual} fields, but the header has {expected}")]
     FieldCount { expected: usize, actual: usize },
-    #[error("a field spans several lines and contains a row; a quotation mark may be unclosed")]
+    #[error(
+        "a field spans several lines and contains a row; a quotation mark may be unclosed. If the \
+         field is correct, remove its line breaks or export JSON"
+    )]
     UnclosedQuote,
     #[error("the row is not one JSON object; the error is at column {0}")]
     Json(usize),
