@@ -221,6 +221,22 @@ describe("a link", { concurrency: 3 }, () => {
       assert.equal((await deployment.post("link/inspect", getToken(url))).email, email);
     }
   });
+
+  it("to a new address has a quota that no other account can use up", async () => {
+    const email = createAddress();
+    for (const accountCount of [1, 2]) {
+      const [user, cookies] = [await deployment.createUser(), createCookies()];
+      const link = getToken(await deployment.requestLink("login", user.email));
+      const { username } = await deployment.post("link/claim", link, cookies);
+      for (let count = 0; count <= MAILS_PER_ADDRESS; count++) {
+        const change = { ...(await deployment.prove(username, PASSWORD)), email };
+        assert.deepEqual(await deployment.post("account/address", change, cookies), {});
+      }
+      await deployment.waitForLink(email, accountCount * MAILS_PER_ADDRESS - 1);
+      await deployment.createUser(); // The queue has moved on.
+      assert.equal(deployment.listLinks(email).length, accountCount * MAILS_PER_ADDRESS);
+    }
+  });
 });
 
 describe("an unknown address", () => {

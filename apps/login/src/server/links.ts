@@ -53,6 +53,7 @@ export class Links {
   /**
    * Returns the URL of a new link, or `undefined` if the address has had its quota. A quota lasts
    * no longer than its links, so whoever exhausts it leaves valid links in the owner's mailbox.
+   * A link to a new address serves only the account that requested it, so each has its own quota.
    *
    * The URL ends with `retryPath`, the page that gives a new link, because the service forgets
    * an expired one.
@@ -119,7 +120,5 @@ export class Links {
 }
 
 function getQuotaKey({ purpose, email, accountId, epoch }: Link): string {
-  return JSON.stringify(
-    purpose === "address" ? [purpose, email] : [purpose, email, accountId, epoch],
-  );
+  return JSON.stringify([purpose, email, accountId, epoch]);
 }
