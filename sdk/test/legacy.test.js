@@ -128,6 +128,10 @@ test("an unknown id has a stable report, and is throttled as a known one is", as
   const reports = await listReports();
   assert.deepEqual(await listReports(), reports);
   assert.ok(Math.abs(reports.filter(Boolean).length - 1000) < 150);
+  assert.equal(await legacy.isPending(`${reports.indexOf(true)}`, 0), false);
+  assert.equal(await legacy.isPending(`${reports.indexOf(false)}`, 1), true);
+  legacy.eraseSalt(legacy.getRowKey("removed"));
+  assert.equal(await legacy.isPending("removed", 1), false);
 
   const codes = [];
   while (codes.at(-1) !== "throttled" && codes.length <= 20) {

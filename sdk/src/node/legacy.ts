@@ -24,10 +24,7 @@ export interface LegacyAccountsOptions extends CommonOptions {
   migrationKey: string;
   /** A writable connection to the table that `splitpass import` wrote. The caller closes it. */
   table: SqliteConnection;
-  /**
-   * The fraction of unknown ids that `isPending` reports as pending. Lowering it only changes
-   * answers from `true` to `false`, as users who move do. Default: 0.5.
-   */
+  /** The fraction of unknown ids that `isPending` reports as pending. Default: 0.5. */
   decoyFraction?: number;
   /** The text of a registrar's key file. `deleteAccount` needs it where changes require a ticket. */
   registrarKey?: string;
@@ -76,7 +73,7 @@ class LegacyClient extends BaseClient {
   }
 }
 
-/** The accounts that `splitpass import` made. Ids are compared trimmed and in NFC. */
+/** The accounts that `splitpass import` created. Ids are compared trimmed and in NFC. */
 export class LegacyAccounts {
   readonly #client: LegacyClient;
   readonly #key: string;
@@ -106,16 +103,16 @@ export class LegacyAccounts {
   }
 
   /**
-   * Returns whether `id` was imported and has not moved. For an id that the table does not have, it
-   * returns a stable pseudorandom choice, so do not ask about a user with a Splitpass account.
+   * Returns whether `id` was imported and has not moved. An unknown id may be a decoy, so do not
+   * ask about a user with a Splitpass account.
    */
   // eslint-disable-next-line @typescript-eslint/require-await -- every failure is a rejection
-  async isPending(id: string): Promise<boolean> {
+  async isPending(id: string, decoyFraction = this.#decoyFraction): Promise<boolean> {
     const { rowKey, fraction } = this.#deriveAccount(id);
     const query = `SELECT 1 AS isPending FROM pending WHERE key = ?
       UNION ALL SELECT 0 FROM moved WHERE key = ?`;
     const row = this.#readRow<{ isPending: number }>(query, rowKey, rowKey);
-    return row ? Boolean(row.isPending) : fraction < this.#decoyFraction;
+    return row ? Boolean(row.isPending) : fraction < decoyFraction;
   }
 
   /**
@@ -150,25 +147,11 @@ export class LegacyAccounts {
   /**
    * Ends the legacy password of `id` for good. Call it after the user's first verified login to the
    * new account, and when the user is reset or removed. It can be repeated.
-   *
-   * It first records the move in the table and erases the salt, which needs no operator. With a
-   * `deletionKey`, it then deletes the legacy account from the cluster.
+   * It first calls `eraseSalt`. With a `deletionKey`, it then deletes the legacy account.
    */
   async deleteAccount(id: string, deletionKey?: string): Promise<void> {
     const { rowKey, username } = this.#deriveAccount(id);
-    const key = `x'${Buffer.from(rowKey).toString("hex")}'`;
-    this.#table.exec("BEGIN IMMEDIATE");
-    try {
-      this.#table.exec(`INSERT OR IGNORE INTO moved VALUES (${key});
-        DELETE FROM pending WHERE key = ${key}; COMMIT`);
-    } catch (error) {
-      this.#table.exec("ROLLBACK");
-      throw error;
-    }
-    // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
-    if (this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy) {
-      throw new SplitpassError("unavailable", "another connection delays the erasure of a salt");
-    }
+    this.eraseSalt(rowKey);
     if (deletionKey === undefined) return;
     const issuer = this.#client.core;
     const ticket =
@@ -184,6 +167,27 @@ export class LegacyAccounts {
       // Another call has deleted the account.
       const code = error instanceof SplitpassError && error.code;
       if (code !== "invalid_credentials" && code !== "conflict") throw error;
+    }
+  }
+
+  getRowKey(id: string): Uint8Array {
+    return this.#deriveAccount(id).rowKey;
+  }
+
+  /** Records the move in the table. It contacts no operator. */
+  eraseSalt(rowKey: Uint8Array): void {
+    const key = `x'${Buffer.from(rowKey).toString("hex")}'`;
+    this.#table.exec("BEGIN IMMEDIATE");
+    try {
+      this.#table.exec(`INSERT OR IGNORE INTO moved VALUES (${key});
+        DELETE FROM pending WHERE key = ${key}; COMMIT`);
+    } catch (error) {
+      this.#table.exec("ROLLBACK");
+      throw error;
+    }
+    // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
+    if (this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy) {
+      throw new SplitpassError("unavailable", "another connection delays the erasure of a salt");
     }
   }
 
