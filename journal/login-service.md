@@ -19,9 +19,23 @@ the cluster from the browser and the service's database from the server, and the
 | Order of a deletion | The cluster first. A cut leaves an account that nobody can log in to or delete. | The row first, then the page deletes the record, and a background job finishes with `erase`. |
 | A lost recovery code | A `recovery-code` ticket at the next login. A password alone would then give a code. | The browser's backup, and otherwise a notice and a link |
 | Salts in the other instances' tables | A log of moves with a cursor per table. It needs a column, and misses the moves of 0.2.0. | Each instance compares 500 accounts a second with its table, in a cycle from a random start. |
+| Tickets from before a suspension | Refusing new passwords for five minutes: the thief logs in later. Voiding them by a reset, which needs that action and destroys the owner's password. | The next new password needs a permit from a later link. |
+| A deleted account's id | Deleting the row: a repeated import revives the user. A MAC alone: other instances could no longer find the salt. Encryption: the service could still read it. | A MAC, and the row key of the import's table |
+| The decoy fraction during an import | 100% until the end. Unknown addresses would then change their answer twice, and a crash would leave it. | Each batch's transaction samples the accounts, under a lock that the lowering job also takes. |
 | `cluster.json` after a restart | Waiting for the operators, who may be down. Trusting a stored copy, with which the database's writer could replace the cluster. | A stored copy, merged into the pinned file as an operator's reply is |
 
 oidc-provider 9 names Node.js 22 as its minimum. Version 8 supports 20, but is no longer the maintained line, and 9 passes these tests on 20.
+
+## The cost of an import's transaction
+
+A batch of `import-users` also looks for deleted accounts and samples the decoy fraction. These are alternating runs of 100,000 rows on a shared
+machine. A second connection timed its waits for SQLite's write lock, as a running service would meet them.
+
+| Version | SQLite, s | Longest wait, ms | PostgreSQL, s |
+|---|---|---|---|
+| Without either | 5.7, 4.7, 4.4 | 55, 34, 37 | 6.7, 7.2, 6.4 |
+| The whole batch in the transaction | 8.9, 8.3, 7.9 | 181, 332, 130 | 9.2, 8.4, 8.4 |
+| MACs and compilation before it, and counts in SQL; kept for its shorter waits | 7.1, 7.0, 8.6 | 80, 80, 105 | 9.1, 9.5, 9.3 |
 
 ## Wrong guesses
 

@@ -410,11 +410,21 @@ Each finding has a test that failed before its fix.
 
 One run also stopped the service between its line `Serving` and its signal handlers, which now come first.
 
-These limits remain. All were derived from the code.
+The review derived six more limits from the code. Five now have a test that failed before its fix.
 
-- A quoted field of several lines that merely resembles a row is rejected. JSON has no such ambiguity.
-- An Argon2 digest of 64 bytes that is cut to exactly 32 can pass as complete.
-- While `import-users` adds users to a running service, the decoy fraction is still the earlier one.
-- A ticket that was issued before a suspension works at the operators for its five minutes.
-- Any user can use up the three hourly links to another's intended new address.
-- An imported id is the logged subject and outlasts a deletion, even if the old system used e-mail addresses as ids.
+| Finding | Fix | What remains |
+|---|---|---|
+| A `reset` ticket from before a suspension or `set-address` set a password that the service then admitted. | After either command, the next new password needs a permit from a later link. | Operators verify a ticket without the provider, so it can still replace the password. The owner then resets it by link. |
+| An imported id was the logged subject and outlasted a deletion, even if it was an e-mail address. | The log has a MAC of the id, which also replaces it after a deletion. Access tokens and codes are deleted with their grant. | Whoever has `lookupKey` or the migration key can test a guessed id. An unused link names the id for up to an hour, and an undelivered logout notice for 12. |
+| Any user could use up the three hourly links to another's intended new address. | Each account has its own quota. | Several accounts can send more mail to one address, within each source's limit. |
+| While `import-users` added users to a running service, the decoy fraction was the earlier one: 0 of 200 addresses in the test. | Each batch raises it in its own transaction. | |
+| An Argon2 digest of 64 bytes that was cut to 32 passed in one row of four. | The other three prove the cut. The import looks 256 rows ahead, and from then on rejects that length unless it is stated. | A cut digest with no other among the preceding or the next 256 rows is indistinguishable from a complete one. |
+
+The sixth is inherent: a quoted field of several lines that merely resembles a row is rejected. These lines are one valid record, and
+also what an exporter that escapes nothing writes for the users `"Al` and `Bo"`:
+
+    1,"Al,al@example.com
+    2,Bo",bo@example.com
+
+The first reading gives user 1 another's address, and the second lets a display name add a row. The message names the lines, the cause and
+now also the remedy.

@@ -2,14 +2,16 @@
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
+import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { lowerDecoyFraction } from "../src/server/legacy.js";
 import type { Config } from "../src/server/config.js";
 import { Store } from "../src/server/store.js";
-import { createAddress, DATABASES, Deployment } from "./support/deployment.js";
+import { createAddress, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
 import { createLegacyUser } from "./support/legacy.js";
+import { runProgram } from "./support/programs.js";
 
 const legacyUsers = Array.from({ length: 10 }, (_, index) => createLegacyUser(index));
 const addresses = Array.from({ length: 200 }, createAddress);
@@ -103,6 +105,28 @@ for (const database of DATABASES) {
       writeFileSync(path, `id,email\n${rows.join("")}`);
       await deployment.runCommand("import-users", path);
       assert.ok(earlierCount < 60 && (await listDecoys()).length > 140);
+    });
+
+    it("rises with each batch of an import that is still running", async () => {
+      const { database, directory } = deployment;
+      await database.deleteFrom("accounts").where("id", "like", "new-%").execute();
+      await setPendingCount(0);
+      const path = join(directory, "users.fifo");
+      await runProgram("mkfifo", [path], {});
+      const command = deployment.runCommand("import-users", path);
+      const input = await open(path, "w");
+      try {
+        // The reader waits for its first MiB.
+        const formatRow = (_: unknown, id: number) =>
+          `new-${id},new-${id}@example.com,${"x".repeat(500)}\n`;
+        await input.writeFile(`id,email,note\n${Array.from({ length: 2500 }, formatRow).join("")}`);
+        const query = database.selectFrom("accounts").select("id").where("id", "=", "new-0");
+        await waitUntil("the first batch is added", () => query.executeTakeFirst());
+        assert.equal((await listDecoys()).length, addresses.length);
+      } finally {
+        await input.close();
+        await command;
+      }
     });
 
     it("is 0 without a pending user, and rises also with an import that fails midway", async () => {

@@ -27,11 +27,11 @@ import {
   waitUntil,
 } from "./support/deployment.js";
 import { submitForm, waitForResult } from "./support/device.js";
-import { createLegacyUser } from "./support/legacy.js";
+import { createLegacyUser, type LegacyUser } from "./support/legacy.js";
 import { getSessionId } from "./support/notices.js";
 import { UserAgent } from "./support/user-agent.js";
 
-type Report = Record<"subject" | "username" | "audit_account_id" | "state", string> &
+type Report = Record<"subject" | "username" | "audit_account_id" | "pseudonym" | "state", string> &
   Record<
     "logins" | "failures" | "links" | "changes",
     Record<"time" | "type" | "source", string>[]
@@ -42,8 +42,10 @@ type Report = Record<"subject" | "username" | "audit_account_id" | "state", stri
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();
   const [legacyUser, pendingUser] = [createLegacyUser(0), createLegacyUser(1)];
+  const addressIdUser = { ...createLegacyUser(2), id: "Address.As.Id@example.com" };
+  const legacyUsers = [legacyUser, pendingUser, addressIdUser];
   const hasBrowser = database === "SQLite";
-  before(() => deployment.start({ database, legacyUsers: [legacyUser, pendingUser], hasBrowser }));
+  before(() => deployment.start({ database, legacyUsers, hasBrowser }));
   after(() => deployment.stop());
 
   async function runJson<T = Report>(...args: string[]): Promise<T> {
@@ -57,6 +59,23 @@ function defineTests(database: DatabaseName): void {
   async function countEvents(subject: string): Promise<number> {
     const query = deployment.database.selectFrom("events").select("type");
     return (await query.where("account_id", "=", subject).execute()).length;
+  }
+
+  /** Makes the table of an instance that is away while `user` moves. */
+  async function copyTable(user: LegacyUser) {
+    const line = legacyUsers.indexOf(user) + 2;
+    const table = new Sqlite(join(deployment.directory, "legacy.sqlite"));
+    const query = table.prepare("SELECT parameters ->> 'salt' FROM pending WHERE line = ?");
+    const salt = query.pluck().get(line) as string;
+    const copyPath = join(deployment.directory, `copy-${line}.sqlite`);
+    await table.backup(copyPath).finally(() => table.close());
+    return { salt, copyPath };
+  }
+
+  async function waitForErasure(salt: string, table: string): Promise<void> {
+    assert.ok(readFileSync(table).includes(salt));
+    await deployment.restartInstances({ legacy: { migrationKeyFile: "migration.key", table } });
+    await waitUntil("the salt is erased", () => !readFileSync(table).includes(salt));
   }
 
   describe("support", { concurrency: CONCURRENCY }, () => {
@@ -145,6 +164,41 @@ function defineTests(database: DatabaseName): void {
       ];
       assert.deepEqual(replies, [{ code: "link_required" }, { code: "invalid_link" }]);
     });
+
+    for (const command of ["suspend-account", "set-address"]) {
+      it(`admits no password that a ticket from before ${command} sets`, async () => {
+        const user = await deployment.createUser();
+        const [thief, owner] = [new UserAgent(deployment), new UserAgent(deployment)];
+        const claimReset = async (agent: UserAgent) => {
+          const url = await deployment.requestLink("forgot-password", user.email);
+          const link = new URL(url).hash.slice(1);
+          const { username, tickets } = await agent.post("link/claim", { link });
+          return async (password: string) => {
+            const client = await deployment.createClient();
+            await client.reset(username, undefined, password, { ticket: tickets.reset });
+            return agent.post("login", await prove(user, password));
+          };
+        };
+        const resetAsThief = await claimReset(thief);
+        if (command === "set-address") {
+          await runJson(command, user.email, `new-${user.email}`);
+          user.email = `new-${user.email}`;
+        } else {
+          await runJson(command, user.email);
+          await runJson("resume-account", user.email);
+        }
+        await deployment.logIn(user, owner);
+        const { page } = await owner.navigate("/account/password");
+        const change = await owner.post("account/change-ticket", {});
+        assert.deepEqual(await resetAsThief("the thief's own"), { code: "link_required" });
+        assert.deepEqual(change, { code: "link_required" });
+        assert.ok(page?.name === "account" && page.needsLink);
+
+        const { username } = await (await claimReset(owner))(NEW_PASSWORD);
+        await (await deployment.createClient()).changePassword(username, NEW_PASSWORD, PASSWORD);
+        await deployment.logIn(user);
+      });
+    }
 
     it("keeps only the latest failures of a flood", async () => {
       const { email, subject } = await deployment.createUser();
@@ -343,21 +397,49 @@ function defineTests(database: DatabaseName): void {
     assert.equal((await fetch(`${deployment.origin}/metrics`)).status, 404);
   });
 
+  it("keeps no trace of a deleted user's imported id, and no import revives it", async () => {
+    const { id, email } = addressIdUser;
+    const { salt, copyPath } = await copyTable(addressIdUser);
+    const agent = new UserAgent(deployment);
+    const { ticket } = await agent.post("legacy/check", addressIdUser);
+    const { username, pseudonym } = await runJson("show-account", email);
+    await (await deployment.createClient()).register(username, PASSWORD, { ticket });
+    await deployment.logIn({ email, password: PASSWORD }, agent);
+    const tokens = await agent.obtainTokens();
+    assert.equal((await agent.fetchUserinfo(tokens)).sub, id);
+    deployment.notices.refusedIds.add(getSessionId(tokens));
+    await agent.post("account/delete", await deployment.prove(username, PASSWORD));
+    const query = deployment.database.updateTable("accounts").where("id", "=", id);
+    await query.set({ cleanup_time: 0 }).execute();
+
+    for (const table of ["accounts", "sessions", "grants", "events", "items"] as const) {
+      await waitUntil(`the table ${table} lacks the id`, async () => {
+        const rows = await deployment.database.selectFrom(table).selectAll().execute();
+        return !JSON.stringify(rows).includes(id);
+      });
+    }
+    assert.ok(!readFileSync(deployment.logPath, "utf8").includes(id));
+    const lines = deployment.readLog().filter((line) => line.pseudonym === pseudonym);
+    assert.deepEqual(
+      lines.map(({ type }) => type),
+      ["registered", "login", "deleted"],
+    );
+    const { stdout } = await deployment.runCommand("import-users", "users.csv");
+    assert.equal(stdout, "0 added, 3 already present, 0 rejected\n");
+    await assert.rejects(runJson("show-account", email), { stderr: /no account has/ });
+    await waitForErasure(salt, copyPath);
+  });
+
   it("logs outcomes, and no address", () => {
     const lines = deployment.readLog();
-    assert.ok(lines.some(({ type, subject, source }) => type === "login" && subject && source));
+    assert.ok(lines.some(({ type, pseudonym, source }) => type === "login" && pseudonym && source));
     assert.ok(lines.some(({ route, code }) => route === "/api/login" && code === "suspended"));
     assert.ok(lines.some(({ route, code }) => route === "oidc:token" && code === "invalid_grant"));
     assert.doesNotMatch(readFileSync(deployment.logPath, "utf8"), /@example/);
   });
 
   it("erases a moved user's salt in each instance's copy of the table", async () => {
-    const table = new Sqlite(join(deployment.directory, "legacy.sqlite"));
-    const query = table.prepare("SELECT parameters ->> 'salt' FROM pending WHERE line = 2");
-    const salt = query.pluck().get() as string;
-    const copyPath = join(deployment.directory, "copy.sqlite");
-    await table.backup(copyPath).finally(() => table.close());
-
+    const { salt, copyPath } = await copyTable(legacyUser);
     const agent = new UserAgent(deployment);
     await runJson("resume-account", legacyUser.email);
     const url = await deployment.requestLink("forgot-password", legacyUser.email);
@@ -367,10 +449,7 @@ function defineTests(database: DatabaseName): void {
     await client.register(username, PASSWORD, { ticket: tickets.register });
     await deployment.logIn({ email: legacyUser.email, password: PASSWORD }, agent);
 
-    assert.ok(readFileSync(copyPath).includes(salt));
-    const legacy = { migrationKeyFile: "migration.key", table: copyPath };
-    await deployment.restartInstances({ legacy });
-    await waitUntil("the salt is erased", () => !readFileSync(copyPath).includes(salt));
+    await waitForErasure(salt, copyPath);
     assert.ok((await agent.post("legacy/check", pendingUser)).ticket);
   });
 

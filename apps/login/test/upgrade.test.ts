@@ -2,15 +2,16 @@
 // of a hundred years. Never regenerate it.
 
 import assert from "node:assert/strict";
-import { copyFileSync, readFileSync } from "node:fs";
+import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 
+import { isLive } from "../src/server/accounts.js";
 import { connectToPostgresql, connectToSqlite } from "../src/server/database.js";
 import { migrateDatabase } from "../src/server/migrations.js";
-import { DATABASES, Deployment, PASSWORD } from "./support/deployment.js";
+import { DATABASES, Deployment, PASSWORD, waitUntil } from "./support/deployment.js";
 import { type Tokens, UserAgent } from "./support/user-agent.js";
 
 const DIRECTORY = join(import.meta.dirname, "fixtures/version-2");
@@ -55,10 +56,30 @@ for (const database of DATABASES) {
 
       await using upgraded =
         database === "SQLite" ? connectToSqlite(location) : connectToPostgresql(location, false);
+      const query = upgraded.selectFrom("accounts").selectAll().orderBy("id");
+      const newColumns = {
+        is_suspended: 0,
+        is_change_pending: 0,
+        is_link_required: 0,
+        legacy_row_key: null,
+      };
       assert.deepEqual(
-        await upgraded.selectFrom("accounts").selectAll().orderBy("id").execute(),
-        accounts.map((row) => ({ ...row, is_suspended: 0, is_change_pending: 0 })),
+        await query.where("email", "is not", null).execute(),
+        accounts.filter(isLive).map((row) => ({ ...row, ...newColumns })),
       );
+      const deletedId = accounts.find((row) => !row.email)?.id ?? assert.fail();
+      await waitUntil(
+        "the deleted account's id is replaced",
+        async () => !(await query.where("id", "=", deletedId).executeTakeFirst()),
+      );
+      assert.equal((await query.execute()).length, accounts.length);
+      writeFileSync(
+        join(deployment.directory, "users.csv"),
+        `id,email\n${deletedId},a@example.com`,
+      );
+      writeFileSync(join(deployment.directory, "login.json"), JSON.stringify(deployment.config));
+      const { stdout } = await deployment.runCommand("import-users", "users.csv");
+      assert.equal(stdout, "0 added, 1 already present, 0 rejected\n");
       // The fixture's cluster is gone, so its tokens are replaced by one of this cluster.
       const sessions = await upgraded.selectFrom("sessions").select("token").execute();
       for (const row of sessions) assert.match(row.token, /^\{"payload":"[\w-]+","signatures":/);

@@ -170,7 +170,15 @@ export class Accounts {
   }
 
   deriveUsername(email: string, index: number): string {
-    const mac = createHmac("sha256", this.lookupKey).update(`username ${index} ${email}`);
-    return mac.digest().toString("hex", 0, 16);
+    return this.#computeMac(`username ${index} ${email}`);
+  }
+
+  /** Returns what stands for `id` in the log and after a deletion. */
+  derivePseudonym(id: string): string {
+    return this.#computeMac(`pseudonym ${id}`);
+  }
+
+  #computeMac(text: string): string {
+    return createHmac("sha256", this.lookupKey).update(text).digest().toString("hex", 0, 16);
   }
 }

@@ -80,8 +80,8 @@ export async function finishMigration(service: Service, id: string, deletionKey?
   await query.set({ has_legacy_account: 0 }).execute();
 }
 
-async function cleanUpAccounts(service: Service): Promise<void> {
-  const { database } = service;
+async function cleanUpAccounts(service: Service): Promise<boolean> {
+  const { accounts, database, legacy } = service;
   const time = Date.now();
   const retryTime = time + RETRY_DELAY_MS;
   const dueIds = database.selectFrom("accounts").select("id").where("cleanup_time", "<=", time);
@@ -97,12 +97,18 @@ async function cleanUpAccounts(service: Service): Promise<void> {
     if (row.has_legacy_account) await finishMigration(service, row.id);
     if (row.deletion_token)
       await finishDeletion(service, row, JSON.parse(row.deletion_token) as Token);
-    const query = database.updateTable("accounts").where("id", "=", row.id);
-    await query.where("cleanup_time", "=", retryTime).set({ cleanup_time: null }).execute();
+    // Other copies of the import's table may still have the salt.
+    const tombstone = !row.email && {
+      id: accounts.derivePseudonym(row.id),
+      legacy_row_key: legacy?.getRowKey(row.id),
+    };
+    const query = database.updateTable("accounts").set({ cleanup_time: null, ...tombstone });
+    await query.where("id", "=", row.id).where("cleanup_time", "=", retryTime).execute();
   };
   for (const result of await Promise.allSettled(rows.map(cleanUpAccount))) {
     if (result.status === "rejected") logError("cannot clean up an account yet", result.reason);
   }
+  return rows.length === BATCH_SIZE;
 }
 
 /** Without the `erase` action, a record that the page did not delete keeps its username reserved. */

@@ -20,9 +20,12 @@ const TIMEOUT_SETTINGS = `SET statement_timeout = ${STATEMENT_TIMEOUT_MS};
 /** SQLite has no Boolean type. */
 type Flag = 0 | 1;
 
-/** A deleted account keeps its row without an address, so that no import revives its `id`. */
+/** A deleted account keeps a row without an address, so that no import revives it. */
 export interface AccountTable {
-  /** The `sub` of OpenID Connect. For an imported user it is the legacy id. */
+  /**
+   * The `sub` of OpenID Connect. For an imported user it is the legacy id, which may be an address.
+   * The last step of a deletion replaces it with its pseudonym.
+   */
   id: string;
   email: string | null;
   is_email_verified: Flag;
@@ -34,7 +37,11 @@ export interface AccountTable {
   generation: Generated<number>;
   /** Whether the cluster may still hold a legacy account for `id`. */
   has_legacy_account: Flag;
+  /** The key of a replaced `id` in the import's table, in hexadecimal. */
+  legacy_row_key: string | null;
   is_suspended: Generated<Flag>;
+  /** Whether the next new password is admitted only in a browser that has used a link. */
+  is_link_required: Generated<Flag>;
   /** Whether the next new password is expected from a change, which keeps the recovery code. */
   is_change_pending: Generated<Flag>;
   /** An increment ends all sessions. */

@@ -5,6 +5,7 @@ import { isIP } from "node:net";
 import type { Request } from "express";
 import { sql } from "kysely";
 
+import type { Accounts } from "./accounts.js";
 import type { Database } from "./database.js";
 import { logError, writeLog } from "./log.js";
 import { createCounter } from "./metrics.js";
@@ -53,13 +54,13 @@ export function getSource({ ip = "" }: Request): string {
 
 /** An event describes something that has happened, so a failure to store it is only logged. */
 export async function recordEvent(
-  database: Database,
+  { accounts, database }: { accounts: Accounts; database: Database },
   accountId: string,
   type: EventType,
   source: string,
 ): Promise<void> {
   countEvent(type);
-  writeLog("info", "event", { type, subject: accountId, source });
+  writeLog("info", "event", { type, pseudonym: accounts.derivePseudonym(accountId), source });
   await storeEvent(database, accountId, type, source).catch((error) =>
     logError(`cannot store the event ${type}`, error),
   );

@@ -81,7 +81,7 @@ export async function finishGrants(database: Database, provider: Provider): Prom
     } catch (error) {
       const result = grant.notice_count < MAX_NOTICE_COUNT ? "failed" : "abandoned";
       countNotice(result);
-      const fields = { client: grant.client_id, subject: grant.account_id, error: String(error) };
+      const fields = { client: grant.client_id, sid: grant.sid, error: String(error) };
       writeLog("warn", `logout notice ${result}`, fields);
       if (result === "failed") return;
     }
@@ -89,7 +89,9 @@ export async function finishGrants(database: Database, provider: Provider): Prom
   };
   await Promise.all(grants.map(sendNotice));
   if (finishedIds.length > 0) {
-    await new Store(database, "oidc-RefreshToken").deleteByTags(finishedIds);
+    for (const model of ["AuthorizationCode", "AccessToken", "RefreshToken"]) {
+      await new Store(database, `oidc-${model}`).deleteByTags(finishedIds);
+    }
     await database.deleteFrom("grants").where("id", "in", finishedIds).execute();
   }
   return grants.length === BATCH_SIZE;

@@ -3,7 +3,7 @@ import { closeSync, openSync, readSync } from "node:fs";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
-import { resetDecoyFraction } from "./legacy.js";
+import { raiseDecoyFraction } from "./legacy.js";
 import { UserReader } from "./parsers.js";
 
 const BATCH_SIZE = 2000;
@@ -23,6 +23,7 @@ interface Row {
 interface Entry {
   line: string;
   id: string;
+  pseudonym: string;
   email: string;
   is_email_verified: 0 | 1;
   is_suspended: 0 | 1;
@@ -42,7 +43,7 @@ export async function importUsers(config: Config, path: string) {
   };
 
   async function addBatch(entries: Entry[]): Promise<void> {
-    const addedIds = await insertEntries(database, entries, (email) =>
+    const { addedIds, deletedIds } = await insertEntries(database, entries, (email) =>
       accounts.deriveUsername(email, 0),
     );
     const query = database.selectFrom("accounts").select(["id", "email", "subject"]);
@@ -56,7 +57,9 @@ export async function importUsers(config: Config, path: string) {
     const rowsById = new Map(rows.map((row) => [row.id, row]));
     for (const entry of entries) {
       const row = rowsById.get(entry.id);
-      if (row?.email === entry.email && addedIds.delete(entry.id)) {
+      if (deletedIds.has(entry.id)) {
+        counts.existing++;
+      } else if (row?.email === entry.email && addedIds.delete(entry.id)) {
         counts.added++;
       } else if (row && (row.email === entry.email || !row.email || row.subject)) {
         counts.existing++;
@@ -65,7 +68,8 @@ export async function importUsers(config: Config, path: string) {
       } else {
         // The address is taken, or an account that has left it keeps its first username.
         const { username } = await accounts.lookUp(entry.email);
-        if ((await insertEntries(database, [entry], () => username)).size > 0) counts.added++;
+        const retry = await insertEntries(database, [entry], () => username);
+        if (retry.addedIds.size > 0) counts.added++;
         else reject(entry.line, "another user has this address");
       }
     }
@@ -78,7 +82,14 @@ export async function importUsers(config: Config, path: string) {
       if (error) reject(line, error);
       else if (!ID_PATTERN.test(id)) reject(line, "the id must have 1 to 255 ASCII characters");
       else if (!email) reject(line, "the column email holds no address");
-      else entries.push({ line, id, email, ...parseFlags(flags) });
+      else
+        entries.push({
+          line,
+          id,
+          pseudonym: accounts.derivePseudonym(id),
+          email,
+          ...parseFlags(flags),
+        });
       if (entries.length === BATCH_SIZE) {
         await addBatch(entries);
         entries = [];
@@ -87,7 +98,6 @@ export async function importUsers(config: Config, path: string) {
     }
     if (entries.length > 0) await addBatch(entries);
   } finally {
-    if (counts.added > 0) await resetDecoyFraction(config, database);
     await database.destroy();
   }
   return counts;
@@ -122,13 +132,14 @@ function* readRows(path: string): Generator<Row> {
   }
 }
 
-/** Returns the ids of the entries that conflict with no row. */
-async function insertEntries(
+/** Adds the entries that conflict with no row and whose accounts were not deleted. */
+function insertEntries(
   database: Database,
   entries: Entry[],
   getUsername: (email: string) => string,
-): Promise<Set<string>> {
-  const rows = await database
+) {
+  // Compiled first, because a running service cannot write to SQLite during the transaction.
+  const insertion = database
     .insertInto("accounts")
     .values(
       entries.map(({ id, email, is_email_verified, is_suspended }) => ({
@@ -142,6 +153,21 @@ async function insertEntries(
     )
     .onConflict((conflict) => conflict.doNothing())
     .returning("id")
-    .execute();
-  return new Set(rows.map(({ id }) => id));
+    .compile();
+  const idsByPseudonym = new Map(entries.map(({ id, pseudonym }) => [pseudonym, id]));
+
+  return database.transaction().execute(async (transaction) => {
+    const addedIds = new Set((await transaction.executeQuery(insertion)).rows.map(({ id }) => id));
+    // This follows the insertion, because a concurrent deletion can replace an id until then.
+    const query = transaction.selectFrom("accounts").select("id");
+    const deletedIds = new Set<string>();
+    for (const tombstone of await query.where("id", "in", [...idsByPseudonym.keys()]).execute()) {
+      const id = idsByPseudonym.get(tombstone.id) ?? "";
+      deletedIds.add(id);
+      if (addedIds.delete(id))
+        await transaction.deleteFrom("accounts").where("id", "=", id).execute();
+    }
+    if (addedIds.size > 0) await raiseDecoyFraction(transaction);
+    return { addedIds, deletedIds };
+  });
 }

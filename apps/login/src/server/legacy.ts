@@ -5,9 +5,9 @@ import { randomUUID } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 
 import Sqlite from "better-sqlite3";
+import { sql } from "kysely";
 import { LegacyAccounts } from "splitpass";
 
-import { isUnmoved } from "./accounts.js";
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
 import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
@@ -22,35 +22,27 @@ const SALT_BATCH_SIZE = 500;
 
 export async function openLegacyAccounts(config: Config, database: Database, cluster: string) {
   if (!config.legacy) return undefined;
-  const options = {
+  const { decoyFraction } = config.legacy;
+  const table = new Sqlite(config.legacy.table, { fileMustExist: true });
+  const accounts = await LegacyAccounts.open({
     cluster,
     migrationKey: readTextFile(config.legacy.migrationKeyFile),
-    table: new Sqlite(config.legacy.table, { fileMustExist: true }),
-    decoyFraction: config.legacy.decoyFraction,
+    table,
+    decoyFraction,
     registrarKey: readTextFile(config.registrarKeyFile),
-  };
-  const accounts = await LegacyAccounts.open(options);
+  });
   await lowerDecoyFraction(config, database);
 
-  // A `LegacyAccounts` has one fraction, and the stored one changes at most 100 times.
-  let latest = { decoyFraction: NaN, accounts };
-  async function isPending(id: string): Promise<boolean> {
-    if (options.decoyFraction !== undefined) return accounts.isPending(id);
+  async function readFraction(): Promise<number> {
     const item = await new Store(database, "decoys").find(KEY);
-    const decoyFraction = (item?.counter ?? PREVIOUS_PERCENTAGE) / 100;
-    if (decoyFraction !== latest.decoyFraction) {
-      latest = {
-        decoyFraction,
-        accounts: await LegacyAccounts.open({ ...options, decoyFraction }),
-      };
-    }
-    return latest.accounts.isPending(id);
+    return (item?.counter ?? PREVIOUS_PERCENTAGE) / 100;
   }
 
-  const withoutDecoys = await LegacyAccounts.open({ ...options, decoyFraction: 0 });
   return {
-    isPending,
-    eraseSalts: await createSaltEraser(database, withoutDecoys),
+    isPending: async (id: string) =>
+      accounts.isPending(id, decoyFraction ?? (await readFraction())),
+    getRowKey: (id: string) => Buffer.from(accounts.getRowKey(id)).toString("hex"),
+    eraseSalts: await createSaltEraser(database, accounts, table),
     checkPassword: accounts.checkPassword.bind(accounts),
     deleteAccount: accounts.deleteAccount.bind(accounts),
   };
@@ -60,8 +52,15 @@ export async function openLegacyAccounts(config: Config, database: Database, clu
  * Returns a function that visits the next accounts, in a cycle, and erases the salts that no account
  * needs. A table has those if it is a restored backup, or if the users moved at another instance.
  */
-async function createSaltEraser(database: Database, accounts: LegacyAccounts) {
-  const query = database.selectFrom("accounts").select(["id", "has_legacy_account"]);
+async function createSaltEraser(
+  database: Database,
+  accounts: LegacyAccounts,
+  table: Sqlite.Database,
+) {
+  const pendingQuery = table.prepare("SELECT 1 FROM pending WHERE key = ?");
+  const query = database
+    .selectFrom("accounts")
+    .select(["id", "has_legacy_account", "legacy_row_key"]);
   // With a random start, frequent restarts leave out no account.
   const startQuery = query.where("username", ">", randomUUID()).orderBy("username").limit(1);
   let lastId = (await startQuery.executeTakeFirst())?.id ?? "";
@@ -71,8 +70,9 @@ async function createSaltEraser(database: Database, accounts: LegacyAccounts) {
       .orderBy("id")
       .limit(SALT_BATCH_SIZE)
       .execute();
-    for (const { id } of rows.filter((row) => !row.has_legacy_account)) {
-      if (await accounts.isPending(id)) await accounts.deleteAccount(id);
+    for (const { id, legacy_row_key: hex } of rows.filter((row) => !row.has_legacy_account)) {
+      const rowKey = hex ? Buffer.from(hex, "hex") : accounts.getRowKey(id);
+      if (pendingQuery.get(rowKey)) accounts.eraseSalt(rowKey);
       // Both calls block the thread.
       await setImmediate();
     }
@@ -83,29 +83,47 @@ async function createSaltEraser(database: Database, accounts: LegacyAccounts) {
 /** Lowers the stored fraction to `legacy.decoyFraction`, or else to that of the pending accounts. */
 export async function lowerDecoyFraction({ legacy }: Config, database: Database): Promise<void> {
   if (!legacy) return;
-  const store = new Store<null>(database, "decoys");
-  const lowerTo = (percentage: number) =>
-    store.lowerCounter(KEY, null, percentage, PERMANENT_LIFETIME_MS);
-  if (legacy.decoyFraction !== undefined) return lowerTo(Math.floor(100 * legacy.decoyFraction));
+  await database.transaction().execute((transaction) =>
+    updatePercentage(transaction, ({ stored, pending, hasLogins }) => {
+      const { decoyFraction } = legacy;
+      if (decoyFraction !== undefined)
+        return Math.min(stored ?? 100, Math.floor(100 * decoyFraction));
+      return Math.min(stored ?? (hasLogins ? PREVIOUS_PERCENTAGE : 100), pending);
+    }),
+  );
+}
 
-  const rows = await database
+/** Must end the `transaction` that adds pending accounts, so that their decoys appear with them. */
+export function raiseDecoyFraction(transaction: Database): Promise<void> {
+  return updatePercentage(transaction, ({ stored = 0, pending }) => Math.max(stored, pending));
+}
+
+async function updatePercentage(
+  transaction: Database,
+  choosePercentage: (state: { stored?: number; pending: number; hasLogins: boolean }) => number,
+): Promise<void> {
+  const store = new Store<null>(transaction, "decoys");
+  // This also locks an existing item, so no import commits between the sample and the update.
+  const isNew = await store.add(KEY, null, PERMANENT_LIFETIME_MS);
+  const sample = transaction
     .selectFrom("accounts")
     .select(["has_legacy_account", "subject"])
     .where("email", "is not", null)
     .orderBy("username")
-    .limit(SAMPLE_SIZE)
-    .execute();
-  const pendingCount = rows.filter(isUnmoved).length;
-  const isFresh = !rows.some((row) => row.subject);
-  const limit = isFresh || (await store.find(KEY)) ? 100 : PREVIOUS_PERCENTAGE;
-  const percentage = rows.length > 0 ? Math.ceil((100 * pendingCount) / rows.length) : 100;
-  await lowerTo(Math.min(percentage, limit));
-}
-
-/** Derives the fraction anew, after an import has added pending accounts. */
-export async function resetDecoyFraction(config: Config, database: Database): Promise<void> {
-  const store = new Store<null>(database, "decoys");
-  await store.delete(KEY);
-  await store.lowerCounter(KEY, null, 100, PERMANENT_LIFETIME_MS);
-  await lowerDecoyFraction(config, database);
+    .limit(SAMPLE_SIZE);
+  // pg returns a count as text.
+  const { rowCount, loginCount, pendingCount } = await transaction
+    .selectFrom(sample.as("sample"))
+    .select([
+      sql`count(*)`.as("rowCount"),
+      sql`count(subject)`.as("loginCount"),
+      sql`count(*) FILTER (WHERE has_legacy_account = 1 AND subject IS NULL)`.as("pendingCount"),
+    ])
+    .executeTakeFirstOrThrow();
+  const percentage = choosePercentage({
+    stored: isNew ? undefined : (await store.find(KEY))?.counter,
+    pending: Number(rowCount) ? Math.ceil((100 * Number(pendingCount)) / Number(rowCount)) : 100,
+    hasLogins: Number(loginCount) > 0,
+  });
+  await store.setCounter(KEY, percentage);
 }

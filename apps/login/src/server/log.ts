@@ -1,4 +1,7 @@
-/** Writes one line of JSON to standard error. No field may hold an e-mail address or a secret. */
+/**
+ * Writes one line of JSON to standard error. No field may hold an e-mail address, a secret,
+ * or an account's id, which may be an address.
+ */
 export function writeLog(level: "info" | "warn" | "error", message: string, fields?: object): void {
   const line = JSON.stringify({ time: new Date().toISOString(), level, message, ...fields });
   process.stderr.write(`${line}\n`);

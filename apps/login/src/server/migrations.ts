@@ -54,16 +54,42 @@ const MIGRATIONS: Record<string, Migration> = {
     },
   },
 
-  "002-add-sessions-grants-and-events": {
+  "002-add-sessions-grants-and-events": createAtomicMigration(
+    "is_suspended",
+    addSessionsGrantsAndEvents,
+  ),
+
+  "003-require-links-and-replace-deleted-ids": createAtomicMigration(
+    "is_link_required",
+    async (database) => {
+      const table = database.schema.alterTable("accounts");
+      await table.addColumn("is_link_required", "integer", zeroByDefault).execute();
+      await table.addColumn("legacy_row_key", "text").execute();
+      await database
+        .updateTable("accounts")
+        .set({ cleanup_time: 0 })
+        .where("email", "is", null)
+        .execute();
+    },
+  ),
+};
+
+/** `migrate` must add `columnName` to the accounts. */
+function createAtomicMigration(
+  columnName: string,
+  migrate: (database: Database) => Promise<void>,
+): Migration {
+  return {
     async up(database: Database) {
-      if (database.isTransaction) return addSessionsGrantsAndEvents(database);
+      if (database.isTransaction) return migrate(database);
       // For SQLite, Kysely opens no transaction, and a crash can precede its record of success.
       const tables = await database.introspection.getTables();
-      if (tables.some(({ name }) => name === "grants")) return;
-      await database.transaction().execute(addSessionsGrantsAndEvents);
+      const accounts = tables.find(({ name }) => name === "accounts");
+      if (accounts?.columns.some(({ name }) => name === columnName)) return;
+      await database.transaction().execute(migrate);
     },
-  },
-};
+  };
+}
 
 /** Applies the missing migrations up to `lastName`, by default all. */
 export async function migrateDatabase(database: Database, lastName?: string): Promise<void> {

@@ -64,7 +64,8 @@ export class Pages {
         const isGuarded =
           action === "address" ||
           action === "recovery-code" ||
-          (action !== undefined && cluster.isChangeRequired);
+          (action !== undefined &&
+            (cluster.isChangeRequired || session.account.is_link_required === 1));
         const needsLink = isGuarded && !(await links.hasPermit(request, session.account, "mail"));
         const application = findApplication(config, request.query.client);
         const page = { account: sessions.summarize(session), action, needsLink, application };

@@ -29,6 +29,6 @@ export async function openService(config: Config) {
     links: new Links(config.origin, database, accounts),
     mailer: new Mailer(config),
     recordEvent: (accountId: string, type: EventType, request: Request) =>
-      recordEvent(database, accountId, type, getSource(request)),
+      recordEvent({ accounts, database }, accountId, type, getSource(request)),
   };
 }

@@ -75,16 +75,9 @@ export class Store<Value> {
     return row?.counter;
   }
 
-  /** Sets the item with `counter`, unless its counter is already that low. */
-  async lowerCounter(key: string, value: Value, counter: number, lifetimeMs: number) {
-    const row = { ...this.#createRow(key, value, lifetimeMs), counter };
-    await this.database
-      .insertInto("items")
-      .values(row)
-      .onConflict((conflict) =>
-        conflict.column("key").doUpdateSet(row).where("items.counter", ">", counter),
-      )
-      .execute();
+  async setCounter(key: string, counter: number): Promise<void> {
+    const query = this.database.updateTable("items").set({ counter });
+    await query.where("key", "=", this.#hashKey(key)).execute();
   }
 
   /** Returns whether an item existed. */

@@ -33,6 +33,8 @@ interface Context {
 
 const END_SESSIONS = { session_epoch: incrementColumn("session_epoch") };
 const END_LINKS = { link_epoch: incrementColumn("link_epoch") };
+/** Operators accept a ticket until its expiry, so the service refuses the password that it sets. */
+const DISTRUST_TICKETS = { is_link_required: 1 } as const;
 
 /** Each command's first operand is the account's address. */
 const COMMANDS = {
@@ -41,7 +43,7 @@ const COMMANDS = {
   "suspend-account": (context: Context) =>
     changeAccount(
       context,
-      { ...END_SESSIONS, ...END_LINKS, is_suspended: 1 },
+      { ...END_SESSIONS, ...END_LINKS, ...DISTRUST_TICKETS, is_suspended: 1 },
       "suspended",
       "Suspended the account, and ended its sessions and links.",
     ),
@@ -68,7 +70,7 @@ const COMMANDS = {
     }
     return changeAccount(
       context,
-      { ...createAddressChanges(email), is_email_verified: 0 },
+      { ...createAddressChanges(email), ...DISTRUST_TICKETS, is_email_verified: 0 },
       "address_changed",
       "Changed the address, and ended the account's sessions and links.",
     );
@@ -108,15 +110,21 @@ async function changeAccount(
 ): Promise<CommandResult> {
   const row = await accounts.update(account.id, changes);
   if (!row) throw new Error("the account has just been deleted");
-  await recordEvent(database, row.id, event, "support");
+  await recordEvent({ accounts, database }, row.id, event, "support");
   return { json: { result: event, subject: row.id, email: row.email }, text };
 }
 
-async function showAccount({ config, database, account }: Context): Promise<CommandResult> {
+async function showAccount({
+  config,
+  database,
+  accounts,
+  account,
+}: Context): Promise<CommandResult> {
   const { verifier } = await openCluster(config, database);
   const summary = {
     email: account.email,
     subject: account.id,
+    pseudonym: accounts.derivePseudonym(account.id),
     username: account.username,
     audit_account_id: verifier.getAccountId(account.username),
     state: describeState(account),

@@ -29,7 +29,9 @@ export function addAccountRoutes(api: ApiRouter, service: Service): void {
 
   /** Returns a `change` ticket where the cluster requires one. */
   async function authorizeChange(request: Request, account: Account) {
-    if (cluster.isChangeRequired) await requireMailPermit(request, account);
+    if (cluster.isChangeRequired || account.is_link_required) {
+      await requireMailPermit(request, account);
+    }
     return cluster.issueTicket(account.username, "change");
   }
 

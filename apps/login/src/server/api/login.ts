@@ -119,7 +119,7 @@ async function recordPassword(
 
   // Anyone can learn a username, and another registrar or an open sign-up could register it.
   const isAuthorized =
-    claims.sub === account.subject ||
+    (claims.sub === account.subject && !account.is_link_required) ||
     (await links.hasPermit(request, account, "mail")) ||
     (isUnmoved(account) && (await links.hasPermit(request, account, "legacy")));
   if (!isAuthorized) throw new ApiError("link_required");
@@ -129,21 +129,21 @@ async function recordPassword(
     generation: claims.gen,
     session_epoch: incrementColumn("session_epoch"),
     is_change_pending: 0 as const,
+    is_link_required: 0 as const,
     ...(!account.is_change_pending && { code_serial: incrementColumn("code_serial") }),
     ...(account.has_legacy_account && { cleanup_time: Date.now() + 60_000 }),
   };
-  const updated = await accounts.update(account.id, changes, { generation: account.generation });
+  const expected = { generation: account.generation, link_epoch: account.link_epoch };
+  const updated = await accounts.update(account.id, changes, expected);
   if (isLive(updated)) {
     if (account.subject) mailer.notify(account.email, "password-changed");
     const type = account.is_change_pending ? "password_changed" : "password_reset";
     await recordEvent(account.id, account.subject ? type : "registered", request);
     return updated;
   }
-  // A concurrent login has recorded a password.
+  // A concurrent login has recorded a password, or the browser's permit has ended.
   const current = await accounts.findById(account.id);
-  if (!current || current.generation === account.generation) {
-    throw new ApiError("invalid_credentials");
-  }
+  if (!current) throw new ApiError("invalid_credentials");
   return recordPassword(service, request, current, claims);
 }
 
