@@ -13,11 +13,12 @@ Applications call userinfo far more often than anything else. In 0.2.0 a call to
 | Successive session checks share their channels | Five key exchanges were nine tenths of a check in WebAssembly. | Kept |
 | oidc-provider stores no session or grant | Fewer queries. It was made for the logout, and not timed alone. | Kept |
 | A plain call bypasses Express and oidc-provider, with one query | 1.78, 1.69 and 1.83 ms became 0.63, 0.58 and 0.75, alternately on a loaded machine. | Kept |
+| The calls of one iteration of the event loop share a query, up to 32 | 0.68 ms became 0.58 on one instance, and 0.81 became 0.67 on four. | Kept |
 
 The bypass answers only a valid bearer token without CORS or DPoP. Every other request and every refusal goes to the library, and a test
 compares the two. Each call still reads the database and asks three operators.
 
-## Result
+## First results
 
     taskset -c 8-15,24-31 apps/login/scripts/measure --instance-cores 0,2,4,6 --seconds 5
 
@@ -32,7 +33,7 @@ No operation failed.
 | Whole login | 1 | 34, 39, 42 | 29, 26, 24 | 30, 28, 26 | 103, 131, 93 | 292, 249, 326 |
 | Whole login | 4 | 125, 126, 107 | 29, 29, 33 | 31, 33, 36 | 117, 111, 118 | 254, 268, 261 |
 
-Four instances gave 3.1 to 3.25 times the userinfo calls, which misses the target. They did not wait for anything shared: each kept its core
+Four instances gave 3.1 to 3.25 times the userinfo calls, which misses the target. They seemed not to wait for anything: each kept its core
 over 94% busy, and a call cost about a fifth more. The probable cause is that busy virtual cores share physical ones. Separate machines were not tried.
 
 On a machine with IFMA, two such runs gave 2,793 and 1,942 calls a second on one instance, and 3.1 and 3.3 times that on four. Its speed changed by a
@@ -46,3 +47,51 @@ third between them, so the benchmark now alternates the two sizes. These are thr
 The loops slow one instance and leave four as they were. That supports shared physical cores as a part of the cause, and does not show 3.5.
 
 A login's profile is flat. WebAssembly has 12%, and oidc-provider, the query builder and the service's own code 7% each. It was left alone.
+
+## Why four instances gave less
+
+Calling the idle 6% harmless was a wrong guess. It was the benchmark's own. Its closed loops sent each call to a random
+instance, so all got the same rate, as with round-robin. The calls collect at the slowest instance, and the total is four times its rate. The
+virtual cores differ enough for that to matter: a loop of additions ran at 61 to 125 units on one core within seconds.
+
+These are three rounds of alternating one-second samples, on an EPYC with IFMA while compilers used other cores. They precede the shared query.
+
+| Configuration | Per second | CPU, ms | Instances' cores idle |
+|---|---|---|---|
+| Four instances, round-robin | 3,464, 3,821, 3,839 | 0.95 | 9.0% |
+| Four instances with 64 calls in progress at each | 4,271, 4,751, 4,880 | 0.83 | 1.7% |
+| One instance | 952, 996, 1,104 | 0.93 | 0.3% |
+| One instance beside seven unrelated busy processes | 1,060, 1,223, 1,230 | 0.81 | 0.1% |
+
+The third row is too low, and gives no ratio. Each of its samples followed 6 s without load, in which the pool closes its connections.
+
+| Other guess | Test | Result |
+|---|---|---|
+| Virtual cores have fixed siblings, which placement can avoid | The loop of additions on 7 cores, beside each of the other 31, twice | No stable pair showed. |
+| The machine cannot reach 3.5 | One and four copies of a Node.js program that parses JSON | 4.14, 3.83 and 3.84 times |
+| The generator, the nodes or PostgreSQL limit | Their CPU use | The instances' cores were 98% busy. In an earlier run, a generator used a fifth of a core, and a node a third. |
+| Loopback interrupts cost more with four | The instances' cores' softirq time | 0.07 to 0.08 ms per call with four, and 0.09 to 0.11 with one |
+
+## Result
+
+The benchmark now runs each instance alone in turn, alternates short samples, and reports both ways to balance. Equally many calls in progress
+is what a least-connections balancer keeps, but no real balancer was measured. The method was fixed before these runs, and all are listed.
+
+    taskset -c 8-31 apps/login/scripts/measure --instance-cores 0,2,4,6 --seconds 1 --operations userinfo
+
+The runs before and after the shared query alternated, on an otherwise idle EPYC without IFMA, with 32 virtual cores, Node.js 20 and
+PostgreSQL 15. A row is one run of five rounds, in calls per second. No call failed.
+
+| Shared query | One instance | Four, 64 calls at each | Ratio of the sums | Four, round-robin | Ratio of the sums |
+|---|---|---|---|---|---|
+| Before | 1,401, 1,275, 1,537, 1,454, 1,504 | 5,038, 4,671, 4,805, 4,725, 4,951 | 3.37 | 4,683, 4,341, 4,646, 4,451, 5,035 | 3.23 |
+| Before | 1,353, 1,426, 1,481, 1,435, 1,552 | 4,768, 4,900, 5,068, 5,012, 4,880 | 3.40 | 4,367, 4,776, 4,880, 4,761, 4,782 | 3.25 |
+| Before | 1,414, 1,353, 1,573, 1,461, 1,479 | 4,842, 4,660, 5,102, 5,228, 5,079 | 3.42 | 4,261, 4,439, 4,676, 4,513, 4,721 | 3.11 |
+| After | 1,763, 1,700, 1,490, 1,703, 1,717 | 6,302, 5,646, 6,261, 6,511, 6,326 | 3.71 | 5,479, 5,377, 5,541, 5,187, 5,665 | 3.25 |
+| After | 1,656, 1,723, 1,808, 1,762, 1,313 | 5,830, 6,000, 6,581, 5,845, 5,397 | 3.59 | 5,098, 5,816, 5,749, 5,896, 5,227 | 3.36 |
+| After | 1,173, 1,312, 1,634, 1,625, 1,693 | 5,128, 4,928, 5,922, 5,920, 5,795 | 3.72 | 4,554, 4,798, 5,423, 5,252, 5,663 | 3.45 |
+
+The median round's ratio was 3.23 with round-robin. Balancing alone makes it 3.43, the shared query alone 3.32, and both 3.64. The margin is
+thin: 4 of the 15 rounds are below 3.5, the three above 4 had a slow single instance, and the ratio of the two median rates is 3.50.
+
+A call still costs 16% more CPU on four instances than on one. That cause was not isolated, because the control ran only on the other machine.
