@@ -95,3 +95,19 @@ The median round's ratio was 3.23 with round-robin. Balancing alone makes it 3.4
 thin: 4 of the 15 rounds are below 3.5, the three above 4 had a slow single instance, and the ratio of the two median rates is 3.50.
 
 A call still costs 16% more CPU on four instances than on one. That cause was not isolated, because the control ran only on the other machine.
+
+At half of each version's own rate, the median latency rose from 4.0 to 4.9 ms on one instance, and from 6.5 to 7.4 on four. The median round's
+p99 on four rose from 14 to 45 ms, and fell from 33 to 17 with round-robin.
+
+## The shared query at a low rate
+
+The version above compiled its query for each batch, on the wrong guess that batches make that negligible. At a low rate they are small. The query is
+now compiled once per size. These alternating samples of one instance at 500 calls a second had a heavily loaded machine, so compare only their CPU.
+
+| Query | CPU, ms | Median latency, ms |
+|---|---|---|
+| One per call | 1.56 | 7.4, 9.1, 12.3 |
+| Shared, compiled for each batch | 1.64 | 9.4, 13.1, 13.6 |
+| Shared, compiled once per size | 1.45 | 6.9, 10.7, 7.8 |
+
+An earlier series gave 1.44 and 1.61 ms for the first two. The runs on an idle machine were not repeated after this change.

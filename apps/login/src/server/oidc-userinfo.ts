@@ -85,15 +85,22 @@ function createRowFinder(config: Config, database: Database) {
   const grantId = isPostgresUrl(config.database)
     ? sql<string>`items.value::json ->> 'grantId'`
     : sql<string>`items.value ->> 'grantId'`;
-  const readRows = (keys: string[]) =>
-    selectValidSessions(database)
+  const compileQuery = (keyCount: number) =>
+    selectValidSessions(database, 0)
       .innerJoin("grants", "grants.session_id", "sessions.id")
       .innerJoin("items", (join) => join.on("grants.id", "=", grantId))
       .select(["accounts.id", "email", "is_email_verified", "session_epoch", "token"])
       .select(["key", "value"])
-      .where("key", "in", keys)
-      .where("is_revoked", "=", 0)
-      .execute();
+      .where("key", "in", Array<string>(keyCount).fill(""))
+      .where("is_revoked", "=", sql.lit(0))
+      .compile();
+  // Compiled once per size, which saves a tenth of a call. Each use replaces the time and the keys.
+  const queries: ReturnType<typeof compileQuery>[] = [];
+  async function readRows(keys: string[]) {
+    const query = (queries[keys.length] ??= compileQuery(keys.length));
+    const boundQuery: typeof query = { ...query, parameters: [Date.now(), ...keys] };
+    return (await database.executeQuery(boundQuery)).rows;
+  }
   let batch: { keys: string[]; rows: ReturnType<typeof readRows> } | undefined;
 
   return async (key: string) => {
