@@ -97,7 +97,7 @@ pub struct Load {
     pub is_ranked: bool,
     /// Whether a new job would have to wait for a later pass.
     pub has_backlog: bool,
-    /// How long a deferrable job waits for its batch to fill. It is zero if few jobs arrive.
+    /// How long the driver lets datagrams collect in its sockets. It is zero if few jobs arrive.
     pub batch_delay: Duration,
 }
 
@@ -206,9 +206,8 @@ impl<T> Queue<T> {
         if self.count_jobs() == 0 {
             self.end_interval_if_due(now);
         }
-        let count_batches = |lane: &Lane<T>| lane.count_batches(now, self.load.batch_delay);
-        let batch_count = count_batches(&self.continuations)
-            + count_batches(&self.packets)
+        let batch_count = self.continuations.count_batches()
+            + self.packets.count_batches()
             + self.connections.jobs.len();
         let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
         let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
@@ -228,7 +227,7 @@ impl<T> Queue<T> {
     ) -> Vec<(Rank, T, Outcome)> {
         self.end_interval_if_due(now);
         self.activity_time = now;
-        let Load { is_overloaded, batch_delay, .. } = self.load;
+        let is_overloaded = self.load.is_overloaded;
         let is_backlog_lasting = self.backlog_interval_count > OVERLOAD_INTERVAL_COUNT;
         let (mut jobs, outcome) =
             (Vec::new(), if is_overloaded { Outcome::Shed } else { Outcome::Expired });
@@ -249,7 +248,7 @@ impl<T> Queue<T> {
             self.batches_since_connection += 1;
             let lane = [&mut self.continuations, &mut self.packets]
                 .into_iter()
-                .find(|lane| lane.count_batches(now, batch_delay) > 0);
+                .find(|lane| !lane.jobs.is_empty());
             let has_connection = !self.connections.jobs.is_empty();
             let (lane, length) = match lane {
                 Some(lane)
@@ -308,15 +307,9 @@ impl<T> Queue<T> {
 }
 
 impl<T> Lane<T> {
-    /// Counts the full batches, and a partial one if it is alone and one of its jobs is due.
-    fn count_batches(&self, now: Duration, batch_delay: Duration) -> usize {
-        let is_due = |(time, rank, _): &(Duration, Rank, T)| {
-            !rank.is_deferrable || *time + batch_delay <= now
-        };
-        match self.jobs.len() / BATCH_LENGTH {
-            0 => self.jobs.values().any(is_due).into(),
-            count => count,
-        }
+    /// Counts the full batches, and a partial one if it is alone.
+    fn count_batches(&self) -> usize {
+        (self.jobs.len() / BATCH_LENGTH).max(usize::from(!self.jobs.is_empty()))
     }
 
     fn pop_expired(&mut self, now: Duration, timeout: Duration) -> Option<(Rank, T)> {

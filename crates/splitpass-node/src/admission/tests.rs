@@ -405,16 +405,16 @@ fn a_full_queue_sheds_its_last_job() {
 }
 
 #[test]
-fn a_busy_node_fills_batches_and_wakes_a_second_worker_only_for_a_second_pass() {
+fn a_busy_node_holds_no_partial_batch_and_wakes_a_second_worker_only_for_a_second_pass() {
     let mut worker = Worker::new(0);
     worker.submit_starts(1);
     assert_eq!(worker.admission.poll_worker(worker.time), Some(0), "an idle node does not wait");
     worker.run_passes(200, |it| it.submit_starts(BATCH_LENGTH));
     let take_jobs = |worker: &Worker| worker.admission.take_pass(0, worker.time).len();
     worker.submit_starts(BATCH_LENGTH + 3);
-    assert_eq!([take_jobs(&worker), take_jobs(&worker)], [BATCH_LENGTH, 0]);
+    assert_eq!([take_jobs(&worker), take_jobs(&worker)], [BATCH_LENGTH + 3, 0]);
     assert_eq!(worker.admission.poll_worker(worker.time), None);
-    worker.time += 2 * MILLISECOND;
+    worker.submit_starts(3);
     assert_eq!((worker.admission.poll_worker(worker.time), take_jobs(&worker)), (Some(0), 3));
 
     worker.submit_starts(CAPACITY);
