@@ -20,7 +20,7 @@ use splitpass_protocol::transport::link::{
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use subtle::ConstantTimeEq;
 
-use crate::link_replies::{ReplyBuffer, ReturnPath};
+use crate::link_replies::{ReplyBuffers, ReturnPath};
 use crate::server::Server;
 use crate::{NodeConfig, ServerError};
 
@@ -33,7 +33,7 @@ pub(crate) struct RelayLinks {
     start_time: Instant,
     cookie_key: SymmetricKey,
     listed_relays: HashMap<PublicSealingKey, ListedRelay>,
-    reply_buffer: Arc<ReplyBuffer>,
+    reply_buffers: Arc<ReplyBuffers>,
 }
 
 /// How a link's message arrived.
@@ -85,16 +85,18 @@ impl Server {
             }
         };
         self.metrics.count_link_message(if relay.is_some() { "listed" } else { "unlisted" });
+        let age = if let LinkCarrier::Datagram { age } = carrier { Some(age) } else { None };
+        let buffer = age.map(|_| self.relay_links.reply_buffers.acquire_buffer(&path));
         for ForwardedPacket { source, packet } in packets {
-            let (buffer, path) = (Arc::clone(&self.relay_links.reply_buffer), Arc::clone(&path));
+            let (buffer, path) = (buffer.clone(), Arc::clone(&path));
             let respond = move |reply: Option<ReplyPacket>| {
                 if let Some(mut reply) = reply {
                     if measure_packet(&reply) > max_reply_bytes {
                         reply.body = ReplyBody::Hint(Hint::TooLarge);
                     }
-                    match carrier {
-                        LinkCarrier::Datagram { .. } => buffer.add_reply(path, reply),
-                        LinkCarrier::Https => path.send_reply(LinkReplyBody::Packets(vec![reply])),
+                    match buffer {
+                        Some(buffer) => buffer.add_reply(path, reply),
+                        None => path.send_reply(LinkReplyBody::Packets(vec![reply])),
                     }
                 }
             };
@@ -113,7 +115,6 @@ impl Server {
                 }
                 is_admitted
             };
-            let age = if let LinkCarrier::Datagram { age } = carrier { Some(age) } else { None };
             self.submit_packet(packet, origin, age, admit_relay, respond);
         }
     }
@@ -144,7 +145,7 @@ impl RelayLinks {
             start_time: Instant::now(),
             cookie_key: SymmetricKey::generate(rng),
             listed_relays,
-            reply_buffer: Arc::default(),
+            reply_buffers: Arc::default(),
         })
     }
 
