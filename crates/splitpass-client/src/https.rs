@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::error::Error;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine as _;
@@ -44,8 +44,11 @@ const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
-    /// Created at the first request, which most logins never make.
-    client: OnceLock<HttpClient>,
+    /// For each server, the time of its last response and the client that its requests share.
+    ///
+    /// Before a response, each request has a client of its own. hyper gives a connection to the oldest
+    /// waiting request, so a login's second round would follow all obsolete copies of its first.
+    clients: Mutex<HashMap<Option<Authority>, (Instant, HttpClient)>>,
     servers: Arc<Mutex<HashMap<Option<Authority>, Server>>>,
 }
 
@@ -62,7 +65,7 @@ type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>
 
 impl Pool {
     pub fn new(source_address: Option<IpAddr>) -> Self {
-        Self { source_address, client: OnceLock::new(), servers: Arc::default() }
+        Self { source_address, clients: Mutex::default(), servers: Arc::default() }
     }
 
     pub async fn post(
@@ -73,12 +76,14 @@ impl Pool {
     ) -> Result<Vec<u8>, CarrierError> {
         let read_response = async {
             let request = build_request(url, body)?;
-            if let Some((time, None)) =
-                self.servers.lock().get_mut(&request.uri().authority().cloned())
-            {
+            let authority = request.uri().authority().cloned();
+            if let Some((time, None)) = self.servers.lock().get_mut(&authority) {
                 *time = Instant::now();
             }
-            let body = self.get_client().request(request).await?.into_body();
+            let client = self.find_client(&authority).unwrap_or_else(|| self.create_client());
+            let body = client.request(request).await?.into_body();
+            let now = Instant::now();
+            self.clients.lock().entry(authority).or_insert((now, client)).0 = now;
             Ok(Limited::new(body, max_bytes).collect().await?.to_bytes().into())
         };
         read_response.await.map_err(|error: BoxError| match error.is::<LengthLimitError>() {
@@ -110,28 +115,32 @@ impl Pool {
         }
     }
 
-    fn get_client(&self) -> &HttpClient {
-        self.client.get_or_init(|| {
-            let (source, servers) = (self.source_address, Arc::clone(&self.servers));
-            let connector = service_fn(move |uri: Uri| {
-                let entry = servers.lock().insert(uri.authority().cloned(), (Instant::now(), None));
-                let receiver =
-                    entry.filter(|it| it.0.elapsed() < MAX_UNUSED_DURATION).and_then(|it| it.1);
-                async move {
-                    match OptionFuture::from(receiver).await {
-                        Some(Ok(stream)) => Ok(stream),
-                        _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?,
-                    }
+    fn find_client(&self, authority: &Option<Authority>) -> Option<HttpClient> {
+        let (mut clients, now) = (self.clients.lock(), Instant::now());
+        clients.retain(|_, (time, _)| now - *time < IDLE_TIMEOUT);
+        clients.get(authority).map(|(_, client)| client.clone())
+    }
+
+    fn create_client(&self) -> HttpClient {
+        let (source, servers) = (self.source_address, Arc::clone(&self.servers));
+        let connector = service_fn(move |uri: Uri| {
+            let entry = servers.lock().insert(uri.authority().cloned(), (Instant::now(), None));
+            let receiver =
+                entry.filter(|it| it.0.elapsed() < MAX_UNUSED_DURATION).and_then(|it| it.1);
+            async move {
+                match OptionFuture::from(receiver).await {
+                    Some(Ok(stream)) => Ok(stream),
+                    _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?,
                 }
-            });
-            Client::builder(TokioExecutor::new())
-                .timer(TokioTimer::new())
-                .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(IDLE_TIMEOUT)
-                .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
-                .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-                .build(BoxCloneSyncService::new(connector))
-        })
+            }
+        });
+        Client::builder(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
+            .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+            .build(BoxCloneSyncService::new(connector))
     }
 }
 
@@ -184,7 +193,19 @@ fn describe_error(error: &(dyn Error + 'static)) -> CarrierError {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join;
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+    use tokio::net::{TcpSocket, TcpStream};
+
     use super::*;
+
+    async fn answer_request(stream: &mut TcpStream, expected_path: &str) {
+        let mut head = [0; 1024];
+        let length = stream.read(&mut head).await.unwrap();
+        let head = String::from_utf8_lossy(&head[..length]);
+        assert!(head.starts_with(&format!("POST {expected_path} ")), "{head}");
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+    }
 
     #[tokio::test(start_paused = true)]
     async fn connection_attempt_ends_if_the_server_never_accepts() {
@@ -197,8 +218,6 @@ mod tests {
 
     #[tokio::test]
     async fn requests_take_the_connection_that_preconnect_has_begun() {
-        use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
-
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (pool, url) = (Pool::new(None), format!("http://{}", listener.local_addr().unwrap()));
         let post_twice = async {
@@ -211,15 +230,34 @@ mod tests {
         let serve_one_connection = async {
             let mut stream = listener.accept().await.unwrap().0;
             for _ in 0..2 {
-                let mut head = [0; 1024];
-                assert!(stream.read(&mut head).await.unwrap() > 0 && head.starts_with(b"POST "));
-                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+                answer_request(&mut stream, "/").await;
             }
         };
-        timeout(CONNECT_TIMEOUT, futures::future::join(post_twice, serve_one_connection))
-            .await
-            .unwrap();
+        timeout(CONNECT_TIMEOUT, join(post_twice, serve_one_connection)).await.unwrap();
         assert!(listener.into_std().unwrap().accept().is_err(), "there is a second connection");
+    }
+
+    /// Linux drops the SYN packets to a listener whose backlog is full.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn first_connection_serves_the_next_request_and_not_one_that_is_still_connecting() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, listener) = (socket.local_addr().unwrap(), socket.listen(0).unwrap());
+        let pool = Pool::new(None);
+        let post = async |path| pool.post(&format!("http://{address}{path}"), Vec::new(), 2).await;
+        let post_rounds =
+            async { [post("/start").await, post("/finish").await].map(Result::unwrap) };
+        let serve_one_connection = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            let _queued_stream = TcpStream::connect(address).await.unwrap();
+            let answer_rounds = async {
+                answer_request(&mut stream, "/start").await;
+                answer_request(&mut stream, "/finish").await;
+            };
+            select(pin!(post("/copy")), pin!(answer_rounds)).await;
+        };
+        timeout(CONNECT_TIMEOUT, join(post_rounds, serve_one_connection)).await.unwrap();
     }
 
     #[test]
