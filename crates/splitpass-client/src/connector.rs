@@ -109,6 +109,13 @@ async fn connect_address(address: SocketAddr, source: Option<IpAddr>) -> io::Res
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
     if let Some(source) = source {
+        // Otherwise `bind` selects the port, in a time that grows with the number of bound ports.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::IpBindAddressNoPort,
+            &true,
+        )?;
         socket.bind((source, 0).into())?;
     }
     socket.connect(address).await
