@@ -14,6 +14,8 @@ use crate::server::Server;
 /// The most requests in progress, apart from those that complete an operation. They accumulate
 /// only while the disk or another node stalls.
 pub(crate) const MAX_NEW_REQUEST_COUNT: usize = 1 << 15;
+/// The turns of the run queue in which a start is evaluated: two for each batch, and one for a prefetch.
+const PASS_TURN_COUNT: usize = 5;
 
 impl Ingress for Server {
     fn get_node(&self) -> &Arc<Node> {
@@ -59,7 +61,13 @@ pub(crate) async fn serve_queue(server: Arc<Server>, worker_index: usize) {
     loop {
         server.worker_wakeups[worker_index].notified().await;
         while server.run_pass(worker_index) {
-            yield_to_scheduler().await;
+            // The worker must count as awake while it computes, so that new jobs go to another.
+            for _ in 0..PASS_TURN_COUNT {
+                yield_to_scheduler().await;
+                if server.admission.get_load().has_backlog {
+                    break;
+                }
+            }
         }
     }
 }

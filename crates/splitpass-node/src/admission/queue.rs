@@ -11,8 +11,8 @@ use std::time::Duration;
 pub const BATCH_LENGTH: usize = 8;
 /// The batches that a worker takes at once. More would lengthen every step of a login in progress.
 pub(super) const PASS_BATCH_COUNT: usize = 4;
-/// Exceeds the duration of a pass. Workers that take none for this long are stalled or blocked.
-const STALL_DURATION: Duration = Duration::from_millis(5);
+/// A worker that is still awake this long after the last wake-up is busy or stalled.
+const BUSY_DURATION: Duration = Duration::from_millis(1);
 /// While packets wait too, one batch in this many is a TLS handshake.
 const CONNECTION_PERIOD: usize = 16;
 /// How long a request is of use. By then its client has retransmitted it, or has finished without it.
@@ -106,8 +106,8 @@ pub(super) struct Queue<T> {
     packets: Lane<T>,
     connections: Lane<T>,
     is_worker_awake: Vec<bool>,
-    /// When a worker was last woken or last took a pass.
-    activity_time: Duration,
+    /// When a worker was last woken.
+    wake_time: Duration,
     overload_timeout: Duration,
     max_batch_delay: Duration,
     sequence_number: u64,
@@ -143,7 +143,7 @@ impl<T> Queue<T> {
             packets: build_lane(),
             connections: build_lane(),
             is_worker_awake: vec![false; worker_count],
-            activity_time: Duration::ZERO,
+            wake_time: Duration::ZERO,
             overload_timeout,
             max_batch_delay,
             sequence_number: 0,
@@ -199,7 +199,7 @@ impl<T> Queue<T> {
         lane.jobs.pop_last().map(|(_, (_, rank, job))| (rank, job, Outcome::Shed))
     }
 
-    /// Returns a worker to wake, if those that are awake have stalled, or have more than a pass each to take.
+    /// Returns a worker to wake, if those that are awake are busy, or have more than a pass each to take.
     ///
     /// The lowest is preferred, so that the load fills the batches and caches of few workers.
     pub(super) fn poll_worker(&mut self, now: Duration) -> Option<usize> {
@@ -211,9 +211,9 @@ impl<T> Queue<T> {
             + self.connections.jobs.len();
         let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
         let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
-        let running_count = if now > self.activity_time + STALL_DURATION { 0 } else { awake_count };
+        let running_count = if now > self.wake_time + BUSY_DURATION { 0 } else { awake_count };
         (batch_count > PASS_BATCH_COUNT * running_count).then(|| {
-            (self.is_worker_awake[index], self.activity_time) = (true, now);
+            (self.is_worker_awake[index], self.wake_time) = (true, now);
             index
         })
     }
@@ -226,7 +226,6 @@ impl<T> Queue<T> {
         now: Duration,
     ) -> Vec<(Rank, T, Outcome)> {
         self.end_interval_if_due(now);
-        self.activity_time = now;
         let is_overloaded = self.load.is_overloaded;
         let is_backlog_lasting = self.backlog_interval_count > OVERLOAD_INTERVAL_COUNT;
         let (mut jobs, outcome) =
