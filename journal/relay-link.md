@@ -156,6 +156,7 @@ On separate machines a relay's process took 560 us per login, and the machine's 
 
 The first two changes ran together, but each alters only its own columns. The reply to a finish has 635 bytes and that to a start 542, and a
 datagram holds 1,186. So two finishes never share one, and replies in order of arrival left half of the datagrams half empty. The floor is 1.0.
+Replies now leave [when the link's last request ends](login-latency.md#through-a-relay).
 
 | Not built | Why not |
 |---|---|

@@ -31,12 +31,35 @@ So it is as long as a client's first retransmission allows.
 
 The last row was not kept, because a node takes [the third copy](load-model.md#the-third-copy) of a request as the sign that its client needs it.
 
+## Obsolete requests
+
+Goodput was still under 60% of those 600 logins/s. hyper gives a free connection to the oldest waiting request, so a login's second round
+followed every earlier copy of its first. hyper also completed the connection attempts of those copies, for nobody.
+
+The Rust client now shares a server's connections only after a response. Until then each request waits for its own. The price is that of several
+concurrent first requests, only one leaves its connection in the pool. Browsers have their own pools, which were not measured.
+
+The same overload at 1,100/s, then 300/s, on an idle 32-core machine with AVX2. The variants ran concurrently on ten cores each, three times.
+
+| Client | Goodput | Requests per connection | Of 300/s that began 2 to 6 s after it | Their p50, s |
+|---|---|---|---|---|
+| Before | 270, 315, 265 | 5.1, 4.7, 4.8 | 141, 150, 166 | Infinite, 9.8, 8.5 |
+| **Shares after a response** | 582, 652, 664 | 2.5, 2.5, 2.5 | 298, 300, 300 | 2.9, 1.9, 1.9 |
+
+The second row also has [the changes for latency](login-latency.md) with relay batches 2 ms apart, and `IP_BIND_ADDRESS_NO_PORT`, which was not
+timed alone. On a shared machine, the client's change by itself gave 595 against 270, in one run each.
+
+| Not kept | Goodput |
+|---|---|
+| The relay skips the handshake of a client that has closed. The batches were 4 ms apart. | 599, 690, 673. Its test failed: the readiness of a stream that Tokio has just accepted does not show the close. So these are in effect runs of the shipped relay. |
+| The old pool, but attempts end with the server's last request | 330 against 268, in one run with saturated generators |
+| That, and the operation drops its superseded requests at the first reply | 148. One of them has the connection by then, and dropping it closes that. |
+| The new pool, and the operation drops them | 654 against 595, in one run |
+
 ## What remains
 
-Goodput is under 60% of the capacity. When a login finally gets a connection, its earlier requests use it first: the relay served five requests
-per connection, against two without an overload. And service is not normal 2 s later. Logins that began 2 to 6 s after the overload had a median
-of 7 to 10 s in both versions. A client with other carriers now leaves an overloaded relay after 200 ms, where a reset sent it on after 20.
-Separate machines were not tried.
+Service is not normal 2 s later: logins that began 6 to 10 s after the overload still had a median of about 1 s. The logins of its last 10 s are still retrying.
+A client with other carriers leaves an overloaded relay after 200 ms, where a reset sent it on after 20. Separate machines were not tried.
 
 ## Wrong guess
 
