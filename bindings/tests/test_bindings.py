@@ -63,12 +63,19 @@ def setUpModule() -> None:
 
 
 def start_cluster(*options: str) -> None:
-    command = ["./splitpass", "dev", *options, f"--base-port={reserve_ports()}"]
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    start_server("are ready", "dev", *options, f"--base-port={reserve_ports()}")
+
+
+def start_server(ready_text: str, *arguments: str) -> None:
+    """Runs the program until the last test has ended, and waits until it prints `ready_text`."""
+    with tempfile.NamedTemporaryFile(dir=".", delete=False) as log:
+        process = subprocess.Popen(["./splitpass", *arguments], stdout=log, stderr=log)
     unittest.addModuleCleanup(process.communicate)
     unittest.addModuleCleanup(process.terminate)
-    if not any("are ready" in line for line in process.stdout or []):
-        raise RuntimeError("splitpass dev exited before its nodes were ready")
+    while ready_text not in (output := Path(log.name).read_text()):
+        if process.poll() is not None:
+            raise RuntimeError(f"splitpass {arguments[0]} exited before it was ready: {output}")
+        time.sleep(0.025)
 
 
 def read_file(name: str) -> str:
@@ -260,6 +267,24 @@ class BindingsTest(unittest.TestCase):
         with ThreadPoolExecutor(2) as threads:
             sessions = list(threads.map(lambda _: owner.login("dave", PASSWORD), range(2)))
         self.assertEqual(len({session.session_key for session in sessions}), 2)
+
+    def test_single_user_repeats_a_password_through_an_outage_as_one_attempt(self) -> None:
+        command = ["./splitpass", "dev", "--dir=outage", "--init-only"]
+        subprocess.check_output([*command, f"--base-port={reserve_ports()}"])
+        start_server("listening", "serve", "--config=outage/operator-1/node-1/node.toml")
+        cluster = Path("outage/cluster.json").read_text()
+        options = ClientOptions(state_directory=tempfile.mkdtemp(dir="."), timeout_ms=3000)
+
+        def count_attempts(client: Client, username: str) -> int:
+            for _ in range(2):
+                self.assertRaises(ERRORS.Unavailable, client.login, username, PASSWORD)
+            command = ["./splitpass", "operator", "show-attempts", "--dir=outage/operator-1"]
+            output = subprocess.check_output([*command, "--json", username])
+            return int(json.loads(output)["attempt_count"])
+
+        clients = [Client.for_single_user(cluster, options), Client(cluster, options)]
+        with ThreadPoolExecutor(2) as threads:
+            self.assertEqual(list(threads.map(count_attempts, clients, ["ivan", "judy"])), [1, 2])
 
     def test_errors_name_their_cause(self) -> None:
         client = create_client("shop")

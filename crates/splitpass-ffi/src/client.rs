@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use splitpass_client::{
-    Challenge, ClientError, FileStorage, LoginOptions, RecoveryCode, RegisterOptions,
+    Challenge, ClientConfig, ClientError, FileStorage, LoginOptions, RecoveryCode, RegisterOptions,
     SessionRequest, StateDirectory, Ticket, WriteOptions, WriteReceipt, Zeroizing, create_client,
 };
 
@@ -61,18 +61,17 @@ impl Client {
     /// Creates a client that trusts the text of `cluster.json`. It contacts no operator.
     #[uniffi::constructor]
     pub fn new(cluster_json: &str, options: ClientOptions) -> Result<Self, SplitpassError> {
-        let ClientOptions { audience, state_directory, relay, timeout_ms } = options;
-        let files = state_directory.map(FileStorage::new).unwrap_or_default();
-        let report_warning = |text: &str| tracing::warn!("{text}");
-        let state =
-            StateDirectory::open(files.clone(), parse_cluster(cluster_json)?, report_warning);
-        let client = create_client(state.get_cluster(), build_config(relay, timeout_ms)?);
-        Ok(Self {
-            client: client.with_storage(Some(Arc::new(files))),
-            audience,
-            state,
-            runtime: BlockingRuntime::start()?,
-        })
+        Self::open(cluster_json, options, false)
+    }
+
+    /// Creates a client to which only the device's own user can submit passwords. A password that is
+    /// repeated through an outage then counts as one attempt. Never use it in a back end.
+    #[uniffi::constructor]
+    pub fn for_single_user(
+        cluster_json: &str,
+        options: ClientOptions,
+    ) -> Result<Self, SplitpassError> {
+        Self::open(cluster_json, options, true)
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `register` ticket.
@@ -226,6 +225,26 @@ impl Client {
 }
 
 impl Client {
+    fn open(
+        cluster_json: &str,
+        options: ClientOptions,
+        is_single_user: bool,
+    ) -> Result<Self, SplitpassError> {
+        let ClientOptions { audience, state_directory, relay, timeout_ms } = options;
+        let files = state_directory.map(FileStorage::new).unwrap_or_default();
+        let report_warning = |text: &str| tracing::warn!("{text}");
+        let state =
+            StateDirectory::open(files.clone(), parse_cluster(cluster_json)?, report_warning);
+        let config = ClientConfig { is_single_user, ..build_config(relay, timeout_ms)? };
+        let client = create_client(state.get_cluster(), config);
+        Ok(Self {
+            client: client.with_storage(Some(Arc::new(files))),
+            audience,
+            state,
+            runtime: BlockingRuntime::start()?,
+        })
+    }
+
     /// Runs `operation`, and saves any update of `cluster.json` whatever the result.
     fn run_operation<T>(
         &self,
