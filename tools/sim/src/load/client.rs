@@ -93,6 +93,11 @@ impl Clients {
         });
         login.submit_requests(world, Request::Start, |_, _| true);
         login.advance(world);
+        if kind == LoginKind::Abandoned {
+            for packet in login.packets.repeat(world.scenario.abandoned_copy_count - 1) {
+                world.send_request(world.now, packet);
+            }
+        }
         self.logins.push((kind != LoginKind::Abandoned).then_some(login));
     }
 

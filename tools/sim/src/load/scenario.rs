@@ -42,6 +42,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// The round trip between a client and its relay.
     pub relay_round_trip: Duration,
+    /// How many copies of each start a [`LoginKind::Abandoned`] client sends at once.
+    pub abandoned_copy_count: usize,
 }
 
 /// Operations that arrive at a constant mean rate.
@@ -99,6 +101,7 @@ impl Scenario {
             has_stalls: false,
             faults: Vec::new(),
             relay_round_trip: Duration::from_millis(8),
+            abandoned_copy_count: 1,
         }
     }
 

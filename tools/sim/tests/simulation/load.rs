@@ -151,3 +151,15 @@ fn in_an_overload_clients_that_have_only_https_get_a_share() {
     let success_count = latencies.len() - Interval::count_failures(&latencies);
     assert!(success_count * 50 > latencies.len(), "{success_count} of {}", latencies.len());
 }
+
+/// Each pulse ends before it counts as an overload, so its third copies precede first requests.
+#[test]
+fn pulses_of_third_copies_do_not_delay_returning_devices() {
+    let mut scenario = Scenario { abandoned_copy_count: 3, ..build_scenario() };
+    for start_ms in [500, 3000] {
+        scenario = scenario.with_load(0..1, 2.0, &[(LoginKind::Abandoned, 1.0)]);
+        scenario.loads.last_mut().unwrap().period = convert_milliseconds(start_ms..start_ms + 800);
+    }
+    let scenario = scenario.with_load(0..5, 0.3, &[(LoginKind::Returning, 1.0)]);
+    assert_normal_service(&run_load(&scenario, 1), ALL_SECONDS);
+}
