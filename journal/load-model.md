@@ -111,7 +111,7 @@ logins/s. They got 12,000 a second for 18 s, and then 2,000. Three runs of each 
 | f39896d | 2,849 to 3,199/s | 0.05 to 0.13% | 0.4 to 9.3 s | 714 to 762 |
 
 The generators lagged by 3 to 7 s with the old clients, which makes the first row worse, and by at most 0.3 s with the new. Two faults remain.
-Few changes succeed during an overload, probably because their connections wait in the kernel's queue with all others. And 460 to 600 logins
+[Few changes succeed](writes-in-an-overload.md) during an overload. And 460 to 600 logins
 were throttled in each run. They were probably those of the one busy account, which has 1% of the logins and so decides that p99.
 
 ## The reference scenario
@@ -204,6 +204,36 @@ The promise to users is 300 ms, and 200 is its margin, so the last row was chose
 **Wrong guesses.** I expected a lower threshold for late requests to shorten short stalls, and more copies to help. Both did harm. A third copy after half
 the delay gave 30 seeds against 37, in an earlier version. And I took a loss of two seeds at 200 ms in the tuning runs for noise.
 
+### Further options
+
+None of these was kept. They ran at `0b73aa7` on seeds 1000 to 1039, with load from 58 to 123 s. Each row changes one thing, and the counts are means per seed.
+
+| Option | Seeds of 40 with every 5 s in the limit | Mean ratio | Logins over 200 ms | Over 300 ms |
+|---|---|---|---|---|
+| None | 29 | 0.96 | 6,368 | 665 |
+| The farthest operator's reply does not postpone the third copy beyond about 140 ms | 28 | 0.97 | 6,665 | 637 |
+| A copy keeps the rank of its tag | 28 | 0.96 | 6,292 | 606 |
+| A node sheds after 120 ms, not 60 | 28 | 0.96 | 6,208 | 637 |
+| No reservation for the last ranks. That would cost shed logins guesses. | 30 | 0.94 | 5,799 | 577 |
+| No job waits for its batch | 29 | 0.93 | 5,824 | 640 |
+
+Without stalls, a typo's verdict took 13 to 15 ms beyond the slowest round trip at p99, in ten seeds of `steady`. So its miss is the stalls' alone.
+
+### Bots that send third copies
+
+A pulse that ends before it counts as an overload lets third copies go first. These are single runs of 8 s on cores of half speed, beside logins at 60% of the capacity.
+Both kinds of bot send equally many packets. Each cell has the p99 of all correct logins, and of returning devices.
+
+| Pulses, in packets as a multiple of the capacity | Separate requests | Three copies of each |
+|---|---|---|
+| 9 times, for 100 ms of each second | 2,287 and 140 | 296 and 137 |
+| 9 times, for 300 ms of 3 s | 1,123 and 139 | 1,078 and 139 |
+| 3 times, for 800 ms of 2.5 s | 1,109 and 155 | 839 and 135 |
+| 6 times, for 800 ms of 2.5 s | 1,174 and 221 | **4,041** and 164 |
+| 3 times, for 500 ms of 700 | 140 failed, and 147 | 138 failed, and 141 |
+
+Copies did more harm in one pattern, where 3 logins also failed. They never did to returning devices.
+
 ### Overloads
 
 Goodput at three times the capacity, in single runs of seed 1000. The last row is an earlier version of the change.
@@ -216,6 +246,9 @@ Goodput at three times the capacity, in single runs of seed 1000. The last row i
 
 Three operators would meet the target, and were rejected again: they cost more with one paused than they gain without, and the p99 after the
 overload rose from 168 to 299 ms.
+
+A second version of that kept the rank of a login's tag for its copies, so that an admitted login always got its spare. Its relay also ended an overdue round
+with any hint. It gave 106, 80, 67, 62, 52 and 72% in those columns, and 48% against 41% at ten times the capacity. I had expected it to cure the pause.
 
 **The bound at ten times the capacity**, computed from the costs. After commits a node has 940 ms a second, and serving four fifths of a capacity
 of logins takes 773. Receiving the first requests takes 177, which allows 99% only if shed logins cost nothing more. Three hints for each lower
