@@ -67,7 +67,7 @@ pub struct AdmissionParameters<'a> {
     pub worker_count: usize,
     /// How long a new request may wait during an overload.
     pub overload_timeout: Duration,
-    /// How long a busy node lets a datagram wait for its batch to fill.
+    /// How long a busy node lets datagrams collect in its sockets.
     pub batch_delay: Duration,
 }
 
@@ -217,9 +217,8 @@ impl<T> Admission<T> {
 
     /// Returns the rank of a packet that has passed the limits.
     pub fn rank_packet(&self, packet: &RequestPacket, arrival: Arrival, now: Now) -> Rank {
-        let is_deferrable = arrival.datagram_age.is_some();
         if arrival.has_channel {
-            return Rank { level: Level::Continuation, hash: 0, is_deferrable };
+            return Rank { level: Level::Continuation, hash: 0 };
         }
         let (load, class, id) = (self.get_load(), arrival.origin.class, packet.get_id());
         let channel = u64::from_le_bytes(id.channel);
@@ -257,7 +256,7 @@ impl<T> Admission<T> {
             _ if id.counter > 0 => Level::Retry,
             _ => Level::First,
         };
-        Rank { level, hash, is_deferrable }
+        Rank { level, hash }
     }
 
     /// Returns the rank of a TLS handshake, and the permit that its connection holds, or `None` if
@@ -276,7 +275,7 @@ impl<T> Admission<T> {
             true => (Level::Continuation, 0),
             false => (Level::Connection, self.hash_rank(group_address(address), now)),
         };
-        Some((Rank { level, hash, is_deferrable: false }, permit))
+        Some((Rank { level, hash }, permit))
     }
 
     /// Makes the next connection from `address` a continuation, because a write does not fit a datagram.
@@ -329,7 +328,7 @@ impl<T> Admission<T> {
     }
 
     /// Returns a worker that the driver must wake. Call it until it returns `None`: after
-    /// [`Self::enqueue`], and every [`Load::batch_delay`] while [`Self::count_jobs`] is not zero.
+    /// [`Self::enqueue`], and every millisecond while [`Self::count_jobs`] is not zero.
     pub fn poll_worker(&self, now: Duration) -> Option<usize> {
         self.queue.lock().poll_worker(now)
     }

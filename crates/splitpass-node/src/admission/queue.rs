@@ -33,8 +33,6 @@ pub struct Rank {
     pub level: Level,
     /// The order within the level. It is equal at all operators, so that they serve the same logins.
     pub hash: u64,
-    /// Whether the job may wait for others to fill its batch.
-    pub is_deferrable: bool,
 }
 
 /// The priority of a job.
