@@ -60,6 +60,18 @@ The probable cause of the additional failures was [the client's shared sockets](
 | The same | Shared, IFMA | 6.7 (5.7-10.0) |
 | A whole node at half of a core against a whole server, one run | Shared, IFMA | 4.47, and 4.35 for 0.2.0 |
 
+### Whole nodes
+
+`splitpass-bench compare --whole-node --utilization 50`, in microseconds per login. No login failed.
+
+| Machine | Code and options | `opaque-ke`'s cryptography | Its server | Node | Node's logins/s |
+|---|---|---|---|---|---|
+| IFMA, load average 108 to 150 on 32 cores | `733929f`, `--accounts 20000 --run-seconds 5` | 266, 272, 295 | 987, 1,009, 1,045 | 199, 201, 211 | 2,431 |
+| AVX2, idle | Before `733929f`, which concerns a second worker. `--accounts 50000 --run-seconds 8 --runs 1` | 361, 286, 271 | 895, 855, 806 | 339, 360, 356 | 1,261, 1,391, 1,387 |
+| AVX2, idle on a busy host. Two more runs exceeded a timeout of 90 s. | `733929f`, `--accounts 20000 --run-seconds 5 --runs 1` | 306 | 969 | 546 | 886 |
+
+The first row's samples are sorted, so its ratios' ranges are bounds from the extremes. The figures for AVX2 are of all four runs.
+
 ### Roofline
 
 A node's profile after 64 s at 3,000 logins/s with 300,000 accounts, on the shared machine, where a login cost 200 us. The floors are estimates for an idle core.
