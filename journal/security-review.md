@@ -428,3 +428,20 @@ also what an exporter that escapes nothing writes for the users `"Al` and `Bo"`:
 
 The first reading gives user 1 another's address, and the second lets a display name add a row. The message names the lines, the cause and
 now also the remedy.
+
+## Review of those fixes
+
+A language model that wrote none of them reviewed these five fixes and the shared userinfo query. Each finding has a test that failed before its fix.
+
+| Finding | Fix |
+|---|---|
+| Any user could put a NUL character in an access token through `acr_values`. PostgreSQL rejects that JSON, so other users' userinfo calls in the same batch got the status 500. | The query replaces Unicode escapes before it parses a token. |
+| After a suspension, a reset by recovery code spent the code and set the password. The page then told the owner to reload for a link, which gave none. | The page offers the link, and that login shows the new code. |
+| One account could renew its quota of links to another's address with each password link that it used. | That quota no longer depends on the account's epoch. |
+| After an upgrade, the sessions of an account that 0.2.0 had deleted still named its id. | The job that replaces the id deletes them. |
+
+By reading only: a batch's query starts after its last call, so revocation is as before, and `recordPassword` repeats only after a concurrent
+write. Mail to one address has no bound across accounts but each source's limit. Migration 003, the decoy fraction and the Argon2 check had no other finding.
+
+The userinfo runs support about 3.5 times on four instances, and no margin. The ratio of the median rates is 3.497. The earlier method, round-robin,
+still misses, and the other was adopted after that miss and used no real balancer. The query has changed twice since those runs.

@@ -29,7 +29,7 @@ import {
 import { submitForm, waitForResult } from "./support/device.js";
 import { createLegacyUser, type LegacyUser } from "./support/legacy.js";
 import { getSessionId } from "./support/notices.js";
-import { UserAgent } from "./support/user-agent.js";
+import { type Tokens, UserAgent } from "./support/user-agent.js";
 
 type Report = Record<"subject" | "username" | "audit_account_id" | "pseudonym" | "state", string> &
   Record<
@@ -199,6 +199,32 @@ function defineTests(database: DatabaseName): void {
         await deployment.logIn(user);
       });
     }
+
+    it(
+      "offers a link to an owner who uses the recovery code after a suspension",
+      { skip: !hasBrowser && "needs a browser" },
+      async () => {
+        await using device = await deployment.createDevice();
+        const { email, recoveryCode } = await deployment.createUser();
+        await runJson("suspend-account", email);
+        await runJson("resume-account", email);
+        const page = await device.open("/recover");
+        await submitForm(page, "Set the password", {
+          "E-mail address": email,
+          "Recovery code": recoveryCode,
+          "New password": NEW_PASSWORD,
+        });
+        assert.equal(await waitForResult(page), "Confirm that it is you");
+        await page.goto(await device.requestLink(page, email));
+        await submitForm(page, "Log in", { Password: NEW_PASSWORD });
+        assert.equal(await device.continueFlow(page), "Your account");
+        const [username, client] = [
+          await deployment.getUsername(email),
+          await deployment.createClient(),
+        ];
+        await client.reset(username, device.savedCodes[0] ?? assert.fail(), PASSWORD);
+      },
+    );
 
     it("keeps only the latest failures of a flood", async () => {
       const { email, subject } = await deployment.createUser();
@@ -370,6 +396,21 @@ function defineTests(database: DatabaseName): void {
     await Promise.all(logins.map(callUntilLogout));
   });
 
+  it("answers userinfo calls beside a token with a NUL character in its claims", async () => {
+    const agent = await deployment.logIn(await deployment.createUser());
+    const tokens = [await agent.obtainTokens()];
+    for (const acr_values of ["\0", "\\u"]) {
+      tokens.push(await agent.redeem(await agent.authorize({ acr_values })));
+    }
+    const listStatuses = async (token: Tokens) => {
+      const calls = Array.from({ length: 20 }, () => agent.fetchUserinfo(token));
+      return [...new Set((await Promise.all(calls)).map(({ status }) => status))];
+    };
+    // Calls share a query only on established connections.
+    await Promise.all(tokens.map(listStatuses));
+    assert.deepEqual(await Promise.all(tokens.map(listStatuses)), [[200], [200], [200]]);
+  });
+
   it("has every metric that an alert names, on the private port only", async () => {
     const text = (await deployment.readMetrics()).join("\n");
     const rules = readFileSync(
@@ -401,6 +442,8 @@ function defineTests(database: DatabaseName): void {
     const { id, email } = addressIdUser;
     const { salt, copyPath } = await copyTable(addressIdUser);
     const agent = new UserAgent(deployment);
+    // After a suspension, the legacy password still needs no link.
+    for (const command of ["suspend-account", "resume-account"]) await runJson(command, email);
     const { ticket } = await agent.post("legacy/check", addressIdUser);
     const { username, pseudonym } = await runJson("show-account", email);
     await (await deployment.createClient()).register(username, PASSWORD, { ticket });

@@ -237,6 +237,29 @@ describe("a link", { concurrency: 3 }, () => {
       assert.equal(deployment.listLinks(email).length, accountCount * MAILS_PER_ADDRESS);
     }
   });
+
+  it("to a new address has a quota that its account cannot renew", async () => {
+    const [user, cookies, email] = [
+      await deployment.createUser(),
+      createCookies(),
+      createAddress(),
+    ];
+    const username = await deployment.getUsername(user.email);
+    for (let count = 0; count <= MAILS_PER_ADDRESS; count++) {
+      // This login increments `link_epoch`.
+      const link = getToken(await deployment.requestLink("forgot-password", user.email));
+      await deployment.post(
+        "login",
+        { ...(await deployment.prove(username, PASSWORD)), ...link },
+        cookies,
+      );
+      const change = { ...(await deployment.prove(username, PASSWORD)), email };
+      assert.deepEqual(await deployment.post("account/address", change, cookies), {});
+    }
+    await deployment.waitForLink(email, MAILS_PER_ADDRESS - 1);
+    await deployment.createUser(); // The queue has moved on.
+    assert.equal(deployment.listLinks(email).length, MAILS_PER_ADDRESS);
+  });
 });
 
 describe("an unknown address", () => {

@@ -73,6 +73,8 @@ for (const database of DATABASES) {
         async () => !(await query.where("id", "=", deletedId).executeTakeFirst()),
       );
       assert.equal((await query.execute()).length, accounts.length);
+      const sessionQuery = upgraded.selectFrom("sessions").select("id");
+      assert.deepEqual(await sessionQuery.where("account_id", "=", deletedId).execute(), []);
       writeFileSync(
         join(deployment.directory, "users.csv"),
         `id,email\n${deletedId},a@example.com`,

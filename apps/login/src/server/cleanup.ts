@@ -97,6 +97,9 @@ async function cleanUpAccounts(service: Service): Promise<boolean> {
     if (row.has_legacy_account) await finishMigration(service, row.id);
     if (row.deletion_token)
       await finishDeletion(service, row, JSON.parse(row.deletion_token) as Token);
+    // A deletion by 0.2.0 left its sessions, which name the id.
+    if (!row.email)
+      await database.deleteFrom("sessions").where("account_id", "=", row.id).execute();
     // Other copies of the import's table may still have the salt.
     const tombstone = !row.email && {
       id: accounts.derivePseudonym(row.id),

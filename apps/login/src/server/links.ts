@@ -119,6 +119,7 @@ export class Links {
   }
 }
 
+/** A user can increment the account's epoch, which must not allow more mail to another's address. */
 function getQuotaKey({ purpose, email, accountId, epoch }: Link): string {
-  return JSON.stringify([purpose, email, accountId, epoch]);
+  return JSON.stringify([purpose, email, accountId, purpose === "address" ? 0 : epoch]);
 }

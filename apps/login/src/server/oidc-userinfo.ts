@@ -82,8 +82,10 @@ export function createUserinfoHandler({ config, database, sessions }: Service) {
  * of the event loop share a query, which starts after the last of them, so none reads older state.
  */
 function createRowFinder(config: Config, database: Database) {
+  // PostgreSQL rejects the JSON escapes of NUL and of a lone surrogate, which would fail the whole
+  // batch. A user can put one in a token's claims, and no grant id has an escape.
   const grantId = isPostgresUrl(config.database)
-    ? sql<string>`items.value::json ->> 'grantId'`
+    ? sql<string>`replace(items.value, '\\u', '\\n')::json ->> 'grantId'`
     : sql<string>`items.value ->> 'grantId'`;
   const compileQuery = (keyCount: number) =>
     selectValidSessions(database, 0)

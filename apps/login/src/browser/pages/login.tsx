@@ -86,8 +86,15 @@ export function ForgotPasswordPage({ returnPath }: Props) {
 
 export function RecoverPage({ returnPath }: Props) {
   async function submit(getValue: (name: string) => string) {
-    const result = await recover(getValue("email"), getValue("code"), getValue("new-password"));
-    return completeLogin(result, returnPath);
+    const email = getValue("email");
+    try {
+      const result = await recover(email, getValue("code"), getValue("new-password"));
+      return await completeLogin(result, returnPath);
+    } catch (error) {
+      if (!hasCode(error, "link_required")) throw error;
+      // The password is set, and the login by link shows the new code from the browser's backup.
+      return <ConfirmationView email={email} returnPath={returnPath} />;
+    }
   }
   return (
     <View title="Use your recovery code">
