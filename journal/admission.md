@@ -13,7 +13,8 @@ rest. All of it ran on tokio and the real clock, so only costly machines could t
   sockets. The next worker takes the backlog.
 - **An overload is a backlog that has grown for ten intervals in which workers ran.** A stall adds its backlog at once, so it spans two.
 - **The queue forms the batches.** It releases eight jobs at a time, and holds a remainder for one tick of 2 ms. The key exchange, the
-  evaluation and the signature then all get full lanes, so the store's signal for the start of a sync was deleted.
+  evaluation and the signature then all get full lanes, so the store's signal for the start of a sync was deleted. That hold was later
+  [removed for its latency](login-latency.md).
 - **A start's credits live in its channel**, which replaced a sharded table with generations.
 - **TLS handshakes get every sixteenth batch**, where they got nothing.
 
