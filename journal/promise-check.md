@@ -1,5 +1,37 @@
 # Promise checks
 
+## Eighth check, at `dce5624`
+
+This is a check by a language model that wrote none of the Rust code. It ran the seventh check's recorder and checker on a release build, once unchanged
+and once with other faults. There was no other run.
+
+| Faults | Load average, start and end | Operations: command line, generator | Generator's lag, p99 | Violations |
+|---|---|---|---|---|
+| The seventh check's | 27, 16 | 8,802, 16,494 | 794 ms | 0 |
+| Partitions and a rotation | 13, 16 | 8,129, 13,146 | 37 ms | 0 |
+
+Routing rules cut nodes off from each other for 20 s at a time: two from three (twice), one from four, and each from all. Clients could reach every node, and used
+random subsets. Then all five operators ran `prepare`, `activate`, `retire --immediately` and `erase` under load, and all were killed and restarted.
+In a partition, the checker required a success only of a login that could use all five operators, and of an operation with three connected ones.
+
+| Promise | Evidence in the first run, and in the second |
+|---|---|
+| Durability | The command line had 1,041 and 1,000 acknowledged writes. No current secret got `invalid_credentials`. |
+| Revocation | No replaced secret succeeded. `verify` accepted none of 609 and 574 sessions after a write. |
+| Availability | All 17,015 and 17,049 operations that had to succeed did. In the second run, one more was throttled after nine failed logins to its account. |
+| Guess limit | In both, an account had at most 10 guesses rejected for an outsider, 13 with a ticket and 18 with the device key too. |
+| Secrecy | No data file, log or client state held a password, a recovery code or a session key. |
+
+In the partitions, 21 logins that could use all five operators got `unavailable`. None had the last acknowledged password when it ended.
+In the flood, returning devices completed all 81 logins by datagram or relay, and 6 of 7 by HTTPS alone. The generator completed 1,036 of 1,309.
+
+**Controls.** The checker detected its own 145 and 142 edits, and five more that the model made in a copy of the first record, one for each promise.
+
+**Review.** The model read the changes to the server, the node and the Rust client since `0b73aa7`, and found no fault. None touches the store or adds `unsafe`.
+
+**Not checked:** power loss, clock steps, resharding, share recovery, malicious operators, rate limits and latency; a partition or a rotation together with
+a crash; and the guess bound over a full hour, or for evaluations without a verdict.
+
 ## Seventh check, at `503faaa`
 
 This is a check by a language model that wrote none of the checked code. It is neither a person's review nor an audit. Its Python recorder and
