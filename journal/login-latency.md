@@ -44,7 +44,8 @@ I first took A for the whole cure, because I had measured with one worker. With 
 to its own run queue, so the shared queue stayed short and the second was rarely woken. One core carried nearly a core's load.
 
 In the load model, with one core, A lowered the median p99 of seeds 0 to 19 from 196 to 193 ms. The goodput at three times the capacity went
-from 91 and 90% to 90 and 89%.
+from 91 and 90% to 90 and 89%. Over seeds 0 to 199, all changes together took the seeds with a p99 within 200 ms from 121 to 123, and those with every 5 s
+in their limit from 144 to 145. With two cores, the mean p99 of seeds 0 to 7 was 214 ms before and after.
 
 ## Through a relay
 

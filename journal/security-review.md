@@ -444,4 +444,8 @@ By reading only: a batch's query starts after its last call, so revocation is as
 write. Mail to one address has no bound across accounts but each source's limit. Migration 003, the decoy fraction and the Argon2 check had no other finding.
 
 The userinfo runs support about 3.5 times on four instances, and no margin. The ratio of the median rates is 3.497. The earlier method, round-robin,
-still misses, and the other was adopted after that miss and used no real balancer. The query has changed twice since those runs.
+still misses, and the other was adopted after that miss and used no real balancer. The query changed twice after those runs, so they were
+[repeated](userinfo-cost.md#the-final-code).
+
+One narrow case remains, by reading. An owner's login by link, with a password that the service had not yet recorded, ends the need for a link
+while a thief's earlier ticket may be valid for up to five more minutes.

@@ -111,3 +111,17 @@ now compiled once per size. These alternating samples of one instance at 500 cal
 | Shared, compiled once per size | 1.45 | 6.9, 10.7, 7.8 |
 
 An earlier series gave 1.44 and 1.61 ms for the first two. The runs on an idle machine were not repeated after this change.
+
+## The final code
+
+The same command ran three times at `7463666`, on a fresh 32-core EPYC virtual machine without IFMA that ran nothing else. No call failed.
+Its host was busy during the first run: the virtual cores waited 4.7 s for it, against 0.2 s in the others.
+
+| One instance | CPU, ms | At half load | Four, 64 calls at each | Ratio of the sums | Four, round-robin | Ratio of the sums |
+|---|---|---|---|---|---|---|
+| 1,229, 944, 1,048, 1,210, 1,196 | 0.81 to 1.06 | 1.43 to 1.74 | 4,105, 3,890, 4,133, 4,223, 4,319 | 3.67 | 3,545, 3,720, 3,580, 3,485, 3,931 | 3.25 |
+| 2,048, 1,986, 2,053, 1,999, 2,046 | 0.48 to 0.50 | 0.70 to 0.74 | 8,060, 7,843, 8,158, 8,060, 8,232 | 3.98 | 7,405, 7,532, 7,602, 7,521, 7,429 | 3.70 |
+| 1,999, 1,863, 1,998, 1,762, 1,849 | 0.49 to 0.57 | 0.75 to 0.84 | 7,596, 7,646, 7,789, 6,656, 7,240 | 3.90 | 6,406, 7,092, 7,028, 6,344, 6,871 | 3.56 |
+
+The median round has 3.94, and 3.62 with round-robin. Two and five of the 15 rounds are below 3.5. On the quiet host a call cost the same
+on four instances as on one, so the earlier 16% was probably that machine's.
