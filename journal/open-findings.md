@@ -65,3 +65,11 @@ hyper answers an invalid head itself, with no reason and no CORS header, and has
 responses would need to know when hyper has flushed a pipelined body. So the connection recognizes that response by its form, a
 client error with no `Content-Type`, and writes its own. If the form changes, hyper's response passes and a test fails.
 Two equal `Content-Length` headers are still accepted, because hyper merges them before the service sees them.
+
+## A node that aborts at its shutdown
+
+**The cause is unknown.** Three release builds of a node, at `075f519` and `dce5624`, ended with SIGABRT after a SIGTERM that all five got together, just after
+logins and changes through a relay. The two whose logs were kept had begun to shut down, and printed no panic. That points to a C library, such as AWS-LC or jemalloc.
+
+Those two were among about 3,500 shutdowns, within 5 s of each other, on a saturated machine. About 2,300 more, with a handler that prints a backtrace, gave none. Older
+commits were not tried. An abort is a crash, which by design loses no acknowledged write, but a service manager reports it as a failure.
