@@ -46,7 +46,8 @@ forged hints, relay batches and the search for moved nodes.
 could then fill an account's limit, record the owner's element, and submit throttled guesses through the same back end until an element
 was equal. Now only a client that one person uses keeps a seed, and another password discards it. For that it keeps a MAC of the password, which
 whoever reads its memory can test. At a shared browser, an operator's accomplice still gets one uncounted comparison per failed login.
-Node.js, the bindings and the command line keep nothing, so each of their tries is an attempt.
+Node.js and the command line keep nothing, so each of their tries is an attempt. The bindings keep a seed with `Client.for_single_user`.
+As a default that would be unsafe in a back end, and a new field of `ClientOptions` would break Java's positional constructor.
 
 A `BTreeMap` for the first version's seeds and three instances of a generic `Exchange` made the npm archive 340,637 bytes. Without both it had 334,793.
 The two were not measured apart.

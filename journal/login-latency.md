@@ -62,7 +62,8 @@ held for a full batch, the wait was 2.7 ms. The same two series:
 | 2 | **A, B, C and the replies** | 22.9, 22.0, 24.8 | 344, 326, 376; 527, 476, 558 | 28.5, 27.4, 33.4 | 313, 304, 348; 302, 298, 347 |
 
 The last row's p99s were 65, 47 and 57 ms, and 60, 57 and 85. Before, they were 42, 50 and 62, and 48, 44 and 46. Those rows did not alternate,
-so a cost of B and C through a relay is possible and not established.
+so a cost of B and C through a relay is possible and not established. Four alternating runs each of `0b73aa7` and `075f519` did not
+settle that: in seven of the eight the machine was saturated, with medians of 81 to 169 ms by datagram.
 
 Why open connections gained nothing was not isolated. A relay's batch has about 35 jobs at that rate, and one worker takes 32 in one pass.
 Dividing a pass among the workers was not tried.
