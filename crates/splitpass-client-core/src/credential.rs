@@ -2,13 +2,13 @@
 
 use rand_core::CryptoRng;
 use splitpass_crypto::{
-    Argon2Profile, CryptoError, Dealer, OprfOutput, SigningKey, StretchedOutput, SymmetricKey,
-    seal_shares, stretch, wrap_device_key,
+    Argon2Profile, CryptoError, Dealer, OprfOutput, PublicSealingKey, SigningKey, StretchedOutput,
+    SymmetricKey, seal_shares, stretch, wrap_device_key,
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_share_context;
-use splitpass_protocol::{AccountId, OperatorIndex};
+use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 use super::{Client, ClientError, Password, PlatformFuture, PlatformRng, RecoveryCode, Username};
 
@@ -27,6 +27,24 @@ pub struct Registration {
     pub username: Username,
     /// The password, which the client deals again if an operator has replaced its keys meanwhile.
     pub password: Password,
+}
+
+/// The values of `cluster.json` that a credential names only by index. On another branch of the
+/// updates, the same index has another value.
+#[derive(PartialEq, Eq)]
+pub(super) struct DealingParameters {
+    profile: Argon2Profile,
+    sealing_keys: [PublicSealingKey; OPERATOR_COUNT],
+}
+
+impl DealingParameters {
+    pub fn new(cluster: &Cluster) -> Self {
+        let get_key = |operator| cluster.get_operator(operator).get_current_keys().sealing_key;
+        Self {
+            profile: get_current_profile(cluster),
+            sealing_keys: OperatorIndex::ALL.map(get_key),
+        }
+    }
 }
 
 /// Deals a credential, running Argon2id on this thread. It applies no password policy.
@@ -114,8 +132,7 @@ fn seal_credential(
         wrapped_device_key: wrap_device_key(&dealt.export_key, device_key),
     };
     let (account, digest) = (username.derive_account(cluster_id), header.compute_digest());
-    let recipients = OperatorIndex::ALL
-        .map(|operator| cluster.get_operator(operator).get_current_keys().sealing_key);
+    let recipients = DealingParameters::new(cluster).sealing_keys;
     let contexts = OperatorIndex::ALL
         .map(|operator| build_share_context(cluster_id, &account, operator, &digest));
     let sealed_shares = seal_shares(&dealt.shares, &recipients, &contexts, rng)?;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use splitpass_crypto::Digest;
-use splitpass_protocol::cluster::{Cluster, ClusterDocument, ClusterError, Reports};
+use splitpass_protocol::cluster::{Cluster, ClusterDocument, ClusterError, Reports, Settings};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 /// What an operation uses of the documents. A change of either field replaces the whole value.
@@ -60,6 +60,34 @@ impl Documents {
     /// Iterates over the documents that chain from the adopted one, but that fewer than three confirm.
     pub fn iter_provisional(&self) -> impl Iterator<Item = &Arc<Cluster>> {
         self.sources.iter().filter_map(|source| source.provisional.as_ref())
+    }
+
+    /// Returns a provisional document that adds keys of `operator`, if two operators hold them.
+    pub fn find_seconded_keys(&self, operator: OperatorIndex) -> Option<&Arc<Cluster>> {
+        let newest_epoch = self.view.cluster.get_operator(operator).get_newest_key_epoch();
+        self.iter_provisional().find(|cluster| {
+            let entry = cluster.get_operator(operator);
+            let holders = self.iter_reports().filter(|it| it.has_link(operator, entry.get_head()));
+            entry.get_newest_key_epoch() > newest_epoch && holders.count() >= 2
+        })
+    }
+
+    /// Returns how many operators list the adopted current Argon2 profile under its index.
+    pub fn count_profile_holders(&self) -> usize {
+        let cluster = &self.view.cluster;
+        let index = cluster.get_settings().current_argon2_profile;
+        let profile = cluster.get_settings().get_argon2_profile(index);
+        let is_listed = |settings: &Settings| settings.get_argon2_profile(index) == profile;
+        match is_listed(&cluster.get_document().genesis.settings) {
+            true => OPERATOR_COUNT,
+            false => self.iter_reports().filter(|it| is_listed(it.get_settings())).count(),
+        }
+    }
+
+    /// Returns whether `operator` holds a settings update or a replacement that is not adopted.
+    pub fn has_unadopted_update(&self, operator: OperatorIndex) -> bool {
+        let report = self.sources[operator.to_offset()].report.as_ref();
+        report.is_some_and(|it| self.view.cluster.lacks_quorum_updates(it.get_document()))
     }
 
     /// Returns whether `operator` need not be asked for the document that it names by `digest`.
@@ -133,13 +161,17 @@ impl Documents {
         std::iter::once(&self.view.cluster).chain(served)
     }
 
+    fn iter_reports(&self) -> impl Iterator<Item = &Arc<Cluster>> {
+        self.sources.iter().filter_map(|source| source.report.as_ref())
+    }
+
     fn find_document(&self, digest: &Digest) -> Option<&Arc<Cluster>> {
         self.iter_documents().find(|cluster| cluster.get_digest() == digest)
     }
 
     /// Turns digests into reports. Returns whether a report has changed.
     ///
-    /// Only a newer document replaces a report, because an operator's nodes may lag each other.
+    /// An older document replaces no report, because an operator's nodes may lag each other.
     fn resolve_digests(&mut self) -> bool {
         let mut has_changed = false;
         for offset in 0..OPERATOR_COUNT {
@@ -149,7 +181,7 @@ impl Documents {
             };
             let source = &mut self.sources[offset];
             source.unknown_digest = None;
-            if source.report.as_ref().is_none_or(|it| it.get_revision() < cluster.get_revision()) {
+            if source.report.as_ref().is_none_or(|it| it.get_revision() <= cluster.get_revision()) {
                 source.report = Some(cluster);
                 has_changed = true;
             }

@@ -3,6 +3,7 @@
 mod carriers;
 mod channel_pool;
 mod channels;
+mod cluster_update;
 mod code_backup;
 mod credential;
 #[doc(hidden)]
@@ -25,6 +26,7 @@ mod raw;
 mod recovery;
 mod recovery_code;
 mod refresh;
+mod session_login;
 mod shared;
 mod storage;
 mod ticket;
@@ -47,13 +49,13 @@ pub use platform::{Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use policy::{PasswordCheck, PasswordPolicy};
 pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
-use splitpass_crypto::{Digest, Element, KeyExchange, SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, Element, SigningKey, SymmetricKey};
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Purpose, Refusal, Request, Response};
-use splitpass_protocol::session::{Challenge, Token, derive_session_key};
-use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
+use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, Refusal, Request, Response};
+use splitpass_protocol::session::{Challenge, Token};
+use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::ticket::{Action, TicketError};
 use splitpass_protocol::{AccountId, Nonce, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use storage::{Storage, StorageError};
@@ -61,8 +63,8 @@ pub use ticket::{Ticket, TicketSource};
 
 use self::delivery::Route;
 use self::exchange::{Event, Exchange};
-use self::login::{Handshake, prove_password};
 use self::operation::Operation;
+use self::session_login::create_session;
 use self::shared::Shared;
 use self::write::{Authority, NewPassword};
 
@@ -355,26 +357,15 @@ impl Client {
         if ticket.is_some_and(|it| !matches!(it.get_action(), Action::Admit | Action::Change)) {
             return Err(TicketError::WrongAction.into());
         }
-        let (cluster, platform) = (self.get_cluster(), &self.shared.platform);
-        let application_key = request.select_application_key(&cluster)?;
+        let cluster = self.get_cluster();
         let mut device = self.open_device(&username, device).await;
         let state = device.get_state();
         state.recovery_code = recovery_code.cloned().or(state.recovery_code.take());
         let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
-        let (handshake, exchange) =
-            Handshake::start_with_exchange(&operation, &oprf_input, Some(&application_key))?;
-        let KeyExchange { public_key: client_key, shared_secret } =
-            exchange.expect("peer_key is present");
-        let nonce = request.nonce.unwrap_or_else(|| Nonce(platform.generate_bytes()));
-        let purpose = Purpose::Session { audience: request.audience.clone(), nonce, client_key };
-        let result = prove_password(&mut operation, handshake, purpose, Some(state), ticket).await;
+        let result = create_session(&mut operation, &oprf_input, request, state, ticket).await;
         device.save().await;
-        let proof = result?;
-        let Statement::Session(claims) = proof.certified.statement.clone() else {
-            return Err(ClientError::build_wrong_statement_error());
-        };
-        let session_key = derive_session_key(&shared_secret, &application_key, &claims);
+        let (proof, claims, session_key) = result?;
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
         let recovery_code =
             self.find_unconfirmed_code(operation.account, &proof.get_export_key()).await;

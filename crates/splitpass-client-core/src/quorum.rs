@@ -43,6 +43,11 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
         self.entries.iter().flatten().count()
     }
 
+    /// Returns each operator's latest statement.
+    pub fn get_statements(&self) -> [Option<&S>; OPERATOR_COUNT] {
+        self.entries.each_ref().map(|entry| entry.as_ref().map(|entry| &entry.0))
+    }
+
     /// Returns a statement with three valid signatures that nodes and verifiers will accept too.
     /// Invalid ones are discarded.
     pub fn find_quorum(&mut self, exchange: &mut Exchange) -> Option<(Certified<S>, D)> {
@@ -52,12 +57,17 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
             if cluster.verify_quorum(&certified, KeyPolicy::Active).is_ok() {
                 return Some((certified, details));
             }
-            for signature in &certified.signatures {
+            let entry_count = self.count_entries();
+            for signature @ OperatorSignature { operator, key_epoch, .. } in &certified.signatures {
                 let statement = &certified.statement;
+                let cluster = exchange.operation.select_key_source(*operator, *key_epoch);
                 if cluster.verify_signature(statement, signature, KeyPolicy::Active).is_err() {
                     self.entries[signature.operator.to_offset()] = None;
                     exchange.reject_reply(signature.operator, "holds an invalid signature");
                 }
+            }
+            if self.count_entries() == entry_count {
+                return Some((certified, details));
             }
         }
     }

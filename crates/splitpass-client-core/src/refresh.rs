@@ -5,9 +5,10 @@ use splitpass_protocol::account::{WriteKind, is_outdated};
 use splitpass_protocol::statement::SessionClaims;
 use splitpass_protocol::ticket::Action;
 
+use super::cluster_update::wait_for_cluster_update;
 use super::login::Proof;
 use super::operation::Operation;
-use super::write::{Authority, NewPassword, wait_for_cluster_update};
+use super::write::{Authority, NewPassword};
 use super::{Client, DeviceState, Password, Ticket, Username};
 
 impl Client {

@@ -89,6 +89,21 @@ impl Shared {
         self.documents.read().iter_provisional().cloned().collect()
     }
 
+    /// See [`Documents::find_seconded_keys`].
+    pub fn find_seconded_keys(&self, operator: OperatorIndex) -> Option<Arc<Cluster>> {
+        self.documents.read().find_seconded_keys(operator).cloned()
+    }
+
+    /// See [`Documents::count_profile_holders`].
+    pub fn count_profile_holders(&self) -> usize {
+        self.documents.read().count_profile_holders()
+    }
+
+    /// See [`Documents::has_unadopted_update`].
+    pub fn has_unadopted_update(&self, operator: OperatorIndex) -> bool {
+        self.documents.read().has_unadopted_update(operator)
+    }
+
     /// Returns whether the client has the document that `operator` names by `digest`.
     pub fn has_document(&self, operator: OperatorIndex, digest: &Digest) -> bool {
         self.documents.read().is_known(operator, digest)

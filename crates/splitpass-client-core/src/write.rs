@@ -14,7 +14,9 @@ use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::{Authorization, Certified, Statement};
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
+use super::cluster_update::{wait_for_cluster_update, wait_for_profile_confirmation};
 use super::code_backup::{BackupTransfer, CodeBackup};
+use super::credential::DealingParameters;
 use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
@@ -24,9 +26,6 @@ use super::{
     Client, ClientError, DeviceState, Password, RecoveryCode, Registration, Ticket, Username,
     WriteReceipt,
 };
-
-/// How often a write checks whether the `cluster.json` that it waits for has arrived.
-const UPDATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
 const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
@@ -48,6 +47,8 @@ pub(super) enum Authority<'a> {
 /// A write, and what the user keeps if it takes effect.
 pub(super) struct Write<'a> {
     pub value: WriteValue,
+    /// What the credential in `value` was dealt with, or `None` for a deletion.
+    pub parameters: Option<DealingParameters>,
     pub authority: Authority<'a>,
     /// The password that must have the cluster's `min_password_length`.
     pub new_password: Option<&'a Password>,
@@ -100,6 +101,7 @@ impl Client {
                 .filter(|_| recovery_code.is_none());
             let write = Write {
                 value: build_value(kind, credential, recovery_code.as_ref(), &account),
+                parameters: Some(DealingParameters::new(&cluster)),
                 authority,
                 new_password,
                 device_key: Some(device_key.clone()),
@@ -135,6 +137,7 @@ impl Client {
         let recovery_key = recovery_code.derive_key(&account).get_public_key();
         let mut write = Write {
             value,
+            parameters: Some(DealingParameters::new(&self.get_cluster())),
             authority,
             new_password: None,
             device_key: Some(device_key.clone()),
@@ -151,6 +154,7 @@ impl Client {
             let (credential, _) =
                 self.deal_credential(&cluster, &username, &password, &device_key).await?;
             write.value = WriteValue::Register { credential, recovery_key };
+            write.parameters = Some(DealingParameters::new(&cluster));
         }
     }
 
@@ -164,6 +168,7 @@ impl Client {
     ) -> Result<WriteReceipt, ClientError> {
         let write = Write {
             value: build_value(self.shared.platform.generate_bytes()),
+            parameters: None,
             authority,
             new_password: None,
             device_key: None,
@@ -221,11 +226,14 @@ impl Write<'_> {
             }
             if let Some(Credential { header, .. }) = self.value.get_credential() {
                 wait_for_cluster_update(operation).await?;
+                wait_for_profile_confirmation(operation).await?;
                 // Only now is `min_password_length` certainly current.
                 if let Some(password) = self.new_password {
                     operation.client.get_password_policy().check_length(password)?;
                 }
-                if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs) {
+                if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs)
+                    || self.parameters != Some(DealingParameters::new(&operation.cluster))
+                {
                     return Ok(None);
                 }
             }
@@ -470,22 +478,4 @@ async fn authorize_by_evidence(
     operation.clone_from(&exchange.operation);
     exchange.linger();
     result
-}
-
-/// Waits while three operators, and so an honest one, report a `cluster.json` that is not merged.
-pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
-    let mut exchange = Exchange::new(operation.clone());
-    while exchange.operation.list_updated_operators().count() >= THRESHOLD {
-        if exchange.get_time() >= operation.deadline {
-            let detail =
-                "their newer cluster.json did not arrive, or does not chain from the client's";
-            return Err(ClientError::Unavailable(detail.to_owned()));
-        }
-        for operator in exchange.operation.list_updated_operators().iter() {
-            exchange.request_cluster_update(operator);
-        }
-        exchange.sleep(UPDATE_POLL_INTERVAL).await;
-    }
-    operation.adopt_cluster();
-    Ok(())
 }

@@ -118,7 +118,8 @@ pub struct FinishRequest {
     pub handshake: HandshakeId,
     /// The proof of the password.
     pub ke3: Ke3,
-    /// The expiry of the authorization, for [`Purpose::Write`].
+    /// The expiry of the authorization, for [`Purpose::Write`]. For a session it is optional, and
+    /// can only shorten the token's lifetime.
     pub expiry: Option<Timestamp>,
     /// The `change` or `recovery-code` ticket of a [`Purpose::Write`].
     pub ticket: Option<Box<TicketProof>>,

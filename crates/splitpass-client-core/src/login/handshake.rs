@@ -6,7 +6,7 @@ use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, KeyExchange, OpenedEnvelope,
     OprfOutput, StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
 };
-use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Evaluation;
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
@@ -103,16 +103,17 @@ impl Handshake {
             .map_err(|_| "holds the identity or a non-canonical element")
     }
 
-    /// Checks that `cluster` pins the profile and the 3DH key.
+    /// Checks that the `cluster.json` of `operation` pins the profile and the 3DH key.
     pub fn prepare(
         &mut self,
-        cluster: &Cluster,
+        operation: &Operation,
         operator: OperatorIndex,
         evaluation: &Evaluation,
     ) -> Result<(), &'static str> {
         const UNKNOWN_KEY: &str = "names a key epoch that is not active in cluster.json";
-        (cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
+        (operation.cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
             .ok_or("names an Argon2 profile that cluster.json does not pin")?;
+        let cluster = operation.select_key_source(operator, evaluation.key_epoch);
         let keys =
             (cluster.get_operator(operator).get_keys(evaluation.key_epoch, KeyPolicy::Active))
                 .map_err(|_| UNKNOWN_KEY)?;

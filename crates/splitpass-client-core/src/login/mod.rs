@@ -19,7 +19,7 @@ use splitpass_protocol::message::{
     StartResponse,
 };
 use splitpass_protocol::statement::{Certified, Statement};
-use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
@@ -276,6 +276,8 @@ impl Login {
         self.state.phase = Phase::Waiting;
         let operation = &mut self.exchange.operation;
         operation.sync |= retry.needs_sync;
+        // The operator that lacks a key could not verify a write's authorization under it.
+        operation.accepts_seconded_keys = matches!(self.purpose, Purpose::Session { .. });
         operation.select_epochs(retry.is_epoch_refused);
         let (epochs, owner_key) = (operation.epochs, self.state.owner_keys.last().copied());
         let context = Context { epochs, owner_key, ..self.state.context };
@@ -419,7 +421,7 @@ impl Login {
                 (self.handshake.check_element(evaluation))
                     .inspect_err(|_| state.has_sent_invalid_element = true)?;
             }
-            self.handshake.prepare(&operation.cluster, operator, evaluation)?;
+            self.handshake.prepare(operation, operator, evaluation)?;
         }
         let candidate = evaluation.map(|evaluation| {
             let (account, timestamp) = (&operation.account, context.timestamp);
@@ -528,6 +530,19 @@ impl Login {
         }
     }
 
+    /// Returns the latest expiry that three operators will sign, once three have signed a token.
+    ///
+    /// Their lifetimes differ while one of them lacks an update of the settings.
+    fn select_token_expiry(&self) -> Option<Timestamp> {
+        let lifetimes_s = self.payloads.get_statements().map(|statement| match statement? {
+            Statement::Session(claims) => Some(claims.expires_at.saturating_sub(claims.issued_at)),
+            Statement::Write(_) => None,
+        });
+        let lifetime_s = select_by_rank(&lifetimes_s, OPERATOR_COUNT - THRESHOLD).flatten()?;
+        let timestamp = self.state.context.timestamp;
+        Some(Timestamp(timestamp.0.saturating_add(lifetime_s.saturating_mul(1000))))
+    }
+
     /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
     fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
         let mut ticket = None;
@@ -536,6 +551,8 @@ impl Login {
             let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
             ticket = (self.ticket.as_ref())
                 .map(|it| it.build_write_proof(cluster.get_id(), account, intent, expiry));
+        } else {
+            self.expiry = self.select_token_expiry();
         }
         for (operator, session) in operators.iter().zip(sessions) {
             if let Some(ClientSession { ke3, session_key }) = session

@@ -87,13 +87,14 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
         }
         Purpose::Session { ref audience, nonce, client_key } => {
             let issued_at = handshake.timestamp.0 / 1000;
+            let expires_at = issued_at + cluster.get_settings().get_token_lifetime().as_secs();
             let reset_version = History::get_provider_writes(record.history).reset_version;
             Statement::Session(SessionClaims {
                 cluster_id: *cluster.get_id(),
                 subject: credential.subject,
                 audience: audience.clone(),
                 issued_at,
-                expires_at: issued_at + cluster.get_settings().get_token_lifetime().as_secs(),
+                expires_at: request.expiry.map_or(expires_at, |it| expires_at.min(it.0 / 1000)),
                 attempt: handshake.key.attempt,
                 nonce,
                 client_key,

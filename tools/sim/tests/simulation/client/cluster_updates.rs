@@ -55,7 +55,7 @@ fn login_that_ends_before_the_new_cluster_json_arrives_refreshes_the_credential(
     fixture.publish_cluster(activated);
     fixture
         .delay_requests(|_, request| delay_if(matches!(request, Request::GetCluster), SECOND / 2));
-    fixture.log_in(PASSWORD).0.unwrap();
+    fixture.log_in_with_known_application_key().unwrap();
     assert_eq!(fixture.client.get_cluster().get_key_epochs(), [0; 5]);
     fixture.block_on(fixture.client.wait_until_idle());
     assert_eq!(list_written_key_epochs(&fixture), [[0, 0, 0, 0, 1]]);

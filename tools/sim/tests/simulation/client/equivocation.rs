@@ -99,7 +99,7 @@ fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
         let network = Arc::clone(network);
         scheduler.sleep(delay).then(move |()| network.transmit(call)).boxed()
     });
-    let session = fixture.log_in(PASSWORD).0.unwrap();
+    let session = fixture.log_in_with_known_application_key().unwrap();
     assert_eq!(fixture.client.get_cluster().get_digest(), genesis.get_digest());
     assert_eq!(rotated.verify_quorum(&session.certified, KeyPolicy::Active), Ok(()));
 }

@@ -160,12 +160,15 @@ fn invalid_input_is_refused_before_any_request() {
         ];
         assert_eq!(errors, [(); 3].map(|()| expected.clone().into()));
     }
-    let request = SessionRequest { audience: "unlisted".to_owned(), ..SessionRequest::default() };
-    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default()));
-    assert_eq!(result.unwrap_err(), InputError::UnknownAudience(request.audience).into());
     let result = fixture.log_in_with(&fixture.create_client_through(&[1, 2]), PASSWORD, None).0;
     assert!(matches!(result, Err(ClientError::Unavailable(_))));
     assert!(fixture.requests.lock().is_empty());
+
+    // The operators' cluster.json may list an audience that the client's lacks.
+    let request = SessionRequest { audience: "unlisted".to_owned(), ..SessionRequest::default() };
+    let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default()));
+    assert_eq!(result.unwrap_err(), InputError::UnknownAudience(request.audience).into());
+    assert!(fixture.requests.lock().iter().all(|(_, request)| *request == Request::GetCluster));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod inputs;
 mod liars;
 mod lifecycle;
 mod login;
+mod outdated_documents;
 mod precedence;
 mod recovery_codes;
 mod revocation;
@@ -119,6 +120,13 @@ impl Fixture {
 
     fn log_in(&self, password: &str) -> (Result<Session, ClientError>, Duration) {
         self.log_in_with(&self.client, password, None)
+    }
+
+    /// Such a login does not wait for a newer `cluster.json`, which could replace that key.
+    fn log_in_with_known_application_key(&self) -> Result<Session, ClientError> {
+        let application_key = Some(self.application_key.get_public_key());
+        let request = SessionRequest { application_key, ..Default::default() };
+        self.block_on(self.client.login(USERNAME, PASSWORD, &request, Default::default()))
     }
 
     fn log_in_with(

@@ -1,0 +1,66 @@
+//! Waits for the operators' `cluster.json`, before a result depends on the client's own copy.
+
+use std::time::Duration;
+
+use splitpass_protocol::THRESHOLD;
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::Request;
+
+use super::ClientError;
+use super::exchange::Exchange;
+use super::operation::Operation;
+
+/// How often an operation checks whether the `cluster.json` that it waits for has arrived.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often it asks the operators for their digests while it lacks a confirmation.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Waits while three operators, and so an honest one, may hold an update that is not adopted.
+pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
+    if operation.awaits_cluster_update() {
+        let mut exchange = Exchange::new(operation.clone());
+        while exchange.operation.awaits_cluster_update() {
+            if exchange.get_time() >= operation.deadline {
+                let detail =
+                    "their newer cluster.json did not arrive, or does not chain from the client's";
+                return Err(ClientError::Unavailable(detail.to_owned()));
+            }
+            for operator in exchange.operation.list_updated_operators().iter() {
+                exchange.request_cluster_update(operator);
+            }
+            exchange.sleep(POLL_INTERVAL).await;
+        }
+    }
+    operation.adopt_cluster();
+    Ok(())
+}
+
+/// Waits until three operators list the client's current Argon2 profile under its index.
+///
+/// A credential names only that index. If another settings update took it, no password would open
+/// the credential.
+pub(super) async fn wait_for_profile_confirmation(
+    operation: &mut Operation,
+) -> Result<(), ClientError> {
+    let is_confirmed = |it: &Operation| it.client.shared.count_profile_holders() >= THRESHOLD;
+    if !is_confirmed(operation) {
+        let (mut exchange, mut status_time) = (Exchange::new(operation.clone()), Duration::ZERO);
+        while !is_confirmed(operation) {
+            let now = exchange.get_time();
+            if now >= operation.deadline {
+                let detail =
+                    "fewer than three list the Argon2 profile of the client's cluster.json";
+                return Err(ClientError::Unavailable(detail.to_owned()));
+            }
+            if now >= status_time {
+                status_time = now + STATUS_INTERVAL;
+                for operator in exchange.list_due().iter() {
+                    exchange.send(operator, &encode(&Request::GetStatus));
+                }
+            }
+            exchange.sleep(POLL_INTERVAL).await;
+        }
+    }
+    operation.adopt_cluster();
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! Clients and operators whose `cluster.json` is outdated, or holds an update that nobody published.
+
+use splitpass_client_core::InputError;
+use splitpass_crypto::{Argon2Profile, ExchangeKey};
+use splitpass_protocol::cluster::{Cluster, Settings, SignedUpdate};
+use splitpass_verifier::OfflineVerifier;
+
+use super::*;
+use crate::support::get_operator;
+
+/// Returns the fixture's cluster with a settings update that no node has.
+fn sign_settings(fixture: &Fixture, edit: impl FnOnce(&mut Settings)) -> Cluster {
+    let cluster = fixture.get_cluster();
+    let mut settings = cluster.get_settings().clone();
+    edit(&mut settings);
+    let update = cluster.propose_settings(settings);
+    let signatures = [1, 2, 3].map(|it| fixture.get_keys(get_operator(it)).sign(&cluster, &update));
+    cluster.append_settings_update(SignedUpdate { update, signatures: signatures.into() }).unwrap()
+}
+
+fn sign_argon2_profile(fixture: &Fixture, iterations: u32) -> Cluster {
+    sign_settings(fixture, |settings| {
+        settings.argon2_profiles.push(Argon2Profile { iterations, ..Argon2Profile::MINIMAL });
+        settings.current_argon2_profile = 1;
+    })
+}
+
+fn create_client_from(fixture: &Fixture, cluster: Cluster) -> Client {
+    let config = Simulation::build_client_config(&OperatorIndex::ALL);
+    Client::new(Arc::new(cluster), fixture.create_client_driver(), config)
+}
+
+fn verify_session(fixture: &Fixture, session: &Session, audience: &str, key: &ExchangeKey) {
+    let now = fixture.get_clock(get_name(1)).get_wall_time();
+    let verifier = OfflineVerifier::new(fixture.get_cluster(), audience);
+    verifier.verify(&session.encode_token(), &session.compute_proof(), key, now).unwrap();
+}
+
+/// Gives `cluster` to all operators but the fifth, which is cut off, and stops the first two.
+fn publish_without_fifth_operator(fixture: &Fixture, cluster: Cluster) {
+    fixture.partition(&[get_name(5)]);
+    for operator in 1..=4 {
+        fixture.get_node(get_name(operator)).update_cluster(cluster.get_document()).unwrap();
+    }
+    fixture.set_cluster(Arc::new(cluster));
+    [1, 2].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+}
+
+#[test]
+fn change_by_a_client_with_an_abandoned_argon2_profile_uses_the_published_one() {
+    let fixture = Fixture::new(0);
+    let client = create_client_from(&fixture, sign_argon2_profile(&fixture, 2));
+    fixture.publish_cluster(sign_argon2_profile(&fixture, 3));
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    fixture.log_in_with(&fixture.create_client(), NEW_PASSWORD, None).0.unwrap();
+}
+
+#[test]
+fn change_with_an_argon2_profile_that_only_two_operators_list_is_refused() {
+    let fixture = Fixture::new(1);
+    let abandoned = sign_argon2_profile(&fixture, 2);
+    fixture.partition(&[get_name(1), get_name(2)]);
+    fixture.get_node(get_name(1)).update_cluster(abandoned.get_document()).unwrap();
+    fixture.advance_time(3 * SECOND);
+    let client = create_client_from(&fixture, abandoned);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let error = fixture.block_on(change).unwrap_err();
+    assert!(matches!(&error, ClientError::Unavailable(it) if it.contains("Argon2")), "{error}");
+    fixture.log_in(PASSWORD).0.unwrap();
+}
+
+#[test]
+fn change_waits_for_a_third_operator_that_lists_the_argon2_profile() {
+    let fixture = Fixture::new(2);
+    let updated = sign_argon2_profile(&fixture, 2);
+    fixture.partition(&[get_name(5)]);
+    fixture.get_node(get_name(1)).update_cluster(updated.get_document()).unwrap();
+    fixture.advance_time(3 * SECOND);
+    fixture.delay_requests(|operator, _| delay_if(operator <= 2, SECOND / 2));
+    let client = create_client_from(&fixture, updated);
+    fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
+}
+
+#[test]
+fn login_uses_an_application_key_that_was_added_or_replaced_since_its_cluster_json() {
+    for audience in [Settings::DEFAULT_AUDIENCE, "shop"] {
+        let fixture = Fixture::new(3);
+        let key = fixture.scheduler.sample(ExchangeKey::generate);
+        fixture.publish_cluster(sign_settings(&fixture, |settings| {
+            settings.applications.insert(audience.to_owned(), key.get_public_key());
+        }));
+        // The document arrives after the signatures.
+        fixture.delay_requests(|_, request| delay_if(*request == Request::GetCluster, SECOND / 2));
+        let request = SessionRequest { audience: audience.to_owned(), ..Default::default() };
+        let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+        verify_session(&fixture, &fixture.block_on(login).unwrap(), audience, &key);
+    }
+}
+
+#[test]
+fn login_for_a_removed_application_is_refused() {
+    let fixture = Fixture::new(4);
+    fixture.publish_cluster(sign_settings(&fixture, |settings| settings.applications.clear()));
+    let expected = InputError::UnknownAudience(Settings::DEFAULT_AUDIENCE.to_owned());
+    assert_eq!(fixture.log_in(PASSWORD).0.unwrap_err(), expected.into());
+}
+
+#[test]
+fn login_succeeds_through_an_operator_that_missed_a_new_token_lifetime() {
+    for (token_lifetime_s, expected_s) in [(120, 120), (600, 300)] {
+        let fixture = Fixture::new(5);
+        let updated = sign_settings(&fixture, |it| it.token_lifetime_s = token_lifetime_s);
+        publish_without_fifth_operator(&fixture, updated);
+        let claims = fixture.log_in(PASSWORD).0.unwrap().certified.statement;
+        assert_eq!(claims.expires_at - claims.issued_at, expected_s);
+    }
+}
+
+#[test]
+fn outdated_client_logs_in_through_an_operator_that_also_missed_a_rotation() {
+    for step in [1, 2] {
+        let fixture = Fixture::new(6);
+        let rotated = fixture.prepare_rotation(get_operator(3))[step].clone();
+        publish_without_fifth_operator(&fixture, rotated);
+        let session = fixture.log_in(PASSWORD).0.unwrap();
+        verify_session(&fixture, &session, Settings::DEFAULT_AUDIENCE, &fixture.application_key);
+        assert_eq!(fixture.client.get_cluster().get_revision(), 0);
+    }
+}
+
+#[test]
+fn login_accepts_no_key_that_only_its_owner_holds() {
+    let fixture = Fixture::new(7);
+    fixture.partition(&[get_name(3)]);
+    let [_, activated, _] = fixture.prepare_rotation(get_operator(3));
+    fixture.get_node(get_name(3)).update_cluster(activated.get_document()).unwrap();
+    [1, 2].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    fixture.edit_replies(|_, reply| reply.accepted_epochs.0.fill((0, u32::MAX)));
+    assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
+}
