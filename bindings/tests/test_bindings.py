@@ -308,3 +308,19 @@ class BindingsTest(unittest.TestCase):
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(process_id, 0)[1], 0)
+
+    def test_forked_processes_draw_different_secrets(self) -> None:
+        create_verifier().create_challenge()
+        challenges = set()
+        for _ in range(2):
+            reader, writer = os.pipe()
+            if (process_id := os.fork()) == 0:
+                try:
+                    os.write(writer, create_verifier().create_challenge().encode())
+                finally:
+                    os._exit(0)
+            os.close(writer)
+            with os.fdopen(reader) as pipe:
+                challenges.add(json.load(pipe)["nonce"])
+            os.waitpid(process_id, 0)
+        self.assertEqual(len(challenges), 2)

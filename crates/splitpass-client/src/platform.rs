@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use rand::Rng;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_client_core::{Carriers, Platform, PlatformFuture, Storage};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
 use splitpass_protocol::Timestamp;
@@ -98,7 +100,7 @@ impl Platform for NativePlatform {
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
-        rand::rng().fill_bytes(bytes);
+        UnwrapErr(SysRng).fill_bytes(bytes);
     }
 
     fn sleep(&self, duration: Duration) -> PlatformFuture<()> {

@@ -27,8 +27,7 @@ impl BlockingRuntime {
         Ok(Self { runtime: Some(runtime), process_id: std::process::id() })
     }
 
-    /// Fails in a forked process, which has no copy of the thread and would repeat its parent's
-    /// random numbers.
+    /// Fails in a forked process, which has no copy of the thread.
     pub fn block_on<T, E: Into<SplitpassError>>(
         &self,
         future: impl Future<Output = Result<T, E>>,

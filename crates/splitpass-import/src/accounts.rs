@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_client::{
     Action, Client, ClientError, SessionRequest, Ticket, Username, WriteOptions,
 };
@@ -121,7 +123,7 @@ impl LegacyAccounts {
         row_key: &RowKey,
         password: &DeletionKey,
     ) -> Result<(), ClientError> {
-        let application_key = Some(ExchangeKey::generate(&mut rand::rng()).get_public_key());
+        let application_key = Some(ExchangeKey::generate(&mut UnwrapErr(SysRng)).get_public_key());
         let request =
             SessionRequest { audience: AUDIENCE.to_owned(), nonce: None, application_key };
         let (username, password) = (self.key.derive_username(row_key), password.expose_text());
@@ -141,7 +143,7 @@ impl LegacyAccounts {
             return Ok(None);
         };
         let (username, now) = (Username::parse(username)?, SystemTime::now().into());
-        let rng = &mut rand::rng();
+        let rng = &mut UnwrapErr(SysRng);
         Ok(Some(Ticket::issue(
             &cluster,
             &username,

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde::Serialize;
 use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
 use splitpass_client_core::RowKey;
@@ -186,7 +188,7 @@ impl LegacyAccounts {
             registrar_key,
             (SystemTime::now() - MAX_CLOCK_SKEW).into(),
             2 * MAX_CLOCK_SKEW,
-            &mut rand::rng(),
+            &mut UnwrapErr(SysRng),
         )?;
         let password_text = password.expose_text();
         let options = RegisterOptions { ticket: Some(&ticket), ..Default::default() };

@@ -5,6 +5,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
 
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::transport::RequestPacket;
 use splitpass_server::RateLimitConfig;
@@ -33,8 +36,9 @@ impl SourceLimits {
             operations_per_second.saturating_mul(NonZeroU32::new(factor).expect("factor is not 0"))
         };
         let defaults = RateLimitConfig::default();
-        let build_table =
-            |factor| RateTable::new(scale_rate(factor), defaults.burst_seconds, &rand::random());
+        let build_table = |factor| {
+            RateTable::new(scale_rate(factor), defaults.burst_seconds, &UnwrapErr(SysRng).random())
+        };
         let operators = std::array::from_fn(|_| PacketLimits {
             first_packets: build_table(1),
             all_packets: build_table(PACKETS_PER_OPERATION),
@@ -44,7 +48,7 @@ impl SourceLimits {
             max_open_connections: defaults.max_open_connections.max(scale_rate(10)),
             ..defaults
         };
-        let connections = ConnectionLimiter::new(&config, &rand::random());
+        let connections = ConnectionLimiter::new(&config, &UnwrapErr(SysRng).random());
         Self { start_time: Instant::now(), connections, operators }
     }
 

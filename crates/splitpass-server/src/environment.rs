@@ -6,6 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::Rng;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::{
     ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
     decapsulate_batch, evaluate_batch, sign_batch,
@@ -65,7 +67,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
-        rand::rng().fill_bytes(bytes);
+        UnwrapErr(SysRng).fill_bytes(bytes);
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -9,6 +9,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::{PublicSealingKey, SymmetricKey, seal};
 use splitpass_node::Ingress;
 use splitpass_node::admission::{Level, Origin, Rank, RateTable, SourceClass, require_nonzero};
@@ -123,13 +126,14 @@ impl Server {
 impl RelayLinks {
     pub(crate) fn new(config: &NodeConfig, cluster: &ClusterId) -> Result<Self, ServerError> {
         let (rng, context) =
-            (&mut rand::rng(), build_link_key_context(cluster, config.operator, config.node));
+            (&mut UnwrapErr(SysRng), build_link_key_context(cluster, config.operator, config.node));
         let mut listed_relays = HashMap::new();
         for relay in &config.relays {
             let link_key = SymmetricKey::generate(rng);
             let sealed_key = seal(&relay.public_key, &context, link_key.expose_secret(), rng)
                 .map_err(|error| ServerError::Config(format!("relays.public_key: {error}")))?;
-            let build_table = |rate| RateTable::new(rate, NonZeroU32::MIN, &rand::random());
+            let build_table =
+                |rate| RateTable::new(rate, NonZeroU32::MIN, &UnwrapErr(SysRng).random());
             let rate = relay.operations_per_second;
             listed_relays.insert(
                 relay.public_key,

@@ -6,6 +6,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{
     Argon2Profile, PublicSealingKey, SealingKey, decrypt_with_passphrase, encrypt_with_passphrase,
@@ -69,7 +71,7 @@ impl BackupPassphrase {
 
     /// Generates the key to which the backups of `directory` are sealed.
     pub(crate) fn write_recipient(&self, directory: &Path) -> Result<()> {
-        let rng = &mut rand::rng();
+        let rng = &mut UnwrapErr(SysRng);
         let key = SealingKey::generate(rng);
         let passphrase = self.passphrase.as_bytes();
         let recipient = Recipient {
@@ -123,7 +125,7 @@ pub(crate) fn write_backup(directory: &Path) -> Result<()> {
     };
     let plaintext = encode_json(&SAVED_FILES.iter().map(read_text).collect::<Result<Vec<_>>>()?);
     let sealed_files =
-        seal(&recipient.public_key, ASSOCIATED_DATA, plaintext.as_bytes(), &mut rand::rng())?;
+        seal(&recipient.public_key, ASSOCIATED_DATA, plaintext.as_bytes(), &mut UnwrapErr(SysRng))?;
     let backup = Backup { format_version: FORMAT_VERSION, recipient, sealed_files };
     write_file(&directory.join(BACKUP_FILE), Access::Private, &encode_json(&backup))
 }

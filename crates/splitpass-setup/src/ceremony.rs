@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{Digest, SymmetricKey};
 use splitpass_protocol::cluster::{
@@ -59,7 +61,7 @@ pub fn generate_keys(
 ) -> Result<PathBuf> {
     ensure!(!nodes.is_empty(), "operator {operator} has no node");
     create_empty_directory(directory)?;
-    let rng = &mut rand::rng();
+    let rng = &mut UnwrapErr(SysRng);
     let (epoch_keys, authority) = (EpochKeys::generate(rng), Authority::generate()?);
     let entry = EntryFile {
         format_version: ClusterDocument::FORMAT_VERSION,
@@ -115,7 +117,7 @@ pub fn contribute_key(directory: &Path, cluster: &Cluster) -> Result<PathBuf> {
     write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
     let epoch_keys = pending.get_epoch_keys()?;
     let contribution =
-        EnumerationContribution::generate(cluster, operator, epoch_keys, &mut rand::rng())?;
+        EnumerationContribution::generate(cluster, operator, epoch_keys, &mut UnwrapErr(SysRng))?;
     let file = ContributionFile { format_version: FORMAT_VERSION, contribution };
     create_file(&path, Access::Public, &encode_json(&file))?;
     Ok(path)

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::{Argon2Profile, ExchangeKey, SealingKey, SigningKey};
 use splitpass_protocol::cluster::{
     Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key, encode_relay_key,
@@ -155,7 +157,7 @@ impl DevelopmentDirectory {
         let addresses = options.placement.assign_addresses(options.base_port)?;
         options.settings.validate()?;
         create_empty_directory(&self.0)?;
-        let relay_key = SealingKey::generate(&mut rand::rng());
+        let relay_key = SealingKey::generate(&mut UnwrapErr(SysRng));
         create_file(&self.get_relay_key_path(), Access::Private, &encode_relay_key(&relay_key))?;
         let template = build_template(options, addresses.iter().map(Vec::len).sum(), &relay_key);
         let entry_paths = map_operators(|operator| {
@@ -223,7 +225,7 @@ impl DevelopmentDirectory {
 
     /// Returns the settings with a new default application and a new registrar.
     fn generate_service_keys(&self, options: &DevelopmentOptions) -> Result<Settings> {
-        let rng = &mut rand::rng();
+        let rng = &mut UnwrapErr(SysRng);
         let (application, registrar) = (ExchangeKey::generate(rng), SigningKey::generate(rng));
         let text = encode_application_key(&application);
         create_file(&self.get_application_key_path(), Access::Private, &text)?;

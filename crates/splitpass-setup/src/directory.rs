@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_protocol::cluster::{
     Cluster, ClusterDocument, EpochKeys, KeyPolicy, NodeAddress, OperatorChange, OperatorKeys,
     Reports, build_node_tls_name, build_operator_tls_name, parse_versioned_json,
@@ -129,7 +131,7 @@ impl OperatorDirectory {
         let key_epoch = entry.get_key_epoch() + 1;
         if entry.get_newest_key_epoch() < key_epoch {
             // The private halves are stored first, and a repetition reuses them.
-            let rng = &mut rand::rng();
+            let rng = &mut UnwrapErr(SysRng);
             let stored_keys = self.keys.get_epoch(key_epoch).cloned();
             let epoch_keys = stored_keys.unwrap_or_else(|| EpochKeys::generate(rng));
             self.save_keys(self.keys.with_epoch(key_epoch, epoch_keys.clone()))?;

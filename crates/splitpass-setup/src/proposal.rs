@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::{SymmetricKey, seal};
 use splitpass_protocol::cluster::{
@@ -158,7 +160,7 @@ impl Proposal {
                 &get_new_entry(update)?.keys.sealing_key,
                 ASSOCIATED_DATA,
                 keys.get_enumeration_key().expose_secret(),
-                &mut rand::rng(),
+                &mut UnwrapErr(SysRng),
             )?);
             self.enumeration_keys.retain(|signed| signed.signatures.iter().all(is_other));
             let signatures = vec![keys.sign(cluster, &update)];

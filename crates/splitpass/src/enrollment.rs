@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde_json::json;
 use splitpass_client::{Action, RecoveryCode, Ticket, Username};
 use splitpass_crypto::SigningKey;
@@ -47,9 +49,16 @@ pub fn issue_ticket(arguments: TicketArguments) -> Result<()> {
     let (cluster, username) = (arguments.cluster.load()?, Username::parse(&arguments.username)?);
     let key = parse_file(&arguments.registrar_key, Access::Private, parse_registrar_key)?;
     let (now, lifetime) = (SystemTime::now().into(), Duration::from_secs(arguments.lifetime));
-    let ticket =
-        Ticket::issue(&cluster, &username, arguments.action, &key, now, lifetime, &mut rand::rng())
-            .context("no ticket was issued; `splitpass update-cluster` fetches new settings")?;
+    let ticket = Ticket::issue(
+        &cluster,
+        &username,
+        arguments.action,
+        &key,
+        now,
+        lifetime,
+        &mut UnwrapErr(SysRng),
+    )
+    .context("no ticket was issued; `splitpass update-cluster` fetches new settings")?;
     println!("{}", *ticket.expose_text());
     Ok(())
 }
@@ -75,7 +84,7 @@ pub fn load_registrar_key(path: &Path, cluster: &ClusterFile) -> Result<SigningK
 pub fn request_reset(arguments: RequestResetArguments) -> Result<()> {
     let username = Username::parse(&arguments.username)?;
     let account = username.derive_account(arguments.cluster.load()?.get_id());
-    let code = RecoveryCode::generate(&mut rand::rng());
+    let code = RecoveryCode::generate(&mut UnwrapErr(SysRng));
     let (reset_key, code) = (code.derive_key(&account).get_public_key(), code.expose_text());
     if arguments.json {
         println!("{}", json!({ "result": "ok", "reset_key": reset_key, "recovery_code": *code }));

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_client::{Client, ClientConfig, NativeOptions, NativePlatform};
 use splitpass_crypto::compute_digest;
 use splitpass_import::{
@@ -160,7 +162,7 @@ impl MigrationFiles {
     fn open_or_create(&self, client: &Client) -> Result<LegacyAccounts> {
         if !self.table.try_exists()? {
             if !self.migration_key.try_exists()? {
-                let text = MigrationKey::generate(&mut rand::rng()).expose_text();
+                let text = MigrationKey::generate(&mut UnwrapErr(SysRng)).expose_text();
                 create_file(&self.migration_key, Access::Private, &text)?;
                 eprintln!(
                     "Created {}. Back it up with the table: no legacy password works without both.",

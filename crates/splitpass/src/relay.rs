@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::SealingKey;
 use splitpass_protocol::cluster::{encode_relay_key, parse_relay_key};
 use splitpass_relay::RelayConfig;
@@ -90,7 +92,7 @@ pub fn serve(arguments: RelayArguments) -> Result<()> {
 /// Prints the lines of `node.toml` that list the relay.
 pub fn print_key(RelayKeyArguments { file }: RelayKeyArguments) -> Result<()> {
     if !file.exists() {
-        let key = SealingKey::generate(&mut rand::rng());
+        let key = SealingKey::generate(&mut UnwrapErr(SysRng));
         create_file(&file, Access::Private, &encode_relay_key(&key))?;
     }
     println!("[[relays]]\npublic_key = \"{}\"", load_key(&file)?.get_public_key());

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::{Argon2Profile, ExchangeKey, SigningKey};
 use splitpass_protocol::cluster::{
     Cluster, NodeAddress, Settings, encode_application_key, encode_registrar_key,
@@ -185,12 +187,12 @@ pub fn run(command: SetupCommand) -> Result<()> {
             print_next_steps(&restore_keys(&backup, &passphrase, &directory.path)?);
         }
         SetupCommand::ApplicationKey { output } => {
-            let key = ExchangeKey::generate(&mut rand::rng());
+            let key = ExchangeKey::generate(&mut UnwrapErr(SysRng));
             create_file(&output, Access::Private, &encode_application_key(&key))?;
             println!("{}", key.get_public_key());
         }
         SetupCommand::RegistrarKey { output } => {
-            let key = SigningKey::generate(&mut rand::rng());
+            let key = SigningKey::generate(&mut UnwrapErr(SysRng));
             create_file(&output, Access::Private, &encode_registrar_key(&key))?;
             println!("{}", key.get_public_key());
         }

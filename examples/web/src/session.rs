@@ -9,6 +9,9 @@ use axum::http::{HeaderMap, StatusCode};
 use axum_extra::extract::CookieJar;
 use axum_extra::extract::cookie::{Cookie, SameSite};
 use hmac::{Hmac, KeyInit, Mac};
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde_json::{Value, json};
 use sha2::Sha256;
 use splitpass_client::Username;
@@ -31,7 +34,7 @@ pub fn start_session(
     username: Username,
     login: VerifiedSession,
 ) -> (CookieJar, Json<Value>) {
-    let id = hex::encode(rand::random::<[u8; 32]>());
+    let id = hex::encode(UnwrapErr(SysRng).random::<[u8; 32]>());
     let session = Session { username, login, last_counter: AtomicU64::new(0) };
     let description = describe_session(application, &session);
     end_session(application, &cookies);

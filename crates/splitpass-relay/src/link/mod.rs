@@ -12,6 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_crypto::SealingKey;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, build_link_key_context};
@@ -124,7 +127,7 @@ impl Links {
         for operator in OperatorIndex::ALL {
             for node in cluster.get_operator(operator).iter_nodes() {
                 by_node.entry((operator, node.id)).or_insert_with(|| {
-                    let link_id = rand::random();
+                    let link_id = UnwrapErr(SysRng).random();
                     let link = self.create_link(link_id, cluster, operator, node);
                     let task = tokio::spawn(Arc::clone(&link).run());
                     by_id.insert(link_id, (Arc::clone(&link), task.abort_handle()));

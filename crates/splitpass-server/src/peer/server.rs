@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_node::admission::{RateTable, require_nonzero};
 use splitpass_node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::encoding::decode;
@@ -72,7 +75,11 @@ pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, liste
     let anonymous_connections = AnonymousConnections::new(MAX_HANDSHAKES, HANDSHAKE_TIMEOUT);
     let limits = Arc::new(PortLimits {
         start_time: Instant::now(),
-        handshakes: RateTable::new(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST_SECONDS, &rand::random()),
+        handshakes: RateTable::new(
+            HANDSHAKES_PER_SECOND,
+            HANDSHAKE_BURST_SECONDS,
+            &UnwrapErr(SysRng).random(),
+        ),
         operators: std::array::from_fn(|_| OperatorLimits {
             connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
             free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
