@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use splitpass_crypto::{DecapsulationJob, Element, EncapsulatedKey};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
-use splitpass_protocol::message::{Refusal, Reply, Request};
+use splitpass_protocol::message::{Refusal, Reply, Request, StartRequest};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, NodeChannel, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
     SealedRequest, build_channel_info,
@@ -214,13 +214,12 @@ impl Channel {
     pub(crate) fn is_continuation(&self, counter: u32, request: &Request) -> bool {
         match request {
             Request::Start(start) => {
-                let attempt = (start.account, start.ke1.get_blinded_element());
                 let max_count = if start.claim_reservation {
                     MAX_CONTINUATION_COUNT
                 } else {
                     MAX_RESTART_COUNT
                 };
-                counter < max_count && self.first_start.get() == Some(&attempt)
+                counter < max_count && self.is_first_attempt(start)
             }
             Request::Finish(_) | Request::Release { .. } => true,
             Request::Confirm(_) | Request::Write(_) => counter < MAX_CONTINUATION_COUNT,
@@ -235,16 +234,22 @@ impl Channel {
         }
     }
 
-    /// Returns whether a start for the same account has paid for `request`.
+    /// Returns whether a start for the same account, and for a claim's attempt, has paid for `request`.
     pub(crate) fn spend_credit(&self, request: &Request) -> bool {
         let credits = match request {
-            Request::Start(start) if start.claim_reservation => &self.credits[0],
+            Request::Start(start) if start.claim_reservation && self.is_first_attempt(start) => {
+                &self.credits[0]
+            }
             Request::Finish(_) => &self.credits[1],
             Request::Release { .. } | Request::Confirm(_) => &self.credits[2],
             _ => return false,
         };
         request.get_account() == self.first_start.get().map(|(account, _)| *account)
             && credits.try_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
+    fn is_first_attempt(&self, start: &StartRequest) -> bool {
+        self.first_start.get() == Some(&(start.account, start.ke1.get_blinded_element()))
     }
 
     fn record_request(&self, counter: u32) -> Occurrence<'_> {

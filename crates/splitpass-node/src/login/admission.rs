@@ -57,7 +57,8 @@ pub(super) struct Queue {
 
 struct Reservation {
     attempt: AttemptId,
-    class: Class,
+    /// Its class is the part that the reservation occupies.
+    access: Access,
     expiry: Duration,
 }
 
@@ -123,7 +124,7 @@ pub(super) fn compute_retry_delay(
 }
 
 /// Returns the part that `access` uses beside `usage`: the open one while that has capacity.
-fn select_class(access: Access, usage: &Usage, limits: &Limits) -> Option<Class> {
+pub(super) fn select_class(access: Access, usage: &Usage, limits: &Limits) -> Option<Class> {
     [Class::Open, access.class].into_iter().find(|class| limits.has_capacity(*class, usage))
 }
 
@@ -194,12 +195,12 @@ impl Queue {
             });
         }
         let (class, is_immediate) = match self.find_reservation(&key.attempt) {
-            Some(reservation) => (Some(reservation.class).filter(is_permitted)?, false),
+            Some(reservation) => (Some(reservation.access.class).filter(is_permitted)?, false),
             None => {
                 let entries = log.list_counted(Some(key.attempt), limits);
                 let used_count = entries.len() + self.reservations.len();
                 let class = self.select_class(request.access, &entries, limits)?;
-                self.reserve(key.attempt, class, now);
+                self.reserve(key.attempt, Access { class, ..request.access }, now);
                 if request.needs_reservation {
                     return Some(Admission::Reserve);
                 }
@@ -231,9 +232,9 @@ impl Queue {
                 Some((index, self.select_class(waiter.access, &entries, limits)?))
             });
             let Some((index, class)) = next else { return };
-            let Waiter { rank: (_, attempt), sender, .. } = self.waiters.remove(index);
+            let Waiter { rank: (_, attempt), access, sender } = self.waiters.remove(index);
             if sender.send(()).is_ok() && self.find_reservation(&attempt).is_none() {
-                self.reserve(attempt, class, now);
+                self.reserve(attempt, Access { class, ..access }, now);
             }
         }
     }
@@ -241,12 +242,12 @@ impl Queue {
     /// As [`select_class`], beside `entries` and the reservations.
     fn select_class(&self, access: Access, entries: &[&Entry], limits: &Limits) -> Option<Class> {
         let mut usage = Usage::new(entries, access.generation);
-        self.reservations.iter().for_each(|it| *usage.get_count_mut(it.class) += 1);
+        self.reservations.iter().for_each(|it| usage.add_reservation(it.access, access.generation));
         select_class(access, &usage, limits)
     }
 
-    fn reserve(&mut self, attempt: AttemptId, class: Class, now: Duration) {
-        self.reservations.push(Reservation { attempt, class, expiry: now + RESERVATION_LIFETIME });
+    fn reserve(&mut self, attempt: AttemptId, access: Access, now: Duration) {
+        self.reservations.push(Reservation { attempt, access, expiry: now + RESERVATION_LIFETIME });
     }
 
     fn find_reservation(&self, attempt: &AttemptId) -> Option<&Reservation> {

@@ -141,11 +141,6 @@ impl Class {
     pub(super) fn includes(self, class: Self) -> bool {
         class == Self::Open || class == self
     }
-
-    /// Returns the class of an entry that was admitted as both.
-    fn merge(self, other: Self) -> Self {
-        if self == Self::Open || other == Self::Owner { other } else { self }
-    }
 }
 
 impl Usage {
@@ -154,12 +149,18 @@ impl Usage {
     /// An owner who fills the limit with typos and then resets must be able to log in. The held
     /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
     pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
-        let is_previous = |entry: &&Entry| entry.key.version & !UNCONFIRMABLE_BIT < generation;
+        let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
         let is_new_password = entries.iter().any(is_previous)
             && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous);
         let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
         entries.iter().for_each(|entry| *usage.get_count_mut(entry.class) += 1);
         usage
+    }
+
+    /// Counts a reservation for a start with `access`. It closes the held entries as its entry would.
+    pub(super) fn add_reservation(&mut self, access: Access, generation: u64) {
+        *self.get_count_mut(access.class) += 1;
+        self.is_new_password &= access.class != Class::Owner || access.generation < generation;
     }
 
     pub(super) fn get_count_mut(&mut self, class: Class) -> &mut usize {
@@ -258,7 +259,8 @@ impl AttemptLog {
             && (class != Class::Open || open < limits.open)
     }
 
-    /// Adds or renews the entry of `key.attempt`, so that it lasts until at least `expiry`.
+    /// Adds or renews the entry of `key.attempt`, so that it lasts until at least `expiry`. The entry
+    /// moves to `class`, because only that part has admitted the renewal.
     ///
     /// `is_covered(key, version)` tells whether a proof at `version` would remove an entry with `key`.
     pub(super) fn record(
@@ -275,7 +277,7 @@ impl AttemptLog {
         for existing in self.0.extract_if(.., |existing| existing.key.attempt == key.attempt) {
             entry = Entry {
                 key: existing.key.merge(entry.key, &is_covered),
-                class: existing.class.merge(entry.class),
+                class,
                 proof: existing.proof.merge(entry.proof, &key.attempt),
                 expiry_ms: existing.expiry_ms.max(entry.expiry_ms),
                 is_renewed: true,
@@ -341,6 +343,11 @@ fn keep_latest(entries: &mut Vec<impl Borrow<Entry>>, count: usize, predicate: f
 }
 
 impl EntryKey {
+    /// Returns `version` without [`UNCONFIRMABLE_BIT`].
+    pub(super) fn get_account_version(self) -> u64 {
+        self.version & !UNCONFIRMABLE_BIT
+    }
+
     /// Returns a key of the same attempt that a proof covers only if it covers both keys.
     fn merge(self, other: Self, is_covered: impl Fn(Self, u64) -> bool) -> Self {
         let (older, newer) =

@@ -5,10 +5,13 @@ use serde::Serialize;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::Table;
+use splitpass_protocol::ticket::Action;
 
-use super::attempts::{AttemptLog, Class, Entry, Limits, Usage};
+use super::admission::select_class;
+use super::attempts::{Access, AttemptLog, Class, Entry, Limits, Usage};
 use crate::Node;
 use crate::records::LoginRecord;
+use crate::tickets::check_registrar;
 
 /// What counts against one account's guess limit at one operator.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
@@ -48,19 +51,29 @@ pub struct AttemptSummary {
 impl Node {
     /// Returns the attempts of `account`, which the node must serve.
     pub fn report_attempts(&self, account: &AccountId) -> Result<AttemptReport, Refusal> {
-        let limits = Limits::new(self.get_cluster().get_settings());
+        let cluster = self.get_cluster();
+        let limits = Limits::new(cluster.get_settings());
         let guard = self.lock_account(account);
         guard.check_serving()?;
         let record: Option<LoginRecord> = self.store.read(Table::Logins, &account.0)?;
         let generation = record.and_then(|record| record.account).map(|live| live.generation);
-        let log = AttemptLog::load(self, account)?;
+        let mut log = AttemptLog::load(self, account)?;
 
-        let usage = Usage::new(&log.list_counted(None, &limits), generation.unwrap_or(0));
-        let [open, ticket, owner] = [Class::Open, Class::Ticket, Class::Owner]
-            .map(|class| limits.has_capacity(class, &usage));
+        let has_capacity = |log: &AttemptLog, class| {
+            let access = Access { class, generation: generation.unwrap_or(0) };
+            let usage = Usage::new(&log.list_counted(None, &limits), access.generation);
+            select_class(access, &usage, &limits).is_some()
+        };
+        let accepts_tickets = (cluster.get_settings().registrars.iter())
+            .any(|registrar| check_registrar(self, &cluster, registrar, Action::Admit).is_ok());
+        let open = has_capacity(&log, Class::Open);
+        let ticket = has_capacity(&log, if accepts_tickets { Class::Ticket } else { Class::Open });
+        // Only a start with an owner's proof has the node verify the entries' proofs.
+        log.resolve_proofs(&limits);
+        let owner = has_capacity(&log, Class::Owner);
         let summarize_entry = |entry: &Entry| AttemptSummary {
             class: format!("{:?}", entry.class).to_lowercase(),
-            version: entry.key.version,
+            version: entry.key.get_account_version(),
             age_s: entry.get_age(&limits, self.get_aging_stamp()).as_secs(),
             expires_in_s: entry.get_expiry().saturating_sub(self.get_aging_time()).as_secs(),
         };
@@ -68,8 +81,7 @@ impl Node {
         attempts.sort_by_key(|attempt| attempt.age_s);
         Ok(AttemptReport {
             is_registered: generation.is_some(),
-            // Every proof may also use the open part.
-            has_capacity: Capacity { open, ticket: open || ticket, owner: open || owner },
+            has_capacity: Capacity { open, ticket, owner },
             attempts,
         })
     }

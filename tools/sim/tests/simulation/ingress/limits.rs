@@ -237,3 +237,15 @@ fn logins_over_the_limit_cost_no_guess_budget_and_name_the_limit() {
         [0; 5]
     );
 }
+
+#[test]
+fn start_pays_for_no_claim_of_another_attempt() {
+    let fixture = Fixture::with_limits(&build_low_limits(10));
+    let (start, mut channel) = (fixture.generate_start(), fixture.open_channel(1));
+    post_request(&fixture, 1, &mut channel, &Request::Start(start.clone()), OTHER_SOURCE).unwrap();
+    exhaust_limit(&fixture, 1, SOURCE, || Request::Start(fixture.generate_start()));
+    let claim =
+        StartRequest { ke1: fixture.generate_start().ke1, claim_reservation: true, ..start };
+    let result = post_request(&fixture, 1, &mut channel, &Request::Start(claim), SOURCE);
+    assert!(matches!(result, Err(Failure::Refusal(Refusal::RateLimited(_)))), "{result:?}");
+}

@@ -84,3 +84,49 @@ fn guesses_across_resets_stop_at_the_bound() {
     assert_eq!(fixture.count_attempts(), [LIMIT; ALL.len()]);
     assert_eq!(fixture.count_guesses(), 5 * LIMIT / 3);
 }
+
+#[test]
+fn simultaneous_typos_after_a_change_leave_the_held_entry_for_a_reset() {
+    let mut fixture = Fixture::new(5);
+    fixture.add_attempts(OPEN_LIMIT);
+    let mut thief =
+        DeviceState { device_key: Some(fixture.device_key.clone()), ..Default::default() };
+    let options = WriteOptions { device: Some(&mut thief), ..Default::default() };
+    let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, options);
+    fixture.block_on(change).expect("the device key admits the change");
+    fixture.device_key = thief.device_key.expect("a change keeps the device key");
+    let mut guesses = [(); 4].map(|()| fixture.prepare_device_guess());
+    let requests = guesses.iter_mut().map(|guess| {
+        guess.request.claim_reservation = false;
+        guess.request_reserved_evaluations(&ALL)
+    });
+    fixture.block_on(futures::future::join_all(requests));
+    fixture.sleep(5 * SECOND);
+    fixture.guess_in_turn(LIMIT);
+
+    let mut device = DeviceState::default();
+    reset(&fixture, &fixture.recovery_code, &mut device);
+    assert_eq!(log_in(&fixture, NEW_PASSWORD, &mut device), Ok(()));
+}
+
+#[test]
+fn report_names_the_version_of_an_attempt_that_spans_a_reset() {
+    let fixture = Fixture::new(6);
+    let mut guess = fixture.prepare_guess("wrong");
+    fixture.block_on(guess.request_evaluations(&ALL));
+    reset(&fixture, &fixture.recovery_code, &mut DeviceState::default());
+    guess.renew_timestamp();
+    fixture.block_on(guess.request_reserved_evaluations(&ALL));
+    let report = fixture.simulation.get_node(ALL[0].into()).report_attempts(&fixture.account);
+    let attempts = report.expect("the node serves the account").attempts;
+    assert_eq!(attempts.iter().map(|it| it.version).collect::<Vec<_>>(), [1]);
+}
+
+#[test]
+fn report_admits_the_owner_beside_false_proofs_that_a_rebuild_imported() {
+    let fixture = Fixture::new(7);
+    fixture.add_attempts_with_false_proofs();
+    fixture.rebuild(ALL[0]);
+    let report = fixture.simulation.get_node(ALL[0].into()).report_attempts(&fixture.account);
+    assert!(report.expect("the node serves the account").has_capacity.owner);
+}

@@ -183,3 +183,26 @@ fn ticket_that_is_ahead_of_the_third_honest_operator_does_not_reject_the_passwor
     let ticket = fixture.issue_ticket_at(USERNAME, Action::Admit, fixture.get_time() + SECOND / 50);
     fixture.log_in(PASSWORD, Some(&ticket)).unwrap();
 }
+
+#[test]
+fn repetition_without_a_ticket_does_not_renew_an_entry_in_the_ticket_holders_part() {
+    let fixture = Fixture::new(9);
+    fill_part(&fixture, |_| {});
+    fixture.advance_time(1800 * SECOND);
+    let ticket = fixture.issue_ticket(Action::Admit);
+    let mut guesses = [(); 2].map(|()| fixture.guesser.prepare_guess(USERNAME, "wrong").unwrap());
+    for guess in &mut guesses {
+        guess.add_ticket_proof(&ticket);
+        fixture.block_on(guess.request_reserved_evaluations(&ALL));
+        assert!(guess.is_decided());
+    }
+    // The open part's entries expire, and the ticket too.
+    fixture.advance_time(1900 * SECOND);
+    for guess in &mut guesses {
+        guess.request.owner_proof = None;
+        guess.renew_timestamp();
+        fixture.block_on(guess.request_reserved_evaluations(&ALL));
+    }
+    assert_eq!(fill_part(&fixture, |_| {}), 4);
+    fixture.log_in(PASSWORD, Some(&fixture.issue_ticket(Action::Admit))).unwrap();
+}

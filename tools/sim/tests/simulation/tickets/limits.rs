@@ -76,3 +76,18 @@ fn operator_suspends_a_registrar_by_itself() {
     register().unwrap();
     reset_through(&ALL).unwrap();
 }
+
+#[test]
+fn report_admits_no_ticket_of_a_suspended_registrar() {
+    let fixture = Fixture::new(9);
+    for _ in 0..6 {
+        fixture.log_in("typo", None).unwrap_err();
+    }
+    let admits_ticket = || {
+        let report = fixture.get_node(get_name(1)).report_attempts(&fixture.account);
+        report.unwrap().has_capacity.ticket
+    };
+    assert!(admits_ticket());
+    limit_registrar(&fixture, &ALL, true, 1);
+    assert!(!admits_ticket());
+}
