@@ -22,8 +22,11 @@ use crate::records::summary::ShareStatus;
 use crate::records::{EncryptedShare, LoginCredential, StateId};
 use crate::{Node, PeerError};
 
-/// The timeout for a whole partition. What was copied before it passes is kept.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout for a partition grows with its records, because a lost request delays the node's
+/// deletions and takeovers for that long. What was copied before it passes is kept.
+const MIN_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_TIMEOUT_PER_RECORD: Duration = Duration::from_millis(10);
+const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Copies the shares that this node lacks in `partition` from `source`, a node of its operator.
 pub(crate) async fn copy_shares(
@@ -65,7 +68,10 @@ pub(crate) async fn hand_over_shares(
     owner: &NodeAddress,
 ) -> Result<(), PeerError> {
     let request = PeerRequest::TakeShares { partition, source: node.id };
-    match call_own_node(node, owner, request, HANDOVER_TIMEOUT).await {
+    let record_count = sum_partition(node, partition).summary.record_count;
+    let timeout = MIN_HANDOVER_TIMEOUT
+        + HANDOVER_TIMEOUT_PER_RECORD * u32::try_from(record_count).unwrap_or(u32::MAX);
+    match call_own_node(node, owner, request, timeout.min(MAX_HANDOVER_TIMEOUT)).await {
         Ok(PeerResponse::Done) => Ok(()),
         Ok(_) => Err(build_variant_error()),
         // The owner runs release 0.2.0, and has opened the shares itself.

@@ -224,3 +224,20 @@ fn change_between_the_copy_and_the_fence_reaches_the_new_owner() {
         assert_eq!(log_in(simulation, &[1, 2, 3], NEW_PASSWORD).await, "ok");
     });
 }
+
+#[test]
+fn lost_request_for_a_handover_delays_the_deletion_by_seconds() {
+    let simulation = start_with_accounts(0);
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&request_count);
+    drop_peer_requests(&simulation, move |_, _, request| {
+        use splitpass_node::shares::PeerRequest::TakeShares;
+        matches!(request, PeerRequest::Shares(TakeShares { .. }))
+            && counter.fetch_add(1, Relaxed) == 0
+    });
+    let start_time = simulation.scheduler.get_elapsed_time();
+    add_node(&simulation, NodeName::new(1, 2), &[1, 2]);
+    simulation.block_on(wait_until_moved(&simulation, 2));
+    let duration = simulation.scheduler.get_elapsed_time() - start_time;
+    assert!(request_count.load(Relaxed) > 1 && duration < 10 * SECOND, "{duration:?}");
+}
