@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -297,6 +298,12 @@ impl Exchange {
         // The first depends on the source address, and the second on a node's memory of duplicates.
         if let Err(Failure::Refused(Refusal::RateLimited(_) | Refusal::UnknownHandshake)) = result {
             self.driver.scheduler.deliveries[operator.to_offset()].avoid_relay();
+        }
+        // The replies that the previous document made unusable need a retry.
+        if !Arc::ptr_eq(&self.operation.client.get_cluster(), &self.operation.cluster)
+            && !self.list_failed(|it| matches!(it, Failure::Unusable(_))).is_empty()
+        {
+            self.driver.scheduler.reset_backoff(self.get_time());
         }
         let Some(index) = self.ids.iter().position(|it| it.1 == Some(id)) else { return };
         self.request_cluster_update(operator);

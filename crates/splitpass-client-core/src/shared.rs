@@ -31,6 +31,9 @@ struct State {
     clock_correction: i64,
     /// For sealed and for unsealed requests.
     next_update_times: [[Duration; OPERATOR_COUNT]; 2],
+    /// The adopted document at the last request. An adoption, which takes three operators, ends
+    /// the intervals, because a rotation's next update may follow at once.
+    update_digest: Option<Digest>,
     refreshing_accounts: Vec<AccountId>,
     blind_seed: Option<BlindSeed>,
     #[cfg(not(target_arch = "wasm32"))]
@@ -121,8 +124,11 @@ impl Shared {
 
     fn begin_fetch(&self, operator: OperatorIndex, is_sealed: bool) -> bool {
         let now = self.platform.get_monotonic_time();
-        let next_time =
-            &mut self.state.lock().next_update_times[usize::from(is_sealed)][operator.to_offset()];
+        let (digest, mut state) = (*self.get_cluster().get_digest(), self.state.lock());
+        if state.update_digest.replace(digest) != Some(digest) {
+            state.next_update_times = Default::default();
+        }
+        let next_time = &mut state.next_update_times[usize::from(is_sealed)][operator.to_offset()];
         let is_due = *next_time <= now;
         if is_due {
             *next_time = now + CLUSTER_UPDATE_INTERVAL;

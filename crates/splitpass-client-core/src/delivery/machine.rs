@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use splitpass_protocol::transport::{
-    Cookie, Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket,
+    Cookie, Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
 };
 use splitpass_protocol::{NodeId, THRESHOLD};
 
@@ -210,9 +210,14 @@ impl Delivery {
             let id = packet.as_ref().map(RequestPacket::get_id);
             self.pending = Some(Pending { id, send_time: Some(now), timeout_count, silent_since });
         }
+        let is_sealed = |it: &RequestPacket| matches!(it.body, RequestBody::Sealed(_));
         for other in &mut self.requests {
             other.is_superseded |= match other.kind {
-                RequestKind::Document => kind == RequestKind::Document,
+                // Only a sealed document counts as the operator's report.
+                RequestKind::Document => {
+                    kind == RequestKind::Document
+                        && (packet.as_ref().is_some_and(is_sealed) || !is_sealed(&other.packet))
+                }
                 _ => kind == RequestKind::Awaited,
             };
         }
@@ -245,7 +250,10 @@ impl Delivery {
         let (node, schedule) = (request.packet.node, &mut request.schedules[carrier as usize]);
         match body {
             ReplyBody::Sealed(reply) => {
-                let reply = open(&reply)?;
+                let Some(reply) = open(&reply) else {
+                    self.bypass_faulty_relay(now, carrier);
+                    return None;
+                };
                 // After a loss the sample is too long, which only delays later retransmissions.
                 if let Some(time) = schedule.first_time.filter(|_| !request.is_large) {
                     let average = &mut self.route.round_trips[carrier as usize];
@@ -284,6 +292,10 @@ impl Delivery {
                 if is_last_carrier {
                     self.silence.error = Some(hint.to_string());
                     self.silence.has_connection_failed = false;
+                }
+                // An honest relay fetches a large reply by HTTPS.
+                if hint == Hint::TooLarge {
+                    self.bypass_faulty_relay(now, carrier);
                 }
                 (is_last_carrier || matches!(hint, Hint::UnknownKey))
                     .then_some(Output::Hint(node, hint))
@@ -427,6 +439,13 @@ impl Delivery {
     pub(super) fn is_shed(&self) -> bool {
         self.silence.is_shed
             [if self.allowed[0][Datagram as usize] { Datagram } else { Relay } as usize]
+    }
+
+    /// Adds the next carrier if `carrier`, which has delivered an invalid packet, is the relay.
+    fn bypass_faulty_relay(&mut self, now: Duration, carrier: Carrier) {
+        if carrier == Relay && self.fallback == Relay {
+            (self.fallback, self.fallback_time) = (Datagram, now);
+        }
     }
 
     fn is_congested(&self, conditions: &Conditions) -> bool {

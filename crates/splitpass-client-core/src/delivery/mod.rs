@@ -84,7 +84,8 @@ impl Scheduler {
         let probe_count = if datagram_hint_count >= THRESHOLD { 1 } else { THRESHOLD as u32 };
         let (front, back) =
             self.deliveries.split_at_mut(usize::from(self.conditions.jitter) % OPERATOR_COUNT);
-        let silent = back.iter_mut().chain(front).filter(|it| it.reply_carrier.is_none());
+        let silent = (back.iter_mut().chain(front))
+            .filter(|it| it.reply_carrier.is_none() && it.pending.is_some());
         let mut open_count = 0;
         for (number, delivery) in (1..).zip(silent) {
             delivery.probe_number = (open_count < probe_count).then_some(probe_count.min(number));
@@ -153,6 +154,12 @@ impl Scheduler {
         let due_time = OperatorIndex::ALL.into_iter().filter_map(|it| self.get_due_time(it)).min();
         let straggler_time = self.settled_since.map_or(Duration::MAX, |it| it + STRAGGLER_DELAY);
         self.retry_time.unwrap_or(due_time.unwrap_or_default().min(straggler_time))
+    }
+
+    /// Ends the current backoff at `now`, and makes the next one the shortest.
+    pub fn reset_backoff(&mut self, now: Duration) {
+        self.retry_time = self.retry_time.map(|time| time.min(now));
+        self.backoff_counts[0] = 0;
     }
 
     /// Begins a backoff and returns `false`, or ends one and returns `true`: the caller then retries.

@@ -76,7 +76,10 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
         matches!(offer.stage, Stage::Reserved)
             && state.list_offers(|other| other.group == offer.group).count() >= THRESHOLD
     });
-    if !claimable.is_empty() {
+    // A claim's entry outlasts a client that exits with its result, so three finishes get time first.
+    let may_succeed = state.phase == Phase::Waiting
+        && state.list_offers(|offer| matches!(offer.stage, Stage::Finished)).count() >= THRESHOLD;
+    if !claimable.is_empty() && !may_succeed {
         return Action::Claim(claimable);
     }
     if state.has_new_evaluation && (state.is_opened || state.find_search_members().is_some()) {

@@ -1,5 +1,6 @@
 //! The sealed transport: routes and timers, untrusted hints and relays, and replayed packets.
 
+mod delays;
 mod hints;
 mod relays;
 mod replays;
