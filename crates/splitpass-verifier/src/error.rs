@@ -35,7 +35,7 @@ pub enum VerifyError {
     /// The token is another user's than [`crate::LoginRequest::username`].
     #[error("the token is for another username")]
     WrongUsername,
-    /// The store has no such challenge, and the verifier has no static key.
+    /// The token's challenge is used or has expired, or it has none and the verifier no static key.
     #[error("the token's challenge is used, expired or unknown")]
     UnknownChallenge,
     /// The login was accepted before.

@@ -38,19 +38,36 @@ impl ClusterUpdater {
         Arc::new(Self { client, update_lock: Default::default(), state: Mutex::default() })
     }
 
+    /// Begins the update for which [`Self::limit_age`] would have to wait.
+    pub fn prepare_verification(self: &Arc<Self>) {
+        let (finished_count, age) = self.measure_age();
+        if age >= MAX_CLUSTER_AGE {
+            self.spawn_update_after(finished_count);
+        }
+    }
+
     /// Returns once the client's `cluster.json` is younger than [`MAX_CLUSTER_AGE`].
     pub async fn limit_age(self: &Arc<Self>) {
-        let State { finished_count, last_time, .. } = *self.state.lock();
-        let now = ClockReading::read(&self.client);
-        let age = last_time.map_or(Duration::MAX, |time| time.get_max_age(now));
+        let (finished_count, age) = self.measure_age();
         if age >= MAX_CLUSTER_AGE {
             self.update_after(finished_count).await;
-        } else if age >= UPDATE_INTERVAL
-            && !std::mem::replace(&mut self.state.lock().has_background_update, true)
-        {
+        } else if age >= UPDATE_INTERVAL {
+            self.spawn_update_after(finished_count);
+        }
+    }
+
+    /// Returns the number and the age of the last finished update.
+    fn measure_age(&self) -> (u64, Duration) {
+        let State { finished_count, last_time, .. } = *self.state.lock();
+        let now = ClockReading::read(&self.client);
+        (finished_count, last_time.map_or(Duration::MAX, |time| time.get_max_age(now)))
+    }
+
+    fn spawn_update_after(self: &Arc<Self>, number: u64) {
+        if !std::mem::replace(&mut self.state.lock().has_background_update, true) {
             let updater = Arc::clone(self);
             self.client.get_platform().spawn(Box::pin(async move {
-                updater.update_after(finished_count).await;
+                updater.update_after(number).await;
                 updater.state.lock().has_background_update = false;
             }));
         }

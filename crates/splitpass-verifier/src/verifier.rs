@@ -9,7 +9,9 @@ use splitpass_crypto::Zeroizing;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::hash_with_domain;
 
-use crate::challenge::{StoredChallenge, VerifierId};
+use crate::challenge::{
+    CHALLENGE_LIFETIME, StoredChallenge, VerifierId, build_challenge_nonce, is_challenge_nonce,
+};
 use crate::clock::ClockReading;
 use crate::store::{ExpiringMap, MemoryStore, Overflow};
 use crate::updates::ClusterUpdater;
@@ -18,7 +20,6 @@ use crate::{
     Nonce, OfflineVerifier, SessionClaims, Token, VerifiedSession, VerifyError,
 };
 
-const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_CHALLENGE_COUNT: usize = 100_000;
 const MAX_USED_TOKEN_COUNT: usize = 1_000_000;
 const MAX_CURRENT_TOKEN_COUNT: usize = 1_000_000;
@@ -124,10 +125,11 @@ impl Verifier {
     /// Have the client fetch it when the user submits the password. A login that arrives within
     /// [`crate::LEASE_DURATION`] of this call needs no request to the operators.
     pub async fn create_challenge(&self) -> Result<Challenge, VerifyError> {
-        let Shared { client, config, id, challenges, .. } = &*self.0;
+        let Shared { client, config, id, updater, challenges, .. } = &*self.0;
+        updater.prepare_verification();
         let key = ExchangeKey::generate(&mut PlatformRng(client.get_platform()));
         let (nonce, public_key) =
-            (Nonce(client.get_platform().generate_bytes()), key.get_public_key());
+            (build_challenge_nonce(client.get_platform().generate_bytes()), key.get_public_key());
         let stored = StoredChallenge { key, issuer: *id, creation: ClockReading::read(client) };
         challenges.add(&build_challenge_key(&nonce), &stored.encode(), CHALLENGE_LIFETIME).await?;
         Ok(Challenge { audience: config.audience.clone(), nonce, public_key })
@@ -143,13 +145,18 @@ impl Verifier {
         request.check_claims(&claims)?;
         let challenge_key = build_challenge_key(&claims.nonce);
         let stored_text = Zeroizing::new(challenges.get(&challenge_key).await?);
+        // The login has arrived by now, however long the update of `cluster.json` takes.
+        let now = ClockReading::read(client);
         let challenge = stored_text.as_deref().and_then(StoredChallenge::decode);
+        if challenge.as_ref().is_some_and(|challenge| challenge.is_expired(*id, now)) {
+            return Err(VerifyError::UnknownChallenge);
+        }
+        // The use of a challenge's token is recorded only by the deletion of the challenge.
         let key = (challenge.as_ref().map(|challenge| &challenge.key))
-            .or(config.application_key.as_ref())
+            .or(config.application_key.as_ref().filter(|_| !is_challenge_nonce(&claims.nonce)))
             .ok_or(VerifyError::UnknownChallenge)?;
         let session = self.verify_signatures(request, key).await?;
 
-        let now = ClockReading::read(client);
         let is_leased =
             challenge.as_ref().is_some_and(|it| it.is_leased(*id, now, config.max_clock_skew));
         if !is_leased && !self.is_current(&request.token, &CheckOptions::default()).await? {

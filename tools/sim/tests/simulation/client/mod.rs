@@ -1,6 +1,7 @@
 //! The client's rules: whom it waits for, when it retries, and what it reports.
 #![allow(clippy::unwrap_used)]
 
+mod challenges;
 mod cluster_updates;
 mod device_storage;
 mod equivocation;

@@ -1,0 +1,65 @@
+//! The single use, the lifetime and the lease of a verifier's challenge.
+
+use splitpass_protocol::Nonce;
+use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig, VerifyError};
+
+use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
+use super::*;
+
+/// A modified client can compute the proof of one token for both keys, so no token may have both uses.
+#[test]
+fn token_for_a_challenge_is_not_accepted_under_the_static_key() {
+    let fixture = Fixture::new(0);
+    let verifier = create_verifier(&fixture);
+    let request = log_in_for(&fixture, &verifier);
+    verify_request(&fixture, &verifier, &request).unwrap();
+
+    let used_nonce = request.token.decode().unwrap().statement.nonce;
+    for (nonce, expected) in
+        [(used_nonce, Err(VerifyError::UnknownChallenge)), (Nonce([7; 32]), Ok(()))]
+    {
+        let request = SessionRequest { nonce: Some(nonce), ..Default::default() };
+        let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+        let session = fixture.block_on(login).unwrap();
+        let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+        assert_eq!(verify_request(&fixture, &verifier, &request), expected);
+    }
+}
+
+#[test]
+fn challenge_expires_after_five_minutes_in_a_store_that_keeps_it() {
+    let fixture = Fixture::new(1);
+    let store = Arc::new(SharedStore::default());
+    let [issuer, other] = [(); 2].map(|()| {
+        let config = VerifierConfig { store: Some(Arc::clone(&store) as _), ..Default::default() };
+        Verifier::new(fixture.create_client(), config)
+    });
+    for verifier in [&issuer, &other] {
+        for (age_s, expected) in [(298, Ok(())), (301, Err(VerifyError::UnknownChallenge))] {
+            let request = log_in_for(&fixture, &issuer);
+            fixture.advance_time(age_s * SECOND);
+            assert_eq!(verify_request(&fixture, verifier, &request), expected);
+        }
+    }
+}
+
+#[test]
+fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
+    // With three operators paused from the start, the first update of cluster.json fails too.
+    for is_cut_off in [false, true] {
+        let fixture = Fixture::new(2);
+        if is_cut_off {
+            fixture.delay_requests(|operator, request| match request {
+                Request::GetCluster if operator <= 3 => NEVER,
+                _ => Duration::ZERO,
+            });
+        }
+        let verifier = create_verifier(&fixture);
+        let request = log_in_for(&fixture, &verifier);
+        (1..=3).for_each(|operator| fixture.pause(get_name(operator)));
+        fixture.advance_time(Duration::from_millis(2200));
+        let (result, duration) = fixture.measure(verifier.verify(&request));
+        assert_eq!(result.map(drop), Ok(()));
+        assert!(is_cut_off || duration.is_zero(), "{duration:?}");
+    }
+}
