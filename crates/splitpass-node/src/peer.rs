@@ -57,7 +57,11 @@ impl PeerRequest {
             Self::Login(_) | Self::Write(_) => Interactive,
             Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
             Self::Repair(_) | Self::Shares(_) => Bulk,
-            Self::Takeover(Takeover::ExportInstances(_) | Takeover::ExportAttempts(_)) => Bulk,
+            Self::Takeover(
+                Takeover::ExportInstances(_)
+                | Takeover::ExportAttempts(_)
+                | Takeover::ExportNewAttempts { .. },
+            ) => Bulk,
             Self::Ownership(
                 ownership::PeerRequest::ExchangeCluster(_) | ownership::PeerRequest::GetCluster,
             ) => Bulk,

@@ -11,6 +11,7 @@ use splitpass_protocol::{AccountId, AttemptId};
 use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statement};
+use crate::takeover::SigningContext;
 use crate::{Node, records};
 
 /// The most signatures for a peer that are queued ahead of logins at one time.
@@ -25,6 +26,11 @@ pub(crate) fn confirm(node: &Node, certified: &Certified<Statement>) -> Result<R
     if get_version(node, &confirmation.attempt) != Some(confirmation.version) {
         (node.get_cluster().verify_quorum(certified, KeyPolicy::Active))
             .map_err(|_| Refusal::InvalidProof)?;
+        // After an accepted loss, the statement's version may belong to another password.
+        let epochs = node.lock_account(&confirmation.account).get_epochs();
+        if SigningContext::from_statement(certified).precedes_loss(&epochs) {
+            return Ok(Response::Done);
+        }
         apply(node, &confirmation)?;
     }
     Ok(Response::Done)

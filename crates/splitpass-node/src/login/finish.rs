@@ -16,7 +16,9 @@ use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
 use super::{confirmation, credential, sign_statement};
 use crate::Node;
+use crate::records::storage::read_version;
 use crate::records::{History, LoginCredential};
+use crate::takeover::SigningContext;
 use crate::tickets::WriteTerms;
 
 /// What a node keeps between the two rounds.
@@ -131,14 +133,20 @@ pub(crate) async fn check_session(
         SignatureError::UnknownKeyEpoch(..) => Refusal::NotReady(error.to_string()),
         _ => Refusal::InvalidProof,
     })?;
-    let (epochs, record) = {
-        let guard = node.lock_account(&claims.account);
-        (guard.check_serving()?, credential::load_record(node, &claims.account)?)
+    let guard = node.lock_account(&claims.account);
+    let (epochs, record) =
+        (guard.check_serving()?, credential::load_record(node, &claims.account)?);
+    let has_generation = record.account.is_some_and(|credential| {
+        credential.subject == claims.subject && credential.generation == claims.generation
+    });
+    let context = SigningContext::from_session(certified);
+    let is_current = if context.precedes_loss(&epochs) {
+        // The token's version may be lost, and a later write may have its generation.
+        let decision = read_version(node, &claims.account)?.and_then(|it| it.decided_at);
+        has_generation && decision.is_some_and(|(_, ballot)| !context.precedes_loss(&ballot.epochs))
+    } else {
+        has_generation || record.version < claims.version
     };
-    let is_current = record.version < claims.version
-        || record.account.is_some_and(|credential| {
-            credential.subject == claims.subject && credential.generation == claims.generation
-        });
     Ok(Response::CheckSession { is_current, epochs })
 }
 

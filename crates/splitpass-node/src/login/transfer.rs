@@ -1,6 +1,6 @@
 //! The attempt log's part in a rebuild: export by three peers, and import of their union.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,16 +34,24 @@ struct ExportedEntry {
     remaining_ms: u64,
 }
 
-/// Returns the attempts of the first `limit` accounts in `accounts` that have a row. Fewer than
-/// `limit` means the end.
+impl ExportedAttempts {
+    pub(crate) fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+}
+
+/// Returns the attempts that expire within `expiries` on the aging clock, for the first `limit`
+/// accounts in `accounts` that have a row. Fewer than `limit` means the end.
 pub(crate) fn export_attempts(
     node: &Node,
     accounts: RangeInclusive<AccountId>,
+    expiries: Range<Duration>,
     limit: usize,
 ) -> Result<Vec<ExportedAttempts>, Refusal> {
     let aging_time = node.get_aging_time();
     let export_log = |(account, log): (AccountId, AttemptLog)| {
-        let entries = log.get_entries().iter().map(|entry| ExportedEntry {
+        let entries = log.get_entries().iter().filter(|it| expiries.contains(&it.get_expiry()));
+        let entries = entries.map(|entry| ExportedEntry {
             key: entry.key,
             class: entry.class,
             proof: entry.proof,

@@ -20,7 +20,7 @@ use crate::{Node, PeerError};
 /// The timeout of a request whose response is small and read from memory or a few rows.
 pub(super) const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request for a page, which a peer may have to read from disk.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A fetch of at most this many records from a feed has [`SHORT_TIMEOUT`].
 const MAX_SMALL_FETCH_COUNT: usize = 16;
 /// The number of parts into which one request divides a differing range.
@@ -30,7 +30,7 @@ const MAX_LISTED_RECORD_COUNT: u64 = 64;
 /// A locally empty range with at most this many records is copied and not divided.
 const MAX_COPIED_RECORD_COUNT: u64 = 4096;
 
-/// A node of another operator, from which this node pulls.
+/// Another node, with which this node compares its records.
 #[derive(Clone)]
 pub(super) struct Peer {
     pub(super) node: Arc<Node>,
@@ -47,17 +47,17 @@ pub(super) enum Coverage {
     SkipLagging,
 }
 
-/// Adopts every record of `partition` that `peer` held when the call began and that supersedes this
-/// node's. It takes one round trip if the two are equal, and fails unless `peer` serves `partition`.
+/// Adopts every record of `partition` that the node at `address` held when the call began and that
+/// supersedes this node's. It takes one round trip if the two are equal.
 pub(crate) async fn copy_partition(
     node: &Arc<Node>,
     partition: Partition,
-    peer: OperatorIndex,
+    operator: OperatorIndex,
+    address: &NodeAddress,
 ) -> Result<(), PeerError> {
     let cluster = node.get_cluster();
-    let address = node.get_holder(&cluster, peer, partition).clone();
     let range = BucketRange::from_partition(partition, cluster.get_settings().partition_count);
-    let peer = Peer { node: Arc::clone(node), operator: peer, address };
+    let peer = Peer { node: Arc::clone(node), operator, address: address.clone() };
     peer.compare_ranges(vec![range], Coverage::Complete).await
 }
 

@@ -2,6 +2,7 @@
 
 mod compare;
 mod follower;
+mod handover;
 mod replacement;
 mod serve;
 mod sync;
@@ -17,6 +18,7 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
 pub(super) use self::compare::copy_partition;
+pub(super) use self::handover::hand_over_records;
 pub(super) use self::replacement::replace_partial_records;
 pub(super) use self::serve::handle_peer_request;
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};

@@ -18,7 +18,7 @@ const SCAN_CHUNK_SIZE: usize = 128;
 
 pub(crate) async fn handle_peer_request(
     node: &Arc<Node>,
-    _sender: OperatorIndex,
+    sender: OperatorIndex,
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
     match request {
@@ -54,14 +54,14 @@ pub(crate) async fn handle_peer_request(
             Ok(PeerResponse::Records { records, is_complete: true })
         }
         PeerRequest::GetSummaries(ranges) => {
-            check_source(node, &ranges)?;
+            check_source(node, sender, &ranges)?;
             let summarize = |range: &BucketRange| node.records.index.summarize_ranges(&[*range]);
             Ok(PeerResponse::Summaries(ranges.iter().map(summarize).collect()))
         }
         PeerRequest::ListVersions { ranges, after } => {
             let convert = |account, row: RecordRow| Ok((account, row.get_version()));
             let versions =
-                read_page(node, &ranges, after, MAX_VERSIONS_PER_MESSAGE, convert).await?;
+                read_page(node, sender, &ranges, after, MAX_VERSIONS_PER_MESSAGE, convert).await?;
             let is_complete = versions.len() < MAX_VERSIONS_PER_MESSAGE;
             Ok(PeerResponse::Versions { versions, is_complete })
         }
@@ -72,7 +72,8 @@ pub(crate) async fn handle_peer_request(
                 let record = login.and_then(|login| row.join_record(account, login));
                 record.map_or_else(|| lock_and_read_record(node, &account), Ok)
             };
-            let records = read_page(node, &ranges, after, MAX_RECORDS_PER_MESSAGE, convert).await?;
+            let records =
+                read_page(node, sender, &ranges, after, MAX_RECORDS_PER_MESSAGE, convert).await?;
             let is_complete = records.len() < MAX_RECORDS_PER_MESSAGE;
             Ok(PeerResponse::Records { records, is_complete })
         }
@@ -94,20 +95,35 @@ async fn adopt_offer(node: &Node, records: &[Record], source: Source) -> Result<
     Ok(adopt_in_chunks(node, records, source).await? as u32)
 }
 
-fn lock_and_read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {
+pub(super) fn lock_and_read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {
     let _guard = node.lock_account(account);
     read_record(node, account)
 }
 
-/// Converts the first `limit` rows in `ranges` whose accounts are above `after`.
+/// As [`scan_rows`], if this node is a source for `sender`.
 async fn read_page<T>(
+    node: &Node,
+    sender: OperatorIndex,
+    ranges: &[BucketRange],
+    after: Option<AccountId>,
+    limit: usize,
+    convert: impl Fn(AccountId, RecordRow) -> Result<T, StoreError>,
+) -> Result<Vec<T>, Refusal> {
+    check_source(node, sender, ranges)?;
+    let page = scan_rows(node, ranges, after, limit, convert).await?;
+    // A partition that moved away meanwhile may have been deleted in part.
+    check_source(node, sender, ranges)?;
+    Ok(page)
+}
+
+/// Converts the first `limit` rows in `ranges` whose accounts are above `after`.
+pub(super) async fn scan_rows<T>(
     node: &Node,
     ranges: &[BucketRange],
     mut after: Option<AccountId>,
     limit: usize,
     convert: impl Fn(AccountId, RecordRow) -> Result<T, StoreError>,
 ) -> Result<Vec<T>, Refusal> {
-    check_source(node, ranges)?;
     let mut page = Vec::new();
     for accounts in ranges.iter().map(|range| range.get_accounts()) {
         let mut has_more_rows = true;
@@ -124,15 +140,17 @@ async fn read_page<T>(
             node.yield_to_logins().await;
         }
     }
-    // A partition that moved away meanwhile may have been deleted in part.
-    check_source(node, ranges)?;
     Ok(page)
 }
 
 /// Fails unless this node serves all of `ranges`, which is what makes its answer complete, or has
-/// accepted their loss. A takeover's last export tells the two cases apart.
-fn check_source(node: &Node, ranges: &[BucketRange]) -> Result<(), Refusal> {
+/// accepted their loss. A takeover's last export tells the two cases apart. A node of this operator
+/// gets whatever this one holds.
+fn check_source(node: &Node, sender: OperatorIndex, ranges: &[BucketRange]) -> Result<(), Refusal> {
     check_ranges(ranges)?;
+    if sender == node.operator {
+        return Ok(());
+    }
     let partition_count = node.get_cluster().get_settings().partition_count;
     for accounts in ranges.iter().map(|range| range.get_accounts()) {
         let [first, last] =

@@ -67,6 +67,10 @@ async fn repair_range(node: &Node, range: &DamagedRange) -> Result<(), TakeoverE
             }
         }
     }
+    if range.table == Table::Attempts {
+        // The lost rows may have come from a takeover's copy.
+        list_parts().for_each(|(it, _)| node.takeover.attempt_copies.remove_partition(it));
+    }
     node.store.flush().await?;
     Ok(node.store.clear_damaged_range(range)?)
 }

@@ -12,7 +12,8 @@ use crate::paxos::ExportedInstance;
 pub enum PeerRequest {
     /// Answered by [`PeerResponse::Instances`].
     ExportInstances(ExportRequest),
-    /// Answered by [`PeerResponse::Attempts`].
+    /// Only releases without [`Self::ExportNewAttempts`] send or receive it. Answered by
+    /// [`PeerResponse::Attempts`].
     ExportAttempts(ExportRequest),
     /// Sent by a node to its own address. Answered by [`PeerResponse::Identity`].
     Identify,
@@ -39,6 +40,15 @@ pub enum PeerRequest {
     },
     /// Sent at a node's first start. Answered by [`PeerResponse::Usage`].
     GetUsage(Partition),
+    /// Answered by [`PeerResponse::NewAttempts`].
+    ExportNewAttempts {
+        /// Where the page begins.
+        export: ExportRequest,
+        /// From the first page of the sender's last complete copy, whose entries are left out.
+        copied: Option<AttemptWatermark>,
+        /// Whether to include the entries from the response's watermark on.
+        is_final: bool,
+    },
 }
 
 /// The response to a [`PeerRequest`].
@@ -75,6 +85,26 @@ pub enum PeerResponse {
         /// Whether the receiver holds a record, an instance or a claim of the sender's operator.
         is_used: bool,
     },
+    /// One page of unconfirmed attempts.
+    NewAttempts {
+        /// Ascending by account.
+        rows: Vec<ExportedAttempts>,
+        /// The first account of the next page, if there is one.
+        next_account: Option<AccountId>,
+        /// `None` if the receiver does not serve the partition.
+        watermark: Option<AttemptWatermark>,
+    },
+}
+
+/// Separates the entries that a node has from those that it will record or renew.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AttemptWatermark {
+    /// The node's process. A restart may set its aging clock back.
+    pub process_nonce: [u8; 16],
+    /// The node's epoch. Its next takeover adds entries of any age.
+    pub epoch: u32,
+    /// Every later entry expires at or after this time on the node's aging clock.
+    pub expiry_ms: u64,
 }
 
 /// A request for one page of a partition's rows.

@@ -2,10 +2,14 @@
 //!
 //! `docs/internals/recovery.md` states the rules and why they are safe.
 
+mod attempts;
 mod damage;
 mod fence;
+mod import;
+mod loss_epoch;
 mod messages;
 pub(crate) mod new_cluster;
+mod own_copies;
 mod pass;
 mod precopy;
 mod release;
@@ -22,8 +26,10 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
-pub use self::messages::{ExportRequest, PeerRequest, PeerResponse};
+pub(crate) use self::loss_epoch::SigningContext;
+pub use self::messages::{AttemptWatermark, ExportRequest, PeerRequest, PeerResponse};
 pub use self::new_cluster::declare_new_cluster;
+pub use self::own_copies::MergeError;
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
 use super::{Node, NodeParameters, PeerError, StoreOrigin};
 use crate::ownership::{heartbeat, position};
@@ -31,6 +37,7 @@ use crate::shares;
 
 pub(super) struct State {
     takeovers: pass::Takeovers,
+    attempt_copies: attempts::Copies,
     detection_times: damage::DetectionTimes,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
@@ -47,6 +54,7 @@ impl State {
         }
         Ok(Self {
             takeovers: pass::Takeovers::default(),
+            attempt_copies: attempts::Copies::default(),
             detection_times: damage::DetectionTimes::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
@@ -66,8 +74,15 @@ pub(super) async fn handle_peer_request(
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
     match request {
-        PeerRequest::ExportInstances(request) => source::export_instances(node, request),
-        PeerRequest::ExportAttempts(request) => source::export_attempts(node, request),
+        PeerRequest::ExportInstances(request) => {
+            source::export_instances(node, sender, request).await
+        }
+        PeerRequest::ExportAttempts(request) => {
+            source::export_attempts(node, sender, request).await
+        }
+        PeerRequest::ExportNewAttempts { export, copied, is_final } => {
+            attempts::export_new_attempts(node, sender, export, copied, is_final).await
+        }
         PeerRequest::Identify => Ok(PeerResponse::Identity(node.takeover.process_nonce)),
         PeerRequest::Probe(partition, rule) => {
             source::answer_probe(node, sender, partition, rule).await

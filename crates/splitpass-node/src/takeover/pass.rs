@@ -5,7 +5,7 @@
 //! Only the last step stores anything that permits serving, and every step may be repeated, so a
 //! crash at any point costs only the time to compare what was already copied.
 //!
-//! After an accepted loss, all four peers take the place of the three: see [`SourceRule`].
+//! After an accepted loss, all four peers take the place of the three: see [`crate::ownership::SourceRule`].
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,9 +22,9 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 pub(super) use self::precopy::probe_peers;
-use super::{PeerRequest, PeerResponse, call, fence, new_cluster, precopy};
+use super::{PeerRequest, PeerResponse, call, fence, loss_epoch, new_cluster, precopy};
 use crate::ownership::partitions::{DataState, iter_partitions};
-use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim, SourceRule};
+use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim};
 use crate::{Node, PeerError};
 
 /// The records that a pass copies at once, unless that is too few partitions.
@@ -62,6 +62,8 @@ pub(super) enum TakeoverError {
     Timeout(&'static str),
     #[error("a later claim or shard map supersedes this node's claim")]
     Superseded,
+    #[error("the claim's epoch depends on the time: {0}")]
+    UntrustedTime(Refusal),
     #[error(transparent)]
     Peer(#[from] PeerError),
     #[error(transparent)]
@@ -74,7 +76,7 @@ impl TakeoverError {
         match self {
             Self::NoQuorum { step, .. } => *step != PROBE_STEP,
             Self::Timeout(_) | Self::Peer(_) => true,
-            Self::Superseded | Self::Store(_) => false,
+            Self::Superseded | Self::UntrustedTime(_) | Self::Store(_) => false,
         }
     }
 }
@@ -219,7 +221,7 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     // If three operators fenced their owners at once, none would find three sources, ever. Each
     // marks its owner before it probes the others, so the last of three sees two marks and waits.
     notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
-    let (signed, rules) = match prepare_claim(node, partitions).await {
+    let (signed, sources) = match prepare_claim(node, partitions).await {
         Ok(prepared) => prepared,
         Err(error) => {
             let request = PeerRequest::SetLeaving { partitions, is_leaving: false };
@@ -229,8 +231,8 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     };
     let completions = partitions
         .iter_partitions()
-        .zip(rules)
-        .map(|(partition, rule)| fence::complete_partition(node, partition, rule, &signed));
+        .zip(sources)
+        .map(|(partition, sources)| fence::complete_partition(node, partition, sources, &signed));
     // A previous owner that misses the announcement learns of the claim from its next heartbeat.
     let announcements =
         notify_holders(PeerRequest::AnnounceClaim(signed.clone()), FOURTH_PEER_TIMEOUT);
@@ -239,19 +241,24 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
 }
 
 /// Checks that enough peers can grant a claim to `partitions`, then signs and stores it. Also returns
-/// each partition's rule.
+/// each partition's sources.
 async fn prepare_claim(
     node: &Node,
     partitions: PartitionRange,
-) -> Result<(SignedClaim, Vec<SourceRule>), TakeoverError> {
+) -> Result<(SignedClaim, Vec<precopy::Sources>), TakeoverError> {
     let probe = |partition| probe_peers(node, partition);
     let sources = try_join_all(partitions.iter_partitions().map(probe)).await?;
-    let get_epoch = |partition| node.lock_partition(partition).get_epochs().get(node.operator);
+    let mut epoch = 0;
+    for (partition, sources) in partitions.iter_partitions().zip(&sources) {
+        let recorded = node.lock_partition(partition).get_epochs();
+        let result = loss_epoch::compute_claim_epoch(node, recorded, sources.rule);
+        epoch = epoch.max(result.map_err(TakeoverError::UntrustedTime)?);
+    }
     let claim = Claim {
         operator: node.operator,
         node: node.id,
         partitions,
-        epoch: partitions.iter_partitions().map(get_epoch).max().unwrap_or(0).saturating_add(1),
+        epoch,
         nonce: node.environment.generate_bytes(),
     };
     let signed =
@@ -261,7 +268,7 @@ async fn prepare_claim(
     }
     // A claim that a restart forgot could later fence this node.
     node.store.flush().await?;
-    Ok((signed, sources.into_iter().map(|sources| sources.rule).collect()))
+    Ok((signed, sources))
 }
 
 /// Returns the peer operators whose holder of `partition` answered the last heartbeat.

@@ -1,21 +1,24 @@
-//! The first half of a takeover: copying records before anything is fenced.
+//! The first half of a takeover: copying records and attempts before anything is fenced.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::future::try_join;
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Partition};
 
+use super::import::Source;
 use super::pass::{
     PROBE_STEP, REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers,
     record_reported_claims,
 };
-use super::{PeerRequest, PeerResponse};
+use super::{PeerRequest, PeerResponse, attempts, call};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::DataState;
 use crate::peer::{build_response_error, build_variant_error};
-use crate::{Node, PeerError, repair, shares};
+use crate::{Node, PeerError, shares};
 
 /// How long one peer is the only source of a partition.
 const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,12 +28,25 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The peers that would grant a claim to one partition.
 pub(super) struct Sources {
     pub(super) rule: SourceRule,
-    peers: Vec<OperatorIndex>,
+    pub(super) by_peer: BTreeMap<OperatorIndex, ProbedNode>,
     /// The most records that one of them reports, so that no liar can lower it.
     pub(super) record_count: u64,
 }
 
-/// Copies the records of `partition` from enough sources that accept this node as its
+/// The node that answered a probe for its operator, and its report.
+pub(super) struct ProbedNode {
+    pub(super) address: NodeAddress,
+    epoch: u32,
+    record_count: u64,
+}
+
+impl Sources {
+    pub(super) fn list_peers(&self) -> Vec<OperatorIndex> {
+        self.by_peer.keys().copied().collect()
+    }
+}
+
+/// Copies the records and attempts of `partition` from enough sources that accept this node as its
 /// owner. A claim is signed only afterwards, so that it is likely to be granted at once.
 pub(super) async fn copy_partition(
     node: Arc<Node>,
@@ -41,7 +57,12 @@ pub(super) async fn copy_partition(
         return Err(TakeoverError::Superseded);
     }
     node.lock_partition(partition).set_data_state(DataState::Incomplete)?;
-    let Sources { rule, mut peers, .. } = probe_peers(node, partition).await?;
+    let sources = probe_peers(node, partition).await?;
+    let (rule, mut peers) = (sources.rule, sources.list_peers());
+    let get_source = |operator| {
+        let ProbedNode { ref address, epoch, .. } = sources.by_peer[&operator];
+        Source { node, partition, rule, operator, address, epoch }
+    };
 
     // One source first, so that each record is transferred and verified once. The others then only
     // compare digests.
@@ -49,15 +70,22 @@ pub(super) async fn copy_partition(
     let first_index = usize::from(partition.0) % peers.len();
     peers.rotate_left(first_index);
     peers.sort_by_cached_key(|peer| slow_copy_counts[peer.to_offset()].load(SeqCst));
-    let first_copy = repair::copy_partition(node, partition, peers[0]);
+    let first_source = get_source(peers[0]);
+    let first_copy = first_source.copy_records();
     let first_result = node.environment.run_with_timeout(FIRST_SOURCE_TIMEOUT, first_copy).await;
     if first_result.is_none() {
         slow_copy_counts[peers[0].to_offset()].fetch_add(1, SeqCst);
     }
 
-    let copy_from = |peer| match first_result {
-        Some(Ok(())) if peer == peers[0] => futures::future::ready(Ok(())).left_future(),
-        _ => repair::copy_partition(node, partition, peer).right_future(),
+    let copied_peer = matches!(first_result, Some(Ok(()))).then_some(peers[0]);
+    let copy_from = |peer| {
+        let source = get_source(peer);
+        async move {
+            let copy_records = async {
+                if copied_peer == Some(peer) { Ok(()) } else { source.copy_records().await }
+            };
+            try_join(copy_records, attempts::copy_attempts(&source)).await
+        }
     };
     let source_count = rule.get_source_count();
     let copies = collect_quorum(node, "copy", &peers, copy_from, |done| done.len() >= source_count);
@@ -95,27 +123,60 @@ async fn find_sources(
     partition: Partition,
     rule: SourceRule,
 ) -> Result<Sources, TakeoverError> {
-    let peers = list_reachable_peers(node, partition);
+    let peers = match rule {
+        SourceRule::ThreeServing => list_reachable_peers(node, partition),
+        SourceRule::AllWithLoss => {
+            let cluster = node.get_cluster();
+            let is_reachable = |peer: &OperatorIndex| {
+                [node.get_holder(&cluster, *peer, partition), cluster.get_owner(*peer, partition)]
+                    .iter()
+                    .any(|address| node.is_reachable(*peer, address.id))
+            };
+            node.operator.iter_peers().filter(is_reachable).collect()
+        }
+    };
     let probe = |peer| probe_peer(node, partition, rule, peer);
     let source_count = rule.get_source_count();
     let probes =
         collect_quorum(node, PROBE_STEP, &peers, probe, |done| done.len() >= source_count).await?;
-    let record_count = probes.iter().map(|(_, count)| *count).max().unwrap_or_default();
-    let mut peers: Vec<_> = probes.into_iter().map(|(peer, _)| peer).collect();
-    peers.sort_unstable();
-    Ok(Sources { rule, peers, record_count })
+    let record_count = probes.iter().map(|(_, it)| it.record_count).max().unwrap_or_default();
+    Ok(Sources { rule, by_peer: probes.into_iter().collect(), record_count })
 }
 
-/// Returns the number of records that `peer` reports, if it qualifies as a source.
+/// Returns the node of `peer` that qualifies as a source: the holder if it serves, and after an
+/// accepted loss otherwise the owner, which has merged all copies of its operator.
 async fn probe_peer(
     node: &Node,
     partition: Partition,
     rule: SourceRule,
     peer: OperatorIndex,
-) -> Result<u64, PeerError> {
-    let request = crate::PeerRequest::Takeover(PeerRequest::Probe(partition, rule));
+) -> Result<ProbedNode, PeerError> {
+    let cluster = node.get_cluster();
+    let holder = node.get_holder(&cluster, peer, partition);
+    let owner = cluster.get_owner(peer, partition);
+    let probe = |rule, address| probe_node(node, partition, rule, peer, address);
+    if rule == SourceRule::ThreeServing {
+        return probe(rule, holder).await;
+    }
+    if holder.id != owner.id
+        && node.is_reachable(peer, holder.id)
+        && let Ok(probed) = probe(SourceRule::ThreeServing, holder).await
+    {
+        return Ok(probed);
+    }
+    probe(rule, owner).await
+}
+
+async fn probe_node(
+    node: &Node,
+    partition: Partition,
+    rule: SourceRule,
+    peer: OperatorIndex,
+    address: &NodeAddress,
+) -> Result<ProbedNode, PeerError> {
+    let request = PeerRequest::Probe(partition, rule);
     let PeerResponse::Probe { owner, is_leaving, record_count, claims } =
-        node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await?
+        call(node, peer, address, request, REQUEST_TIMEOUT).await?
     else {
         return Err(build_variant_error());
     };
@@ -130,5 +191,5 @@ async fn probe_peer(
             owner.0
         )));
     }
-    Ok(record_count)
+    Ok(ProbedNode { address: address.clone(), epoch, record_count })
 }

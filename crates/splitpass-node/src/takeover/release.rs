@@ -9,7 +9,7 @@ use splitpass_protocol::store::StoreError;
 use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::{DataState, iter_partitions};
-use crate::{Node, records, shares};
+use crate::{Node, records, repair, shares};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,7 +24,7 @@ pub(super) fn list_moved_partitions(node: &Node) -> Vec<Partition> {
         .collect()
 }
 
-/// Deletes each moved partition that its new owner durably serves, with this node's shares.
+/// Deletes each moved partition that its new owner durably serves, with this node's records and shares.
 pub(super) async fn run_pass(node: Arc<Node>) {
     for partition in list_moved_partitions(&node) {
         let cluster = node.get_cluster();
@@ -39,6 +39,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
         let request = PeerRequest::Probe(partition, SourceRule::ThreeServing);
         let response = call(&node, node.operator, owner, request, PROBE_TIMEOUT).await;
         if matches!(response, Ok(PeerResponse::Probe { .. }))
+            && repair::hand_over_records(&node, partition, owner).await.is_ok()
             && shares::hand_over_shares(&node, partition, owner).await.is_ok()
             && let Err(error) = delete_partition(&node, partition).await
         {

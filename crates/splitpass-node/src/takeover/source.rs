@@ -14,7 +14,7 @@ use crate::{Node, login, paxos};
 
 /// The number of instances in a full page.
 pub(super) const INSTANCE_PAGE_SIZE: usize = 128;
-/// The number of accounts in a full page of attempts.
+/// The number of accounts in a full [`PeerResponse::Attempts`].
 pub(super) const ATTEMPT_PAGE_SIZE: usize = 512;
 /// Ends the notice of a successor that crashed before its claim.
 pub(super) const LEAVING_TIMEOUT: Duration = Duration::from_secs(15);
@@ -98,34 +98,42 @@ pub(super) async fn grant_claim(
     Ok(response)
 }
 
-pub(super) fn export_instances(
+pub(super) async fn export_instances(
     node: &Node,
+    sender: OperatorIndex,
     request: ExportRequest,
 ) -> Result<PeerResponse, Refusal> {
-    let read_page = |accounts| paxos::export_instances(node, accounts, INSTANCE_PAGE_SIZE);
-    export_page(node, request, read_page).map(PeerResponse::Instances)
+    let read_page = async |accounts| paxos::export_instances(node, accounts, INSTANCE_PAGE_SIZE);
+    export_page(node, sender, request, read_page).await.map(PeerResponse::Instances)
 }
 
-pub(super) fn export_attempts(
+pub(super) async fn export_attempts(
     node: &Node,
+    sender: OperatorIndex,
     request: ExportRequest,
 ) -> Result<PeerResponse, Refusal> {
-    let read_page = |accounts| login::export_attempts(node, accounts, ATTEMPT_PAGE_SIZE);
-    export_page(node, request, read_page).map(PeerResponse::Attempts)
+    let expiries = Duration::ZERO..Duration::MAX;
+    let read_page =
+        async |accounts| login::export_attempts(node, accounts, expiries, ATTEMPT_PAGE_SIZE);
+    export_page(node, sender, request, read_page).await.map(PeerResponse::Attempts)
 }
 
-fn export_page<T>(
+/// A node of this operator gets whatever this one holds.
+pub(super) async fn export_page<T>(
     node: &Node,
+    sender: OperatorIndex,
     request: ExportRequest,
-    read_page: impl FnOnce(RangeInclusive<AccountId>) -> Result<Vec<T>, Refusal>,
-) -> Result<Vec<T>, Refusal> {
+    read_page: impl AsyncFnOnce(RangeInclusive<AccountId>) -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
     let partition = node.get_partition(&request.first_account);
     let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
-    let page = read_page(request.first_account..=*accounts.end())?;
-    // A node never serves an epoch again after it stopped, so it served it since the grant.
-    let epochs = node.lock_partition(partition).check_source(request.rule)?;
-    if epochs.get(node.operator) != request.source_epoch {
-        return Err(Refusal::StaleEpochs(epochs));
+    let page = read_page(request.first_account..=*accounts.end()).await?;
+    if sender != node.operator {
+        // A node never serves an epoch again after it stopped, so it served it since the grant.
+        let epochs = node.lock_partition(partition).check_source(request.rule)?;
+        if epochs.get(node.operator) != request.source_epoch {
+            return Err(Refusal::StaleEpochs(epochs));
+        }
     }
     Ok(page)
 }

@@ -4,7 +4,7 @@ use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
 
 use super::*;
 
-fn accept_loss(simulation: &Simulation, operators: &[u8]) {
+pub(super) fn accept_loss(simulation: &Simulation, operators: &[u8]) {
     for &operator in operators {
         assert_eq!(simulation.get_node(get_name(operator)).accept_data_loss(), 4);
     }
@@ -99,7 +99,8 @@ fn consent_expires_and_does_not_apply_to_a_later_loss() {
         simulation.sleep(5 * SECOND).await;
         wipe_nodes(simulation, &[2, 3]);
         accept_loss(simulation, &[2, 3]);
-        let request = takeover::PeerRequest::AnnounceClaim(sign_claim(simulation, 1, 1000));
+        let max_epoch = (simulation.get_node(get_name(1)).get_time().0 / 1000) as u32;
+        let request = takeover::PeerRequest::AnnounceClaim(sign_claim(simulation, 1, max_epoch));
         send_request(simulation, (1, 1), request).await.expect("the claim is valid");
         assert_no_rebuild(simulation).await;
     });

@@ -179,11 +179,15 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
         }
     });
     let forged: ExportedAttempts = decode(&encode(&(account, entries))).expect("it is valid");
-    let response = encode(&RecoveryResult::Ok(PeerResponse::Attempts(vec![forged])));
+    let page =
+        PeerResponse::NewAttempts { rows: vec![forged], next_account: None, watermark: None };
+    let response = encode(&RecoveryResult::Ok(page));
     simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
-        Some((_, PeerRequest::Takeover(takeover::PeerRequest::ExportAttempts(request))))
-            if call.destination == get_name(4)
-                && request.first_account.get_partition(4) == account.get_partition(4) =>
+        Some((
+            _,
+            PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { export, .. }),
+        )) if call.destination == get_name(4)
+            && export.first_account.get_partition(4) == account.get_partition(4) =>
         {
             futures::future::ready(Ok(response.clone())).boxed()
         }
@@ -239,13 +243,16 @@ fn two_peers_cannot_move_the_time() {
 
 #[test]
 fn rebuild_completes_although_one_source_stalls_at_any_request() {
-    use takeover::PeerRequest::{ExportAttempts, ExportInstances, Probe, RecordClaim};
-    let stalls: [fn(&PeerRequest) -> bool; 5] = [
+    use takeover::PeerRequest::{ExportInstances, ExportNewAttempts, Probe, RecordClaim};
+    let stalls: [fn(&PeerRequest) -> bool; 6] = [
         |request| matches!(request, PeerRequest::Takeover(Probe(..))),
         |request| matches!(request, PeerRequest::Repair(_)),
         |request| matches!(request, PeerRequest::Takeover(RecordClaim { .. })),
         |request| matches!(request, PeerRequest::Takeover(ExportInstances(_))),
-        |request| matches!(request, PeerRequest::Takeover(ExportAttempts(_))),
+        |request| matches!(request, PeerRequest::Takeover(ExportNewAttempts { .. })),
+        |request| {
+            matches!(request, PeerRequest::Takeover(ExportNewAttempts { is_final: true, .. }))
+        },
     ];
     for is_stalled in stalls {
         let simulation = &start_with_account(7);

@@ -29,7 +29,7 @@ fn assert_ready_within(simulation: &Simulation, name: NodeName, timeout: Duratio
 }
 
 /// Returns the most claims that operator 2 is asked to record at once. `edit_response` sees each
-/// response to a takeover's request, its sender, and the size of the latest batch of claims.
+/// response to a takeover's request but the first copy's, its sender, and the size of the latest batch of claims.
 fn observe_claims(
     simulation: &Simulation,
     edit_response: fn(&mut RecoveryResult, NodeName, usize),
@@ -40,6 +40,9 @@ fn observe_claims(
         let Some((_, PeerRequest::Takeover(request))) = decode_peer_call(&call) else {
             return network.transmit(call);
         };
+        if matches!(request, takeover::PeerRequest::ExportNewAttempts { is_final: false, .. }) {
+            return network.transmit(call);
+        }
         let (count, batch_size) = (Arc::clone(&count), Arc::clone(&batch_size));
         let receiver = call.destination;
         let is_claim = matches!(request, takeover::PeerRequest::RecordClaim { .. });
@@ -105,7 +108,7 @@ fn window_shrinks_until_the_transfers_no_longer_fail() {
     let simulation = &start_wide_area_cluster(0);
     // A link on which all transfers fail if more than 200 share it.
     observe_claims(simulation, |response, _, claim_count| {
-        if matches!(response, Ok(PeerResponse::Attempts(_))) && claim_count > 200 {
+        if matches!(response, Ok(PeerResponse::NewAttempts { .. })) && claim_count > 200 {
             *response = Err(Refusal::Overloaded);
         }
     });

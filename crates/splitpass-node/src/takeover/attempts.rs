@@ -1,0 +1,200 @@
+//! The transfer of a partition's attempts, of which an outsider can create any number.
+//!
+//! The claimant copies them before the fence, in pages of bounded size, and resumes after a failure.
+//! After the fence it asks only for those that the source has recorded or renewed since.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::{AccountId, OperatorIndex, Partition};
+
+use super::import::{Source, increment_account};
+use super::messages::AttemptWatermark;
+use super::source::{ATTEMPT_PAGE_SIZE, export_page};
+use super::{ExportRequest, PeerRequest, PeerResponse};
+use crate::pacer::{Pacer, ROW_COST, TABLE_COST};
+use crate::peer::{build_response_error, build_variant_error};
+use crate::{Node, PeerError, login};
+
+/// The most bytes of rows in a page, unless it has only one row.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// The most rows that a source reads for one page.
+const MAX_SCANNED_ROW_COUNT: usize = 1 << 16;
+/// The rows that are read or imported at one time.
+const CHUNK_SIZE: usize = 128;
+/// A copy before the fence leaves out younger entries. Most are of correct logins in progress.
+const MIN_COPIED_AGE: Duration = Duration::from_secs(5);
+/// A copy that brought more rows than this is followed by another, up to [`MAX_COPY_COUNT`].
+const MAX_FINAL_ROW_COUNT: usize = 4096;
+const MAX_COPY_COUNT: usize = 4;
+
+/// How far this process has copied each missing partition from each peer.
+#[derive(Default)]
+pub(super) struct Copies(Mutex<BTreeMap<(Partition, OperatorIndex), Progress>>);
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The watermark of the last complete copy.
+    copied: Option<AttemptWatermark>,
+    /// The watermark of the first page of an incomplete copy, and its next account.
+    pending: Option<(AttemptWatermark, AccountId)>,
+}
+
+struct ImportedPage {
+    row_count: usize,
+    next_account: Option<AccountId>,
+    watermark: Option<AttemptWatermark>,
+}
+
+impl Copies {
+    pub(super) fn remove_partition(&self, partition: Partition) {
+        self.0.lock().retain(|(other, _), _| *other != partition);
+    }
+
+    fn get_progress(&self, source: &Source<'_>) -> Progress {
+        self.0.lock().get(&(source.partition, source.operator)).copied().unwrap_or_default()
+    }
+}
+
+/// Copies attempts from `source` until few remain for [`import_remaining`].
+pub(super) async fn copy_attempts(source: &Source<'_>) -> Result<(), PeerError> {
+    let copies = &source.node.takeover.attempt_copies;
+    let (mut copy_count, mut row_count) = (0, 0);
+    let mut progress = copies.get_progress(source);
+    while copy_count < MAX_COPY_COUNT {
+        let first_account = progress.pending.map_or(source.get_first_account(), |(_, next)| next);
+        let page = import_page(source, first_account, progress.copied, false).await?;
+        let Some(ImportedPage { watermark: Some(watermark), next_account, .. }) = page else {
+            return Ok(());
+        };
+        row_count += page.map_or(0, |page| page.row_count);
+        let watermark = progress.pending.map_or(watermark, |(first, _)| first);
+        progress = match next_account {
+            Some(account) => Progress { pending: Some((watermark, account)), ..progress },
+            None => Progress { copied: Some(watermark), pending: None },
+        };
+        copies.0.lock().insert((source.partition, source.operator), progress);
+        if next_account.is_none() {
+            if std::mem::take(&mut row_count) <= MAX_FINAL_ROW_COUNT {
+                break;
+            }
+            copy_count += 1;
+        }
+    }
+    Ok(())
+}
+
+/// Imports each attempt of `source` that [`copy_attempts`] has not.
+pub(super) async fn import_remaining(source: &Source<'_>) -> Result<(), PeerError> {
+    let copied = source.node.takeover.attempt_copies.get_progress(source).copied;
+    let mut next_account = Some(source.get_first_account());
+    while let Some(first_account) = next_account {
+        match import_page(source, first_account, copied, true).await? {
+            Some(page) => next_account = page.next_account,
+            None => return import_from_earlier_release(source).await,
+        }
+    }
+    Ok(())
+}
+
+async fn import_from_earlier_release(source: &Source<'_>) -> Result<(), PeerError> {
+    let extract_page = |response| match response {
+        PeerResponse::Attempts(page) => Some(page),
+        _ => None,
+    };
+    let paging = (ATTEMPT_PAGE_SIZE, get_account as fn(&_) -> _);
+    let import_rows = |rows| login::import_attempts(source.node, rows);
+    source.import_pages(PeerRequest::ExportAttempts, extract_page, paging, import_rows).await
+}
+
+/// Returns `None` if the source runs a release that does not know the request.
+async fn import_page(
+    source: &Source<'_>,
+    first_account: AccountId,
+    copied: Option<AttemptWatermark>,
+    is_final: bool,
+) -> Result<Option<ImportedPage>, PeerError> {
+    let export = source.build_export_request(first_account);
+    let (rows, next_account, watermark) = match source
+        .request_page(PeerRequest::ExportNewAttempts { export, copied, is_final })
+        .await
+    {
+        Ok(PeerResponse::NewAttempts { rows, next_account, watermark }) => {
+            (rows, next_account, watermark)
+        }
+        Ok(_) => return Err(build_variant_error()),
+        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(None),
+        Err(error) => return Err(error),
+    };
+    source.check_accounts(first_account, rows.iter().map(get_account).chain(next_account))?;
+    if next_account == Some(first_account) {
+        return Err(build_response_error("the page's next_account is its first_account"));
+    }
+    let (node, mut pacer) = (source.node, Pacer::for_bulk_work(source.node));
+    for chunk in rows.chunks(CHUNK_SIZE) {
+        node.store.wait_for_capacity().await;
+        login::import_attempts(node, chunk.to_vec())?;
+        pacer.add_cost(ROW_COST * chunk.len()).await;
+    }
+    Ok(Some(ImportedPage { row_count: rows.len(), next_account, watermark }))
+}
+
+/// Answers [`PeerRequest::ExportNewAttempts`].
+pub(super) async fn export_new_attempts(
+    node: &Node,
+    sender: OperatorIndex,
+    export: ExportRequest,
+    copied: Option<AttemptWatermark>,
+    is_final: bool,
+) -> Result<PeerResponse, Refusal> {
+    let watermark = read_watermark(node, &export.first_account);
+    let min_expiry = copied
+        .zip(watermark)
+        .filter(|(old, new)| (old.process_nonce, old.epoch) == (new.process_nonce, new.epoch))
+        .map_or(Duration::ZERO, |(copied, _)| Duration::from_millis(copied.expiry_ms));
+    let end_expiry = (watermark.filter(|_| !is_final))
+        .map_or(Duration::MAX, |watermark| Duration::from_millis(watermark.expiry_ms));
+
+    let read_page = async |accounts: std::ops::RangeInclusive<AccountId>| {
+        let (mut rows, mut byte_count, mut pacer) = (Vec::new(), 0, Pacer::for_bulk_work(node));
+        let (mut first_account, last_account) = accounts.into_inner();
+        for _ in 0..MAX_SCANNED_ROW_COUNT / CHUNK_SIZE {
+            let (accounts, expiries) = (first_account..=last_account, min_expiry..end_expiry);
+            let chunk = login::export_attempts(node, accounts, expiries, CHUNK_SIZE)?;
+            let next_account = (chunk.get(CHUNK_SIZE - 1))
+                .and_then(|row| increment_account(row.account))
+                .filter(|account| *account <= last_account);
+            for row in chunk.into_iter().filter(login::ExportedAttempts::has_entries) {
+                byte_count += borsh::object_length(&row).unwrap_or(MAX_PAGE_BYTES);
+                if byte_count > MAX_PAGE_BYTES && !rows.is_empty() {
+                    return Ok((rows, Some(row.account)));
+                }
+                rows.push(row);
+            }
+            let Some(next_account) = next_account else { return Ok((rows, None)) };
+            first_account = next_account;
+            pacer.add_cost(2 * TABLE_COST * CHUNK_SIZE).await;
+        }
+        Ok((rows, Some(first_account)))
+    };
+    let (rows, next_account) = export_page(node, sender, export, read_page).await?;
+    Ok(PeerResponse::NewAttempts { rows, next_account, watermark })
+}
+
+/// Returns `None` unless the node serves the partition of `account`, because an import can add
+/// entries of any age.
+fn read_watermark(node: &Node, account: &AccountId) -> Option<AttemptWatermark> {
+    let attempt_lifetime = node.get_cluster().get_settings().get_attempt_lifetime();
+    // A start computes its entry's expiry and stores the entry under this lock.
+    let guard = node.lock_account(account);
+    let epoch = guard.check_serving().ok()?.get(node.operator);
+    let expiry = (node.get_aging_time() + attempt_lifetime).saturating_sub(MIN_COPIED_AGE);
+    let (process_nonce, expiry_ms) = (node.takeover.process_nonce, expiry.as_millis() as u64);
+    Some(AttemptWatermark { process_nonce, epoch, expiry_ms })
+}
+
+fn get_account(row: &login::ExportedAttempts) -> AccountId {
+    row.account
+}

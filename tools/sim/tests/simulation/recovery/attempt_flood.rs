@@ -1,0 +1,138 @@
+//! Takeovers of a partition that an outsider has filled with attempts.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use splitpass_node::{MAX_PEER_MESSAGE_BYTES, NetworkError};
+use splitpass_protocol::AccountId;
+use splitpass_protocol::store::{Store as _, WriteBatch};
+use splitpass_sim::NetworkConditions;
+
+use super::*;
+
+/// Gives operators 1 and 2 the entries that guesses with a false device proof leave for
+/// `account_count` unknown accounts of partition 0.
+fn store_attempts(simulation: &Simulation, account_count: u32, entry_count: u8) {
+    for operator in [1, 2] {
+        let mut batch = WriteBatch::default();
+        for index in 0..account_count {
+            let mut account = AccountId([0; 32]);
+            account.0[..4].copy_from_slice(&index.to_be_bytes());
+            // The fields of an entry: key, class, proof, expiry_ms and is_renewed.
+            let build_entry = |attempt| {
+                let proof = (1_u8, [0_u8; 32], [0_u8; 64], 0_u64);
+                (([attempt; 32], 0_u64), 0_u8, proof, 3_600_000_u64, false)
+            };
+            let entries: Vec<_> = (0..entry_count).map(build_entry).collect();
+            batch.put(Table::Attempts, &account.0, &entries);
+        }
+        simulation.get_disk(get_name(operator)).write(batch).expect("the disk works");
+    }
+    simulation.advance_time(10 * SECOND);
+}
+
+/// Delays each message by 100 ms, and fails a response for which `is_rejected(byte_count)` holds.
+fn limit_peer_links(
+    simulation: &Simulation,
+    is_rejected: impl Fn(usize) -> bool + Send + Sync + 'static,
+) {
+    let (minimum_delay, maximum_delay) = (SECOND / 10, SECOND / 10);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    simulation.network.set_conditions(conditions);
+    let is_rejected = Arc::new(is_rejected);
+    simulation.network.set_interceptor(move |network, call| {
+        let is_rejected = Arc::clone(&is_rejected);
+        let check_length = move |result: Result<Vec<u8>, _>| match result {
+            Ok(bytes) if is_rejected(bytes.len()) => Err(NetworkError("rejected".to_owned())),
+            result => result,
+        };
+        network.transmit(call).map(check_length).boxed()
+    });
+}
+
+#[test]
+fn resharding_copies_a_flood_of_attempts_while_the_previous_owner_serves() {
+    let simulation = &start_with_account(1);
+    store_attempts(simulation, 170_000, 1);
+    limit_peer_links(simulation, |byte_count| byte_count > MAX_PEER_MESSAGE_BYTES);
+    let new_name = NodeName::new(5, 2);
+    add_node(simulation, new_name, &[2]);
+    let is_served_by =
+        |name| simulation.get_node(name).list_served_partitions().contains(&Partition(0));
+    simulation.block_on(async {
+        assert!(simulation.wait_until(MINUTE, || !is_served_by(get_name(5))).await);
+        assert!(simulation.wait_until(3 * SECOND, || is_served_by(new_name)).await);
+    });
+    assert_eq!(count_rows(simulation, new_name, Table::Attempts), 170_000);
+}
+
+#[test]
+fn page_of_long_attempt_logs_fits_a_peer_message() {
+    let mut config = SimulationConfig::default();
+    config.settings.guess_limit = 220;
+    let simulation = &Simulation::with_config(2, config);
+    store_attempts(simulation, 512, 110);
+    limit_peer_links(simulation, |byte_count| byte_count > MAX_PEER_MESSAGE_BYTES);
+    wipe_nodes(simulation, &[5]);
+    simulation.block_on(simulation.wait_until_ready());
+    assert_eq!(simulation.get_node(get_name(5)).count_attempts(&AccountId([0; 32])), Ok(110));
+    assert_eq!(count_rows(simulation, get_name(5), Table::Attempts), 512);
+}
+
+#[test]
+fn transfer_of_attempts_resumes_after_each_failure() {
+    let simulation = &start_with_account(3);
+    store_attempts(simulation, 40_000, 1);
+    let page_count = AtomicUsize::new(0);
+    limit_peer_links(simulation, move |byte_count| {
+        byte_count > 50_000 && page_count.fetch_add(1, Relaxed) % 3 == 2
+    });
+    simulation.crash(get_name(4));
+    wipe_nodes(simulation, &[5]);
+    let is_ready = || simulation.get_node(get_name(5)).is_ready();
+    assert!(simulation.block_on(simulation.wait_until(MINUTE, is_ready)));
+    assert_eq!(count_rows(simulation, get_name(5), Table::Attempts), 40_000);
+}
+
+#[test]
+fn attempts_from_between_the_copy_and_the_fence_are_transferred_also_after_a_restart() {
+    for is_restarted in [false, true] {
+        let simulation = &start_with_account(4);
+        let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+        drop_peer_requests(simulation, |_, _, request| {
+            matches!(request, PeerRequest::Takeover(takeover::PeerRequest::RecordClaim { .. }))
+        });
+        simulation.block_on(async {
+            send_guess(&mut prepare_guess(simulation), 2).await.expect("the account has capacity");
+            simulation.sleep(MINUTE).await;
+            wipe_nodes(simulation, &[1]);
+            simulation.sleep(MINUTE).await;
+            if is_restarted {
+                simulation.restart(get_name(2));
+                simulation.sleep(2 * SECOND).await;
+            }
+            send_guess(&mut prepare_guess(simulation), 2).await.expect("the account has capacity");
+            simulation.network.clear_interceptor();
+            simulation.wait_until_ready().await;
+            assert_eq!(simulation.get_node(get_name(1)).count_attempts(&account), Ok(2));
+        });
+    }
+}
+
+#[test]
+fn attempts_are_transferred_from_peers_of_the_previous_release() {
+    let simulation = &start_with_account(5);
+    store_attempts(simulation, 600, 1);
+    simulation.network.set_interceptor(|network, mut call| {
+        if let Some((_, PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { .. }))) =
+            decode_peer_call(&call)
+        {
+            // The tag of a variant that the receiver does not know.
+            call.request[2] = u8::MAX;
+        }
+        network.transmit(call)
+    });
+    wipe_nodes(simulation, &[5]);
+    simulation.block_on(simulation.wait_until_ready());
+    assert_eq!(count_rows(simulation, get_name(5), Table::Attempts), 600);
+}
