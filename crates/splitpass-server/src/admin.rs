@@ -61,6 +61,11 @@ pub enum AdminRequest {
     /// Consents to helping that operator recover its shares from only three operators. Answered by
     /// [`AdminResponse::Done`].
     AllowRecovery(OperatorIndex),
+    /// Answered by [`AdminResponse::Description`].
+    Describe,
+    /// Imports what the operator's other nodes, except these, hold of the partitions that the node
+    /// lacks. It must precede [`Self::AcceptDataLoss`]. Answered by [`AdminResponse::Done`].
+    MergeOwnCopies(Vec<NodeId>),
 }
 
 /// The response to an [`AdminRequest`].
@@ -76,6 +81,13 @@ pub enum AdminResponse {
     Attempts(AttemptReport),
     /// See [`AdminRequest::CountShares`].
     ShareCounts(ShareCounts),
+    /// See [`AdminRequest::Describe`].
+    Description {
+        /// The node's number. Its certificate names only its operator.
+        node: NodeId,
+        /// Records in all partitions, served or not, tombstones included.
+        stored_record_count: u64,
+    },
 }
 
 /// A node's readiness, and the progress of takeovers and key rotation.
@@ -147,6 +159,11 @@ async fn serve_request(
         || AdminResponse::Cluster(Box::new(server.node.get_cluster().get_document().clone()));
     match request {
         AdminRequest::GetStatus => return Ok(AdminResponse::Status(get_status(server))),
+        AdminRequest::Describe => {
+            let (node, stored_record_count) =
+                (server.config.node, server.node.count_stored_records());
+            return Ok(AdminResponse::Description { node, stored_record_count });
+        }
         AdminRequest::GetCluster => return Ok(get_cluster()),
         AdminRequest::GetPeerCluster(operator, node) => {
             let Some(address) = find_other_node(server, operator, node)? else {
@@ -180,6 +197,9 @@ async fn serve_request(
         AdminRequest::Reload => server.reload()?,
         AdminRequest::ApproveReset { account, reset_key, lifetime_s } => {
             server.node.approve_reset(account, reset_key, Duration::from_secs(lifetime_s)).await?
+        }
+        AdminRequest::MergeOwnCopies(absent_nodes) => {
+            server.node.merge_own_copies(&absent_nodes).await?
         }
         AdminRequest::AcceptDataLoss => {
             let partition_count = server.node.accept_data_loss();
@@ -236,6 +256,7 @@ impl AdminRequest {
     fn get_audited_action(&self) -> Option<&'static str> {
         match self {
             Self::GetStatus
+            | Self::Describe
             | Self::GetCluster
             | Self::GetPeerCluster(..)
             | Self::CountShares(..) => None,
@@ -244,6 +265,7 @@ impl AdminRequest {
             Self::Reload => Some("reload"),
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),
+            Self::MergeOwnCopies(_) => Some("merge_own_copies"),
             Self::AcceptDataLoss => Some("accept_data_loss"),
             Self::AllowRecovery(_) => Some("allow_recovery"),
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{NodeAddress, OperatorChange, ShardMap};
@@ -50,6 +50,11 @@ pub(super) async fn add_nodes(mut session: AdminSession, addresses: &[String]) -
                 requested_nodes.push(known.clone());
             }
             None => {
+                if let Some(known) =
+                    known_nodes.iter().find(|it| it.peer_address == node.peer_address)
+                {
+                    bail!("node {} has the peer address {}", known.id.0, known.peer_address);
+                }
                 last_id = id;
                 known_nodes.push(node.clone());
                 requested_nodes.push(node);

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryFutureExt;
-use futures::future::{join_all, select_ok};
+use futures::future::{join, join_all, select_ok};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
-use splitpass_server::{AdminRequest, AdminResponse, NodeStatus, PeerClient};
+use splitpass_server::{AdminError, AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
 use crate::probe::{DocumentSource, Unavailable, list_targets, select_reports};
@@ -64,14 +64,43 @@ impl AdminSession {
         join_all(nodes.iter().map(|node| self.send_request(node, request))).await
     }
 
-    /// Returns the status of each of `nodes`.
+    /// Returns the status of each of `nodes`. It is an error if another node answers at its address.
     pub(super) async fn fetch_statuses(&self, nodes: &[NodeAddress]) -> Vec<Result<NodeStatus>> {
-        let get_status = |response: Result<_>| match response? {
-            AdminResponse::Status(status) => Ok(status),
-            _ => bail!("the response is not a status"),
+        let fetch_status = async |node| {
+            let (response, count_result) = join(
+                self.send_request(node, &AdminRequest::GetStatus),
+                self.count_stored_records(node),
+            )
+            .await;
+            let AdminResponse::Status(status) = response? else {
+                bail!("the response is not a status");
+            };
+            match count_result {
+                // The node runs an earlier release.
+                Err(error) if matches!(error.downcast_ref(), Some(AdminError::Refused(_))) => {}
+                Err(error) => return Err(error),
+                Ok(_) => {}
+            }
+            Ok(status)
         };
-        let responses = self.broadcast_request(nodes, &AdminRequest::GetStatus).await;
-        responses.into_iter().map(get_status).collect()
+        join_all(nodes.iter().map(fetch_status)).await
+    }
+
+    /// Returns the number of records in the store of `node`. Fails if another node answers at its address.
+    pub(super) async fn count_stored_records(&self, node: &NodeAddress) -> Result<u64> {
+        let AdminResponse::Description { node: id, stored_record_count } =
+            self.send_request(node, &AdminRequest::Describe).await?
+        else {
+            bail!("the response is not a description");
+        };
+        ensure!(
+            id == node.id,
+            "the peer address {} of node {} reaches node {}",
+            node.peer_address,
+            node.id.0,
+            id.0
+        );
+        Ok(stored_record_count)
     }
 
     /// Returns the request that gives a node the operator's `cluster.json`.

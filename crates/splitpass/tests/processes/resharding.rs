@@ -1,5 +1,7 @@
 //! Adding, removing and replacing nodes.
 
+mod data_loss;
+
 use splitpass_protocol::{AccountId, OperatorIndex};
 use splitpass_testkit::{ClusterOptions, TestCluster};
 
