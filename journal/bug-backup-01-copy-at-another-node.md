@@ -14,7 +14,7 @@ owner each record that it lacks (`repair/handover.rs`), unless the owner's was d
 **Cost.** Two new administrative requests. `accept-data-loss --yes` runs as long as the copy between the operator's nodes. A resharding
 compares one digest per partition before a deletion, and lists the versions if that differs.
 
-**Tests.** `recovery::own_copies` in the simulator, whose tests all failed before the fix, and `data_loss` among the process tests.
+**Tests.** `recovery::loss::own_copies` in the simulator, whose tests all failed before the fix, and `data_loss` among the process tests.
 The reproduction no longer shows the bug, with a backup or with an intact disk.
 
 **KB2.** A resharding beside two lost disks still waits for `accept-data-loss`, but that now loses nothing that the fenced owner holds.

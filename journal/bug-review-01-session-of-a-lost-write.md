@@ -15,7 +15,7 @@ was also written before the loss. Such a statement confirms no attempt.
 **Cost.** No format changes. After a loss, a refresh or a new recovery code also ends the account's sessions from before it. A takeover of
 such a partition needs a trusted clock. A loss that an earlier release accepted has no loss epoch.
 
-**Tests.** `recovery::lost_writes` in the simulator. Three of its four tests failed before the fix, and the other is the control.
+**Tests.** `recovery::loss::lost_writes` in the simulator. Three of its four tests failed before the fix, and the other is the control.
 The reproduction no longer shows the bug.
 
 **Rejected.** A new claim in the token would break every released client, which rejects unknown members. Comparing counted epochs fails

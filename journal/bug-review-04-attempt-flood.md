@@ -14,5 +14,5 @@ copy leaves out entries of the last 5 s, which are mostly of correct logins in p
 **Cost.** A new peer request. With a peer of an earlier release, a node uses the old one, which has the bug. After the fence a source still
 reads all rows, and needs one round trip for every 65,536.
 
-**Tests.** `recovery::attempt_flood` in the simulator. Three of its tests failed before the fix. The other two guard the watermark and the
+**Tests.** `recovery::window::attempt_flood` in the simulator. Three of its tests failed before the fix. The other two guard the watermark and the
 old request. Neither reproduction shows its bug any more.

@@ -1,10 +1,13 @@
 //! Partitions that three or more operators have lost.
 
+mod lost_writes;
+mod own_copies;
+
 use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
 
 use super::*;
 
-pub(super) fn accept_loss(simulation: &Simulation, operators: &[u8]) {
+fn accept_loss(simulation: &Simulation, operators: &[u8]) {
     for &operator in operators {
         assert_eq!(simulation.get_node(get_name(operator)).accept_data_loss(), 4);
     }

@@ -1,14 +1,11 @@
 //! Lost and old disks, fencing, resharding, clocks and heartbeats.
 
-mod attempt_flood;
 mod clock;
 mod corruption;
 mod fencing;
 mod loss;
-mod lost_writes;
 mod new_cluster;
 mod outdated_clients;
-mod own_copies;
 mod peers;
 mod rebuild;
 mod resharding;

@@ -1,5 +1,7 @@
 //! How many partitions a takeover handles at once. Times are simulated, so they count round trips.
 
+mod attempt_flood;
+
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -31,7 +31,7 @@ async fn write_at_three_operators(simulation: &Simulation, write_count: usize) {
 async fn lose_three_disks(simulation: &Simulation) {
     wipe_nodes(simulation, &[1, 2, 3]);
     start_nodes(simulation, &[4, 5]);
-    loss::accept_loss(simulation, &[1, 2, 3]);
+    accept_loss(simulation, &[1, 2, 3]);
     simulation.wait_until_ready().await;
 }
 
@@ -105,7 +105,7 @@ fn session_of_a_lost_write_ends_if_the_backup_predates_the_epochs_of_its_signers
         (1..=5).for_each(|operator| simulation.wipe(get_name(operator)));
         simulation.replace_disk(get_name(5), image, StoreOrigin::Suspect);
         start_nodes(simulation, &[1, 2, 3, 4, 5]);
-        loss::accept_loss(simulation, &[1, 2, 3, 4, 5]);
+        accept_loss(simulation, &[1, 2, 3, 4, 5]);
         simulation.wait_until_ready().await;
         assert_eq!(change_password(simulation, &[1, 2, 3, 4, 5]).await, "ok");
         simulation.sleep(5 * SECOND).await;
