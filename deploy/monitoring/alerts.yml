@@ -35,7 +35,7 @@ groups:
         expr: splitpass_database_corrupt == 1
         labels: { severity: critical }
         annotations:
-          summary: "A page of the database is corrupt. Check the disk, and restart the node while three other operators are healthy: it then rebuilds."
+          summary: "A page of the database is corrupt. The node refuses requests. Check the disk, and restart the node: it then rebuilds from three other operators."
       - alert: SplitpassCorruptRowNotReplaced
         expr: splitpass_damaged_ranges > 0
         for: 5m

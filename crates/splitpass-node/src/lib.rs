@@ -27,6 +27,7 @@ mod pending_resets;
 pub mod records;
 pub mod repair;
 pub mod shares;
+mod stored_state;
 pub mod takeover;
 mod tickets;
 
@@ -44,6 +45,7 @@ pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, Net
 pub use self::ingress::{Ingress, Job, Responder};
 pub use self::pacer::yield_to_scheduler;
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
+pub use self::stored_state::check_stored_state;
 
 /// How long a node waits for the owner to answer a forwarded request.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -108,7 +110,12 @@ pub struct Node {
 impl Node {
     /// Loads the node's state and spawns its background tasks.
     pub fn start(mut parameters: NodeParameters) -> Result<Arc<Self>, StoreError> {
-        parameters.cluster = ownership::load_cluster(&parameters)?;
+        parameters.cluster =
+            check_stored_state(&*parameters.store, &parameters.cluster, &parameters.keys)?;
+        if ownership::partitions::is_store_of_another_node(&parameters)? {
+            tracing::warn!(target: "audit", "the data is another node's, and needs a takeover");
+            parameters.store_origin = StoreOrigin::Suspect;
+        }
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
             takeover: takeover::State::load(&parameters)?,
@@ -130,6 +137,8 @@ impl Node {
             store: parameters.store,
             environment: parameters.environment,
         });
+        stored_state::record_owner(&node)?;
+        ownership::membership::record_configured_updates(&node)?;
         takeover::spawn_tasks(&node);
         login::spawn_tasks(&node);
         paxos::spawn_tasks(&node);

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -223,6 +223,9 @@ fn open_file(path: &Path) -> io::Result<File> {
         return Ok(stream);
     }
     let is_new = !path.exists();
+    // Without a reader, opening a pipe would block the start. Writes then fail until it has one.
+    let is_pipe = path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
+    let _reader = is_pipe.then(|| File::options().read(true).write(true).open(path).ok());
     let file = File::options().append(true).create(true).mode(0o600).open(path)?;
     if let Some(directory) = path.parent().filter(|_| is_new) {
         File::open(directory)?.sync_all()?;

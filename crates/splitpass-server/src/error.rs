@@ -30,6 +30,15 @@ pub enum ServerError {
     /// The data directory is locked, damaged or in another format.
     #[error(transparent)]
     Store(#[from] splitpass_store::DiskError),
+    /// Only a node of a new cluster is initialized.
+    #[error(
+        "this node or its cluster has run before; `splitpass serve` rebuilds a missing data \
+         directory from the other operators"
+    )]
+    HasRunBefore,
+    /// A start would set the data aside.
+    #[error("the node cannot use its data; its next start rebuilds it from the peers: {0}")]
+    DamagedData(splitpass_store::DiskError),
     /// The operating system refused a thread, a signal handler or a descriptor.
     #[error("cannot start the runtime: {0}")]
     Runtime(std::io::Error),

@@ -24,7 +24,11 @@ pub(crate) struct Credentials {
 /// Creates the data directory of a node of a new cluster. The node serves a partition once three
 /// peers confirm that it is unused, and otherwise rebuilds it.
 pub fn initialize_data_directory(config: &NodeConfig) -> Result<(), ServerError> {
-    Ok(DiskStore::initialize(&build_store_options(config), declare_new_cluster)?)
+    let options = build_store_options(config);
+    if load_cluster(config)?.get_revision() > 0 || DiskStore::has_run_before(&options)? {
+        return Err(ServerError::HasRunBefore);
+    }
+    Ok(DiskStore::initialize(&options, declare_new_cluster)?)
 }
 
 /// Creates a data directory that serves without asking any peer. The caller has just generated the
@@ -39,6 +43,14 @@ pub fn initialize_development_directory(config: &NodeConfig) -> Result<(), Serve
 /// Makes a stopped node rebuild from its peers at its next start.
 pub fn force_rebuild(config: &NodeConfig) -> Result<(), ServerError> {
     Ok(DiskStore::mark_suspect(&build_store_options(config))?)
+}
+
+/// Copies `backup` to the data directory, if it is whole and the node could start on it.
+pub fn restore_data_directory(config: &NodeConfig, backup: &Path) -> Result<(), ServerError> {
+    let (cluster, keys) = (Arc::new(load_cluster(config)?), load_keys(config)?);
+    Ok(DiskStore::restore(&build_store_options(config), backup, |excerpt| {
+        splitpass_node::check_stored_state(excerpt, &cluster, &keys).map(drop)
+    })?)
 }
 
 /// Reads a text file that holds secrets. Fails if a user other than its owner has access to it,
@@ -66,6 +78,20 @@ pub(crate) fn load_cluster(config: &NodeConfig) -> Result<Cluster, ServerError> 
     Cluster::from_json(&text).map_err(ServerError::for_file(path))
 }
 
+fn load_keys(config: &NodeConfig) -> Result<OperatorKeys, ServerError> {
+    let path = &config.files.operator_keys;
+    let keys = OperatorKeys::from_file_text(&read_private_file(path)?)
+        .map_err(ServerError::for_file(path))?;
+    if keys.get_operator() != config.operator {
+        return Err(ServerError::for_file(path)(format!(
+            "these are the keys of operator {}, but node.toml names operator {}",
+            keys.get_operator(),
+            config.operator
+        )));
+    }
+    Ok(keys)
+}
+
 pub(crate) fn build_store_options(config: &NodeConfig) -> StoreOptions {
     StoreOptions {
         guard_path: config.files.high_water_mark.clone(),
@@ -77,17 +103,7 @@ pub(crate) fn build_store_options(config: &NodeConfig) -> StoreOptions {
 
 impl Credentials {
     pub(crate) fn load(config: &NodeConfig) -> Result<Self, ServerError> {
-        let path = &config.files.operator_keys;
-        let keys = OperatorKeys::from_file_text(&read_private_file(path)?)
-            .map_err(ServerError::for_file(path))?;
-        if keys.get_operator() != config.operator {
-            return Err(ServerError::for_file(path)(format!(
-                "these are the keys of operator {}, but node.toml names operator {}",
-                keys.get_operator(),
-                config.operator
-            )));
-        }
-        Ok(Self { keys: Arc::new(keys), identity: TlsIdentity::load(config)? })
+        Ok(Self { keys: Arc::new(load_keys(config)?), identity: TlsIdentity::load(config)? })
     }
 
     /// Checks that `cluster` lists the keys and trusts the certificate.
@@ -96,14 +112,24 @@ impl Credentials {
         config: &NodeConfig,
         cluster: &Cluster,
     ) -> Result<TlsContext, ServerError> {
-        self.verify_keys(config, cluster)?;
-        let tls = TlsContext::new(self.identity.clone(), cluster);
-        tls.verify_own_chain(Duration::ZERO)
-            .map_err(ServerError::for_file(&config.files.certificate))?;
+        let tls = self.build_tls(config, cluster)?;
         // Native clients and peers do not need this certificate, so the node serves without it.
         if let Err(error) = self.identity.check_public_certificate(config, cluster) {
             tracing::error!(%error, "the public certificate is unusable");
         }
+        Ok(tls)
+    }
+
+    /// As [`Self::verify`], without the public certificate.
+    pub(crate) fn build_tls(
+        &self,
+        config: &NodeConfig,
+        cluster: &Cluster,
+    ) -> Result<TlsContext, ServerError> {
+        self.verify_keys(config, cluster)?;
+        let tls = TlsContext::new(self.identity.clone(), cluster);
+        tls.verify_own_chain(Duration::ZERO)
+            .map_err(ServerError::for_file(&config.files.certificate))?;
         Ok(tls)
     }
 

@@ -42,6 +42,7 @@ pub use self::config::{
 pub use self::error::ServerError;
 pub use self::files::{
     force_rebuild, initialize_data_directory, initialize_development_directory, read_private_file,
+    restore_data_directory,
 };
 pub use self::peer::PeerClient;
 pub use self::server::run;
@@ -54,7 +55,7 @@ pub mod service {
     };
 
     pub use crate::https::proxy::identify_source;
-    pub use crate::logging::install_diagnostic_log;
+    pub use crate::logging::{LogGuard, install_diagnostic_log};
     pub use crate::monitoring::{Monitored, serve_monitoring};
     pub use crate::runtimes::{Executors, Runtimes};
     pub use crate::shutdown::{InFlightRequest, Shutdown};

@@ -1,6 +1,7 @@
 //! The diagnostic log and the audit log. Each has its own thread, so no request waits for a write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -9,15 +10,28 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::{Layer, fmt};
 
 use crate::audit_log::AuditLog;
+use crate::shutdown::clean_up_within;
 use crate::{LogConfig, LogFormat, ServerError};
 
 /// Overrides `log.level`.
 const LEVEL_VARIABLE: &str = "SPLITPASS_LOG";
 /// Beyond this backlog, diagnostic lines are dropped.
 const MAX_BUFFERED_LINES: usize = 16_384;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Dropping it flushes the diagnostic log, unless the reader has stalled.
+pub struct LogGuard(Option<WorkerGuard>);
+
+impl Drop for LogGuard {
+    fn drop(&mut self) {
+        // With a full queue, `WorkerGuard` prints to standard output, which may be the stalled pipe.
+        let guard = self.0.take();
+        clean_up_within(FLUSH_TIMEOUT, || drop(guard));
+    }
+}
 
 /// Installs a subscriber without an audit log. Dropping the result flushes the log.
-pub fn install_diagnostic_log(config: &LogConfig) -> Result<WorkerGuard, ServerError> {
+pub fn install_diagnostic_log(config: &LogConfig) -> Result<LogGuard, ServerError> {
     install_subscriber(config, None)
 }
 
@@ -25,7 +39,7 @@ pub fn install_diagnostic_log(config: &LogConfig) -> Result<WorkerGuard, ServerE
 pub(crate) fn install_subscriber(
     config: &LogConfig,
     audit_log: Option<Arc<AuditLog>>,
-) -> Result<WorkerGuard, ServerError> {
+) -> Result<LogGuard, ServerError> {
     let filter = parse_filter(config)?;
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
     let (writer, guard) = builder.finish(std::io::stderr());
@@ -42,7 +56,7 @@ pub(crate) fn install_subscriber(
         tracing_subscriber::registry().with(diagnostic_layer.with_filter(filter)).with(audit_layer);
     tracing::subscriber::set_global_default(subscriber)
         .map_err(|error| ServerError::Runtime(std::io::Error::other(error)))?;
-    Ok(guard)
+    Ok(LogGuard(Some(guard)))
 }
 
 /// Routine audit events stay out of the diagnostic log unless a directive names `audit`.

@@ -9,6 +9,10 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use crate::shutdown::clean_up_within;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// One single-threaded runtime per worker, and one shared runtime for everything else.
 ///
 /// Workers serve clients and short peer requests. Rebuilds, repair and administration run on the
@@ -56,13 +60,16 @@ impl Runtimes {
         }
     }
 
-    /// Drops every task and joins the workers. A backup in progress is abandoned.
+    /// Drops every task, but returns after 2 s even if threads still run. A backup in progress is
+    /// abandoned.
     pub fn stop(self) {
-        for worker in self.workers {
-            drop(worker.stop_sender);
-            let _ = worker.thread.join();
-        }
-        self.background.shutdown_timeout(Duration::from_secs(2));
+        clean_up_within(STOP_TIMEOUT, || {
+            for worker in self.workers {
+                drop(worker.stop_sender);
+                let _ = worker.thread.join();
+            }
+            drop(self.background);
+        });
     }
 }
 

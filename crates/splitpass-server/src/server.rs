@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, watch};
 
 use crate::audit_log::AuditLog;
+use crate::check::check_start;
 use crate::datagrams::{Receiver, SOCKETS_PER_RECEIVER, WORKERS_PER_RECEIVER};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
@@ -111,9 +112,10 @@ impl Server {
         executors: Executors,
         audit_log: Arc<AuditLog>,
     ) -> Result<(Arc<Self>, Vec<Receiver>), ServerError> {
-        let pinned_cluster = load_cluster(&config)?;
+        let pinned_cluster = Arc::new(load_cluster(&config)?);
         let credentials = Credentials::load(&config)?;
-        credentials.verify_keys(&config, &pinned_cluster)?;
+        // First, so that a refused start leaves the data as the previous release needs it.
+        check_start(&config, &credentials, &pinned_cluster)?;
         let max_connections = reserve_client_descriptors(config.limits.max_connections.get())
             .map_err(ServerError::Runtime)?;
         let store = Arc::new(DiskStore::open(&build_store_options(&config))?);
@@ -136,7 +138,7 @@ impl Server {
         let node = Node::start(NodeParameters {
             operator: config.operator,
             id: config.node,
-            cluster: Arc::new(pinned_cluster),
+            cluster: pinned_cluster,
             keys: Arc::clone(&credentials.keys),
             store_origin: store.get_origin(),
             store: Arc::clone(&store) as _,

@@ -74,6 +74,19 @@ impl Shutdown {
     }
 }
 
+/// Runs `clean_up` in a thread, and abandons it after `timeout`. A stalled disk or pipe must not keep
+/// the process from ending.
+pub(crate) fn clean_up_within(timeout: Duration, clean_up: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let run = move || {
+        clean_up();
+        sender.send(())
+    };
+    if std::thread::Builder::new().name("clean-up".to_owned()).spawn(run).is_ok() {
+        receiver.recv_timeout(timeout).ok();
+    }
+}
+
 impl Drop for InFlightRequest<'_> {
     fn drop(&mut self) {
         self.0.in_flight_count.fetch_sub(1, Relaxed);

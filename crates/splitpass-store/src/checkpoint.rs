@@ -1,21 +1,18 @@
-//! Moves the overlay to the database in small transactions, and copies the database for backups.
+//! Moves the overlay to the database in small transactions.
 //!
 //! A checkpoint is not atomic. That is safe because replay starts at the previous checkpoint until
 //! this one is complete, and because every transaction waits for the batches that it depends on.
 
-use std::path::Path;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use std::{io, mem};
 
 use futures::executor::block_on;
-use splitpass_protocol::store::{DamagedRange, StoreError, Table};
+use splitpass_protocol::store::{StoreError, Table};
 
-use crate::database::{Database, DatabaseError, DatabaseState, Snapshot};
-use crate::directory::DataDirectory;
+use crate::database::DatabaseState;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
-use crate::error::DiskError;
 use crate::log::queue::build_closed_error;
 use crate::memtable::Change;
 
@@ -24,12 +21,10 @@ const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
 
 /// The estimated page writes of one transaction. A group commit may queue behind that many.
 const PACED_TRANSACTION_BYTES: usize = 512 << 10;
-const URGENT_TRANSACTION_BYTES: usize = 4 << 20;
+pub(crate) const URGENT_TRANSACTION_BYTES: usize = 4 << 20;
 
 /// The leaf and branch page that a row dirties if it is not near the previous one.
 const SCATTERED_ROW_BYTES: usize = 8 << 10;
-
-const CORRUPT_ROW_TEXT: &str = "the backup met a corrupt row, which is being repaired; repeat it";
 
 /// Whether the database alone must equal a prefix of the batches after a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,13 +39,20 @@ pub(crate) enum CheckpointMode {
 pub(crate) fn run_checkpoints(engine: &Engine) {
     let mut start_time = Instant::now();
     let mut start_log_bytes = 0;
+    let mut has_reopening_failed = false;
     while !engine.shutdown.wait_for(POLL_INTERVAL) {
+        if engine.guard.is_damaged() {
+            continue;
+        }
         if let Err(error) = engine.database.reopen_if_failed() {
             let error = engine.report_database_error(error);
-            tracing::warn!(%error, "cannot reopen the database; retrying until it works");
+            if !mem::replace(&mut has_reopening_failed, true) {
+                tracing::error!(%error, "cannot reopen the database; retrying until it works");
+            }
             engine.shutdown.wait_for(RETRY_INTERVAL);
             continue;
         }
+        has_reopening_failed = false;
         let mut state = engine.database_state.lock();
         let is_due = start_time.elapsed() >= engine.options.checkpoint_interval
             || engine.overlay.read().frozen.is_some()
@@ -136,56 +138,6 @@ pub(crate) fn write_checkpoint(
     Ok(())
 }
 
-/// Writes a data directory that holds exactly the batches up to the returned position.
-pub(crate) fn write_backup(engine: &Engine, destination: &Path) -> Result<u64, DiskError> {
-    let directory = DataDirectory::begin_backup(destination)?;
-    let _backup_guard = engine.backup_lock.read();
-    let mut state = engine.database_state.lock();
-    let has_unfinished_checkpoint = engine.overlay.read().frozen.is_some();
-    if has_unfinished_checkpoint {
-        write_checkpoint(engine, &mut state, CheckpointMode::Exact)?;
-    }
-    write_checkpoint(engine, &mut state, CheckpointMode::Exact)?;
-    let position = state.checkpoint_position;
-    // A range may be cleared or added while the snapshot is opened.
-    let mut ranges = engine.database.list_damaged_ranges();
-    let snapshot = engine.database.open_snapshot();
-    ranges.extend(engine.database.list_damaged_ranges());
-    drop(state);
-    let mut result =
-        Some(snapshot.and_then(|it| copy_rows(engine, &it, &ranges, &directory, position)));
-    let take_result = || result.take().unwrap_or(Err(io::Error::other(CORRUPT_ROW_TEXT).into()));
-    (engine.database.run_isolating(take_result))
-        .map_err(|error| engine.report_database_error(error))?;
-    directory.complete_backup()?;
-    Ok(position)
-}
-
-fn copy_rows(
-    engine: &Engine,
-    snapshot: &Snapshot,
-    damaged_ranges: &[DamagedRange],
-    directory: &DataDirectory,
-    position: u64,
-) -> Result<(), DatabaseError> {
-    let (copy, mut state) = Database::open(&directory.get_database_path())?;
-    // No replay reaches this position, so an interrupted backup is never mistaken for a whole one.
-    state.required_position = position;
-    for table in Table::ALL {
-        let mut rows = snapshot.iter_from(table, &[])?;
-        while let chunk = take_chunk(&mut rows, URGENT_TRANSACTION_BYTES)?
-            && !chunk.is_empty()
-        {
-            // A failed database cannot be reopened while this snapshot exists.
-            engine.database.check_open()?;
-            copy.commit_changes(table, &chunk, &state)?;
-        }
-    }
-    copy.copy_damaged_ranges(damaged_ranges)?;
-    state.checkpoint_position = position;
-    copy.commit_changes(Table::Metadata, &[], &state).map(drop)
-}
-
 fn is_checkpoint_urgent(engine: &Engine, start_log_bytes: u64) -> bool {
     let overlay = engine.overlay.read();
     let budget_bytes = engine.options.memory_budget_bytes;
@@ -200,6 +152,7 @@ fn commit_chunk(
     chunk: &[Change],
     state: &DatabaseState,
 ) -> Result<(), StoreError> {
+    engine.check_pages_intact().map_err(|error| engine.report_database_error(error))?;
     block_on(engine.log.wait_until_durable(state.required_position))?;
     let row_count = (engine.database.commit_changes(table, chunk, state))
         .map_err(|error| engine.report_database_error(error))?;
@@ -208,7 +161,7 @@ fn commit_chunk(
 }
 
 /// Takes changes until their estimated page writes reach `limit_bytes`.
-fn take_chunk<'a, E>(
+pub(crate) fn take_chunk<'a, E>(
     changes: &mut impl Iterator<Item = Result<Change<'a>, E>>,
     limit_bytes: usize,
 ) -> Result<Vec<Change<'a>>, E> {

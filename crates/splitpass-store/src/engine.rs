@@ -50,6 +50,8 @@ pub(crate) struct Engine {
     pub(crate) is_backlogged: AtomicBool,
     /// Set once the node has everything that the quarantined files held.
     pub(crate) is_quarantine_obsolete: AtomicBool,
+    /// Whether a record was written since the store was opened.
+    pub(crate) has_new_records: AtomicBool,
     pub(crate) counters: Counters,
     pub(crate) shutdown: Shutdown,
     /// Last, so that the lock outlasts every file.
@@ -121,7 +123,10 @@ impl Engine {
             drop(overlay);
             match self.database.open_snapshot()?.get(table, key)? {
                 Some(value) => Ok(Some(value.to_vec())),
-                None => self.database.check_undamaged(table, key, key).map(|()| None),
+                None => {
+                    self.check_pages_intact()?;
+                    self.database.check_undamaged(table, key, key).map(|()| None)
+                }
             }
         })
     }
@@ -152,6 +157,7 @@ impl Engine {
         if first_key > last_key {
             return Ok(Vec::new());
         }
+        self.check_pages_intact()?;
         let overlay = self.overlay.read();
         let snapshot = self.database.open_snapshot()?;
         let frozen = overlay.frozen.clone();
@@ -183,6 +189,7 @@ impl Engine {
 
     pub(crate) fn write(&self, batch: WriteBatch) -> Result<u64, StoreError> {
         validate_batch(&batch)?;
+        self.check_pages_intact().map_err(|error| self.report_database_error(error))?;
         // A deletion needs no tombstone if no lower layer has the key. That holds until the next
         // freeze, since a checkpoint changes only the frozen keys. So an attempt that is recorded
         // and confirmed leaves nothing for a checkpoint or a scan to process.
@@ -197,13 +204,18 @@ impl Engine {
         }
 
         let mut overlay = self.overlay.write();
-        self.check_memory_budget(overlay.get_memory_bytes())?;
+        // A node must be able to start with a replayed log that exceeds the budget. Its own state is
+        // small, and deletions are bounded by the rows that exist.
+        if batch.0.iter().any(|it| it.table != Table::Metadata && it.value.is_some()) {
+            self.check_memory_budget(overlay.get_memory_bytes())?;
+        }
         let position = self.log.push_batch(&batch)?;
         let was_frozen_meanwhile = freeze_count != Some(overlay.freeze_count);
         let mut is_stored = is_stored.into_iter();
         for mutation in batch.0 {
             if mutation.table.holds_credentials() {
                 self.is_scrub_due.store(true, SeqCst);
+                self.has_new_records.store(true, SeqCst);
             }
             let needs_tombstone = mutation.value.is_none()
                 && (is_stored.next() != Some(false) || was_frozen_meanwhile);
@@ -215,8 +227,17 @@ impl Engine {
     pub(crate) fn check_writable(&self) -> Result<(), StoreError> {
         let memory_bytes = self.overlay.read().get_memory_bytes();
         self.check_memory_budget(memory_bytes)?;
-        self.database.check_open().map_err(|error| self.report_database_error(error))?;
-        self.log.get_failure().map_or(Ok(()), Err)
+        (self.check_pages_intact().and_then(|()| self.database.check_open()))
+            .map_err(|error| self.report_database_error(error))?;
+        self.log.check_writable()
+    }
+
+    /// Fails once a corrupt page was found. It may hide rows, and a write could spread the damage.
+    pub(crate) fn check_pages_intact(&self) -> Result<(), DatabaseError> {
+        match self.guard.is_damaged() {
+            true => Err(DatabaseError::Corrupt("an earlier read found a corrupt page".to_owned())),
+            false => Ok(()),
+        }
     }
 
     fn check_memory_budget(&self, memory_bytes: usize) -> Result<(), StoreError> {
@@ -249,7 +270,7 @@ impl Engine {
         if matches!(error, DatabaseError::Corrupt(_)) && !self.guard.is_damaged() {
             tracing::error!(
                 %error,
-                "the next start rebuilds this node; restart it while three other operators are healthy"
+                "the node refuses requests; restart it, and it rebuilds from three other operators"
             );
             if let Err(error) = self.guard.set_status(GuardStatus::Damaged) {
                 tracing::error!(%error, "cannot record the corruption in the guard file");

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use splitpass_protocol::store::StoreError;
 
+use crate::database::DatabaseError;
+
 /// A store could not be opened, initialized or backed up.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -15,6 +17,20 @@ pub enum DiskError {
     /// The directory must be empty or missing.
     #[error("directory {0} is not empty")]
     NotEmpty(PathBuf),
+    /// A restore would overwrite the files in the data directory.
+    #[error("{0} is not empty; stop the node, and move it away or empty it")]
+    Occupied(PathBuf),
+    /// The directory is no backup, or an unfinished one.
+    #[error("{0} is not a backup, or `node backup` did not complete it")]
+    IncompleteBackup(PathBuf),
+    /// The files of a data directory or backup are truncated or corrupt.
+    #[error("{directory} is damaged: {reason}")]
+    Damaged {
+        /// The data directory or backup.
+        directory: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// The data directory was written by a release with another format.
     #[error(
         "data directory {directory} has storage format version {version}; this release reads versions 1 to {}",
@@ -50,5 +66,14 @@ pub(crate) trait WithPath<T> {
 impl<T> WithPath<T> for io::Result<T> {
     fn with_path(self, path: &Path) -> Result<T, DiskError> {
         self.map_err(|cause| DiskError::Io { path: path.to_owned(), cause })
+    }
+}
+
+impl<T> WithPath<T> for Result<T, DatabaseError> {
+    fn with_path(self, path: &Path) -> Result<T, DiskError> {
+        self.map_err(|error| match error {
+            DatabaseError::Io(cause) => DiskError::Io { path: path.to_owned(), cause },
+            _ => DiskError::Damaged { directory: path.to_owned(), reason: error.to_string() },
+        })
     }
 }

@@ -1,17 +1,19 @@
 //! The guard file: the identity and high-water mark of a data directory, kept outside it.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use crate::directory::{open_file, sync_parent_directory};
+use crate::StoreOptions;
+use crate::directory::{LockedFile, sync_parent_directory};
+use crate::error::{DiskError, WithPath};
 
 /// The file is overwritten in place and fits in one sector, so an update is atomic.
 const FILE_BYTES: usize = 64;
@@ -32,7 +34,7 @@ pub(crate) enum GuardStatus {
     Intact(FileIdentity),
     /// Possibly incomplete, and the node has not yet recorded that.
     Suspect,
-    /// A page of the database is corrupt. The next open quarantines the files.
+    /// A page of the database is corrupt. The next open verifies the files, which may be others by then.
     Damaged,
 }
 
@@ -45,20 +47,18 @@ pub(crate) struct GuardRecord {
 }
 
 pub(crate) struct Guard {
-    file: File,
+    file: LockedFile,
     record: Mutex<GuardRecord>,
+    /// Apart from `record`, whose lock is held during a write that may stall.
+    is_damaged: AtomicBool,
     synced_mark: AtomicU64,
 }
 
 impl FileIdentity {
-    pub(crate) fn read(path: &Path) -> io::Result<Self> {
-        let metadata = path.metadata()?;
+    pub(crate) fn from_metadata(metadata: &Metadata) -> Self {
         let birth_time =
             metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(Self {
-            inode: metadata.ino(),
-            birth_nanoseconds: birth_time.map(|time| time.as_nanos()),
-        })
+        Self { inode: metadata.ino(), birth_nanoseconds: birth_time.map(|time| time.as_nanos()) }
     }
 }
 
@@ -89,18 +89,44 @@ impl GuardRecord {
 }
 
 impl Guard {
-    /// Durably replaces the file's contents with `record`.
-    pub(crate) fn create(path: &Path, record: GuardRecord) -> io::Result<Self> {
-        let file = open_file(path)?;
-        record.write_to(&file)?;
-        file.sync_all()?;
+    /// Locks the guard file. Unlike the data directory's own lock, it outlasts a deletion of that
+    /// directory.
+    pub(crate) fn lock_file(options: &StoreOptions) -> Result<LockedFile, DiskError> {
+        LockedFile::lock(&options.guard_path, &options.directory)
+    }
+
+    /// As [`Self::lock_file`], but creates no file.
+    pub(crate) fn lock_existing_file(
+        options: &StoreOptions,
+    ) -> Result<Option<LockedFile>, DiskError> {
+        options.guard_path.exists().then(|| Self::lock_file(options)).transpose()
+    }
+
+    /// Durably replaces the contents of `file`, which is at `path`, with `record`.
+    pub(crate) fn create(file: LockedFile, path: &Path, record: GuardRecord) -> io::Result<Self> {
+        record.write_to(&file.0)?;
+        file.0.sync_all()?;
         sync_parent_directory(path)?;
         let synced_mark = AtomicU64::new(record.high_water_mark);
-        Ok(Self { file, record: Mutex::new(record), synced_mark })
+        let is_damaged = AtomicBool::new(record.status == GuardStatus::Damaged);
+        Ok(Self { file, record: Mutex::new(record), is_damaged, synced_mark })
+    }
+
+    /// Makes the next open of the store of `options`, whose guard file is `file`, suspect.
+    pub(crate) fn mark_suspect(
+        file: LockedFile,
+        options: &StoreOptions,
+    ) -> Result<Option<Self>, DiskError> {
+        let path = &options.guard_path;
+        // Without a valid record it is suspect already.
+        let Some(record) = GuardRecord::read(path).with_path(path)? else { return Ok(None) };
+        let guard = Self::create(file, path, record).with_path(path)?;
+        guard.set_status(GuardStatus::Suspect).with_path(path)?;
+        Ok(Some(guard))
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
-        self.record.lock().status == GuardStatus::Damaged
+        self.is_damaged.load(SeqCst)
     }
 
     /// Records that `position` is durable, without a sync: the mark is exact after a crash of the
@@ -108,22 +134,23 @@ impl Guard {
     pub(crate) fn raise_high_water_mark(&self, position: u64) -> io::Result<()> {
         let mut record = self.record.lock();
         record.high_water_mark = position;
-        record.write_to(&self.file)
+        record.write_to(&self.file.0)
     }
 
     pub(crate) fn sync_high_water_mark(&self) -> io::Result<()> {
         let mark = self.record.lock().high_water_mark;
-        if self.synced_mark.swap(mark, Relaxed) == mark { Ok(()) } else { self.file.sync_data() }
+        if self.synced_mark.swap(mark, Relaxed) == mark { Ok(()) } else { self.file.0.sync_data() }
     }
 
     /// Durably sets the status. `Damaged` is final.
     pub(crate) fn set_status(&self, status: GuardStatus) -> io::Result<()> {
+        self.is_damaged.fetch_or(status == GuardStatus::Damaged, SeqCst);
         let mut record = self.record.lock();
         if record.status != GuardStatus::Damaged {
             record.status = status;
         }
-        record.write_to(&self.file)?;
+        record.write_to(&self.file.0)?;
         drop(record);
-        self.file.sync_data()
+        self.file.0.sync_data()
     }
 }

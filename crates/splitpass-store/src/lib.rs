@@ -5,16 +5,19 @@
 //! to LMDB in the background. A guard file outside the data directory exposes restored copies.
 //! `docs/internals/storage.md` describes the files and the handling of each fault.
 
+mod backup;
 mod checkpoint;
 mod database;
 mod directory;
 mod engine;
 mod error;
+mod excerpt;
 mod guard;
 mod log;
 mod memtable;
 mod options;
 mod recovery;
+mod restore;
 mod scrub;
 mod statistics;
 mod store;
@@ -23,11 +26,13 @@ mod tests;
 
 pub use self::directory::{is_complete_backup, list_entries};
 pub use self::error::DiskError;
+pub use self::excerpt::StoreExcerpt;
 pub use self::log::format as log_format;
 pub use self::options::StoreOptions;
 pub use self::statistics::StoreStatistics;
 pub use self::store::DiskStore;
 
 /// The version of the files in a data directory. Each one reads the earlier ones as they are: version 2
-/// added damaged ranges, and version 3 the status of an invalid share.
-pub const FORMAT_VERSION: u32 = 3;
+/// added damaged ranges, version 3 the status of an invalid share, and version 4 the store's owner and
+/// its archived runs.
+pub const FORMAT_VERSION: u32 = 4;

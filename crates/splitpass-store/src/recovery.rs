@@ -1,21 +1,21 @@
 //! Opens a data directory: replays the log and decides whether the data is complete.
 
-use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, RwLock};
 use splitpass_node::StoreOrigin;
 use splitpass_protocol::store::{DamagedRange, Table, WriteBatch};
 
 use crate::StoreOptions;
-use crate::database::{Database, DatabaseError, DatabaseState};
-use crate::directory::{DataDirectory, create_directory};
+use crate::database::{Database, DatabaseError, DatabaseFile, DatabaseState};
+use crate::directory::{DataDirectory, STAGING_DIRECTORY, create_directory, remove_directory};
 use crate::engine::{Engine, Overlay};
 use crate::error::{DiskError, WithPath};
 use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
-use crate::log::format::{BLOCK_BYTES, HEADER_BYTES, LogReplay, read_first_position};
+use crate::log::format::{BLOCK_BYTES, LogReplay};
 use crate::log::queue::LogQueue;
+use crate::log::replay::ReplayedLog;
 use crate::log::segments::{Segment, SegmentPool};
 use crate::log::writer::LogWriter;
 use crate::memtable::Memtable;
@@ -29,6 +29,8 @@ struct Contents {
     segments: Vec<Segment>,
     /// The end of the last group that was replayed.
     writer: Option<LogWriter>,
+    /// The segment and offset of each header whose positions are about to be used again.
+    stale_headers: Vec<(PathBuf, u64)>,
 }
 
 /// Locks and recovers the store.
@@ -37,10 +39,13 @@ pub(crate) fn recover_store(
 ) -> Result<(Engine, LogWriter, StoreOrigin), DiskError> {
     options.validate()?;
     let (data_path, guard_path) = (&options.directory, &options.guard_path);
+    let guard_file = Guard::lock_existing_file(options)?;
     let directory = DataDirectory::lock(data_path)?;
+    // No scrub would erase the credentials in the copy of an abandoned restore.
+    remove_directory(&data_path.join(STAGING_DIRECTORY)).with_path(data_path)?;
     let guard_record = GuardRecord::read(guard_path).with_path(guard_path)?;
-    let mut contents = load_or_quarantine(&directory, guard_record.as_ref(), data_path)?;
-    let identity = FileIdentity::read(&contents.database.get_file_path()).with_path(data_path)?;
+    let contents = load_or_quarantine(&directory, guard_record.as_ref(), data_path)?;
+    let identity = contents.database.get_identity();
     let (status, origin) = match find_suspicion(&contents, guard_record.as_ref(), identity) {
         None => (GuardStatus::Intact(identity), StoreOrigin::Intact),
         Some(reason) => {
@@ -52,11 +57,13 @@ pub(crate) fn recover_store(
     let position = contents.replay.get_position();
     let store_id = contents.state.store_id;
     let record = GuardRecord { store_id, high_water_mark: position, status };
-    let guard = Guard::create(guard_path, record).with_path(guard_path)?;
-    (contents.database.clear_damaged_ranges(is_in_metadata).map_err(io::Error::other))
-        .with_path(data_path)?;
-    if contents.replay.has_gap() {
-        erase_groups_after(&mut contents, position).with_path(data_path)?;
+    let guard_file = guard_file.map_or_else(|| Guard::lock_file(options), Ok)?;
+    let guard = Guard::create(guard_file, guard_path, record).with_path(guard_path)?;
+    contents.database.clear_damaged_ranges(is_in_metadata).with_path(data_path)?;
+    for (path, offset) in &contents.stale_headers {
+        (Segment::open(path.clone()))
+            .and_then(|mut segment| segment.write_durably(*offset, &[0; BLOCK_BYTES]))
+            .with_path(path)?;
     }
 
     let log_path = directory.get_log_path();
@@ -80,6 +87,7 @@ pub(crate) fn recover_store(
         is_scrub_due: true.into(),
         is_backlogged: false.into(),
         is_quarantine_obsolete: false.into(),
+        has_new_records: false.into(),
         directory,
     };
     Ok((engine, writer, origin))
@@ -91,14 +99,11 @@ fn load_or_quarantine(
     guard_record: Option<&GuardRecord>,
     data_path: &Path,
 ) -> Result<Contents, DiskError> {
-    let result = load_contents(directory).and_then(|contents| match guard_record {
-        Some(GuardRecord { status: GuardStatus::Damaged, store_id, .. })
-            if *store_id == contents.state.store_id =>
-        {
-            Err(DatabaseError::Corrupt("an earlier read found a corrupt page".to_owned()))
-        }
-        _ => Ok(contents),
-    });
+    let is_verification_due = guard_record.is_some_and(|it| it.status == GuardStatus::Damaged);
+    let result = match is_verification_due {
+        true => verify_database(directory).and_then(|()| load_contents(directory)),
+        false => load_contents(directory),
+    };
     let result = match result {
         Err(error @ DatabaseError::Corrupt(_)) => {
             tracing::error!(%error, "moving the data to the subdirectory `damaged`");
@@ -107,7 +112,16 @@ fn load_or_quarantine(
         }
         result => result,
     };
-    result.map_err(io::Error::other).with_path(data_path)
+    result.with_path(data_path)
+}
+
+/// A corrupt page was found in an earlier run, but the files may have been restored since.
+fn verify_database(directory: &DataDirectory) -> Result<(), DatabaseError> {
+    tracing::warn!("an earlier read found a corrupt page; verifying the database");
+    // The running node replaces corrupt rows.
+    DatabaseFile::open(&directory.get_database_path())?
+        .map_or(Ok(0), |file| file.verify())
+        .map(drop)
 }
 
 fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
@@ -120,58 +134,41 @@ fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
     }
     let log_path = directory.get_log_path();
     create_directory(&log_path)?;
-    let mut ordered_segments = Vec::new();
-    for segment in Segment::open_all(&log_path)? {
-        let header = read_segment(&segment, HEADER_BYTES as u64)?;
-        ordered_segments.push((read_first_position(state.store_id, &header), segment));
-    }
-    ordered_segments.sort_by_key(|(first_position, _)| *first_position);
-    // Of the segments that start by the checkpoint, only the last can hold later batches.
-    let start_position =
-        (ordered_segments.iter().filter_map(|(first_position, _)| *first_position))
-            .rfind(|first_position| *first_position <= state.checkpoint_position)
-            .unwrap_or(0);
-
     let mut memtable = Memtable::default();
-    let mut replay = LogReplay::new(state.store_id, state.checkpoint_position);
-    let mut segments = Vec::new();
-    let mut last_group = None;
     let snapshot = database.open_snapshot()?;
-    for (first_position, mut segment) in ordered_segments {
-        if first_position.is_none_or(|first_position| first_position >= start_position) {
-            let bytes = read_segment(&segment, u64::MAX)?;
-            let replayed = replay.replay_segment(&bytes, |batch: WriteBatch| {
-                for mutation in batch.0 {
-                    let needs_tombstone = mutation.value.is_none()
-                        && !matches!(snapshot.get(mutation.table, &mutation.key), Ok(None));
-                    memtable.apply_mutation(mutation, needs_tombstone);
-                }
-            });
-            segment.last_position = replayed.last_position;
-            if let Some(range) = replayed.last_applied_group {
-                last_group = Some((segments.len(), range.start as u64, bytes[range].to_vec()));
+    let log = ReplayedLog::read(&log_path, &state, |batch: WriteBatch| {
+        for mutation in batch.0 {
+            let needs_tombstone = mutation.value.is_none()
+                && !matches!(snapshot.get(mutation.table, &mutation.key), Ok(None));
+            memtable.apply_mutation(mutation, needs_tombstone);
+        }
+    })?;
+    drop(snapshot);
+    log.check_end(&state)?;
+
+    let (mut segments, mut stale_headers, mut last_group) = (Vec::new(), Vec::new(), None);
+    for (path, replayed) in log.segments {
+        for (offset, position) in replayed.later_headers {
+            if position > log.replay.get_position() {
+                stale_headers.push((path.clone(), offset as u64));
             }
         }
+        last_group = replayed.last_applied_group.map(|it| (segments.len(), it)).or(last_group);
+        let mut segment = Segment::open(path)?;
+        segment.last_position = replayed.last_position;
         segments.push(segment);
     }
-    drop(snapshot);
-    if replay.get_position() < state.required_position {
-        return Err(DatabaseError::Corrupt(format!(
-            "the log ends at position {}, but the database depends on position {}",
-            replay.get_position(),
-            state.required_position
-        )));
-    }
-
     let mut writer = None;
-    if let Some((index, offset, group)) = last_group {
+    if let Some((index, range)) = last_group {
         // The last group may have been read from the page cache without ever reaching the disk.
-        let mut segment = segments.swap_remove(index);
-        segment.write_durably(offset, &group)?;
-        let offset = offset + group.len().next_multiple_of(BLOCK_BYTES) as u64;
-        writer = Some(LogWriter { segment, offset });
+        let (mut segment, mut group) = (segments.swap_remove(index), vec![0; range.len()]);
+        segment.file.read_exact_at(&mut group, range.start as u64)?;
+        segment.write_durably(range.start as u64, &group)?;
+        writer =
+            Some(LogWriter { segment, offset: range.end.next_multiple_of(BLOCK_BYTES) as u64 });
     }
-    Ok(Contents { database, state, memtable, replay, segments, writer })
+    let replay = log.replay;
+    Ok(Contents { database, state, memtable, replay, segments, writer, stale_headers })
 }
 
 /// Returns why the contents may lack a batch that was once durable.
@@ -200,25 +197,4 @@ fn find_suspicion(
 
 fn is_in_metadata(range: &DamagedRange) -> bool {
     range.table == Table::Metadata
-}
-
-/// Erases the headers of the groups after a gap, whose positions are about to be used again.
-fn erase_groups_after(contents: &mut Contents, position: u64) -> io::Result<()> {
-    let current_segment = contents.writer.as_mut().map(|writer| &mut writer.segment);
-    for segment in contents.segments.iter_mut().chain(current_segment) {
-        let mut bytes = read_segment(segment, u64::MAX)?;
-        for block in bytes.chunks_mut(BLOCK_BYTES) {
-            if read_first_position(contents.state.store_id, block) > Some(position) {
-                block.fill(0);
-            }
-        }
-        segment.write_durably(0, &bytes)?;
-    }
-    Ok(())
-}
-
-fn read_segment(segment: &Segment, limit_bytes: u64) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; segment.length.min(limit_bytes) as usize];
-    segment.file.read_exact_at(&mut bytes, 0)?;
-    Ok(bytes)
 }

@@ -1,12 +1,14 @@
 //! The thread that erases replaced credentials from the files and finds corruption that no read met.
 //! See `journal/erasure.md`.
 
+use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
 use crate::database::scrub::STEP_BYTES;
+use crate::directory::check_free_space;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
 use crate::log::queue::build_closed_error;
 
@@ -25,13 +27,12 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 pub(crate) fn run_scrubs(engine: &Engine) {
     let mut start_time = Instant::now();
     while !engine.shutdown.wait_for(POLL_INTERVAL) {
-        if start_time.elapsed() < engine.options.checkpoint_interval {
+        // A corrupt list of free pages could make a scrub zero pages that are in use.
+        if start_time.elapsed() < engine.options.checkpoint_interval || engine.guard.is_damaged() {
             continue;
         }
-        if engine.is_quarantine_obsolete.swap(false, Relaxed)
-            && let Err(error) = engine.directory.remove_quarantine()
-        {
-            tracing::warn!(%error, "cannot delete the subdirectory `damaged`");
+        if engine.is_quarantine_obsolete.swap(false, Relaxed) {
+            remove_quarantine(engine);
         }
         if !engine.is_scrub_due.swap(false, SeqCst) && start_time.elapsed() < IDLE_INTERVAL {
             continue;
@@ -47,6 +48,24 @@ pub(crate) fn run_scrubs(engine: &Engine) {
     }
 }
 
+/// Deletes the quarantined files if the records that replace them are arriving, and need their space.
+pub(crate) fn make_room_for_rebuild(engine: &Engine) {
+    if engine.has_new_records.load(Relaxed)
+        && engine.directory.has_quarantine()
+        && let Err(error) = check_free_space(&engine.options.directory, 0)
+        && error.kind() == io::ErrorKind::StorageFull
+    {
+        tracing::warn!(%error, "deleting the subdirectory `damaged`");
+        remove_quarantine(engine);
+    }
+}
+
+fn remove_quarantine(engine: &Engine) {
+    if let Err(error) = engine.directory.remove_quarantine() {
+        tracing::warn!(%error, "cannot delete the subdirectory `damaged`");
+    }
+}
+
 pub(crate) fn get_step_interval(engine: &Engine) -> Duration {
     STEP_INTERVAL * if engine.is_backlogged.load(Relaxed) { BACKLOG_FACTOR } else { 1 }
 }
@@ -55,7 +74,7 @@ pub(crate) fn get_step_interval(engine: &Engine) -> Duration {
 fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
     let pause = |duration| match engine.shutdown.wait_for(duration) {
         true => Err(build_closed_error()),
-        false => Ok(()),
+        false => engine.check_pages_intact().map_err(|error| engine.report_database_error(error)),
     };
     engine.segments.retire_segments();
     while engine.segments.needs_retired_segments() {

@@ -3,7 +3,7 @@
 /// A snapshot of a store's state. Counts and durations are totals since the store was opened.
 #[derive(Clone, Debug, Default)]
 pub struct StoreStatistics {
-    /// Whether the last log write and the last checkpoint succeeded.
+    /// Whether the last log write and the last checkpoint succeeded, and no log write has stalled.
     pub is_healthy: bool,
     /// Whether a page of the database is corrupt, so that the next start rebuilds the node.
     pub has_corrupt_page: bool,

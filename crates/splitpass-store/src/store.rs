@@ -14,12 +14,12 @@ use splitpass_protocol::store::{
     DamagedRange, LogPosition, Row, Store, StoreError, Table, WriteBatch,
 };
 
-use crate::database::Database;
-use crate::directory::DataDirectory;
+use crate::directory::{DataDirectory, is_complete_backup, is_initializing};
 use crate::engine::Engine;
 use crate::error::{DiskError, WithPath};
-use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
-use crate::{StoreOptions, StoreStatistics, checkpoint, log, recovery, scrub};
+use crate::guard::{Guard, GuardRecord, GuardStatus};
+use crate::log::writer::LogWriter;
+use crate::{StoreOptions, StoreStatistics, backup, checkpoint, log, recovery, scrub};
 
 /// A [`Store`] in a directory. Dropping it flushes the log and stops its threads.
 pub struct DiskStore {
@@ -33,32 +33,45 @@ impl DiskStore {
     ///
     /// This is the only way to get a directory that is both new and intact. Until its first
     /// [`DiskStore::open`], it may be copied to another machine together with its guard file.
+    /// A call that was interrupted, or whose store was never opened, may be repeated.
     pub fn initialize(
         options: &StoreOptions,
         fill: impl FnOnce(&dyn Store) -> Result<LogPosition, StoreError>,
     ) -> Result<(), DiskError> {
-        DataDirectory::check_empty(&options.directory)?;
-        let store = Self::open(options)?;
+        let path = &options.directory;
+        if is_newly_initialized(options)? {
+            return Ok(());
+        }
+        DataDirectory::begin_initialization(path)?;
+        let store = Self::start_threads(recovery::recover_store(options)?)?;
         fill(&store)?;
-        store.flush_and_set_status(GuardStatus::Unbound)
+        store.flush_and_set_status(GuardStatus::Unbound)?;
+        store.engine.directory.end_initialization()
+    }
+
+    /// Returns whether the guard file shows that a node has opened a store there.
+    pub fn has_run_before(options: &StoreOptions) -> Result<bool, DiskError> {
+        Ok(options.guard_path.exists()
+            && !is_initializing(&options.directory)
+            && !is_newly_initialized(options)?)
     }
 
     /// Opens or creates the store and replays its log. Blocks.
     pub fn open(options: &StoreOptions) -> Result<Self, DiskError> {
-        let (engine, writer, origin) = recovery::recover_store(options)?;
+        let recovered = recovery::recover_store(options)?;
+        recovered.0.directory.end_initialization()?;
+        Self::start_threads(recovered)
+    }
+
+    fn start_threads(
+        (engine, writer, origin): (Engine, LogWriter, StoreOrigin),
+    ) -> Result<Self, DiskError> {
         let mut store = Self { engine: Arc::new(engine), origin, threads: Vec::new() };
         store.spawn_thread("store-log", |engine| writer.commit_groups(engine))?;
         store.spawn_thread("store-files", log::writer::maintain_files)?;
         store.spawn_thread("store-checkpoint", checkpoint::run_checkpoints)?;
         store.spawn_thread("store-scrub", scrub::run_scrubs)?;
         Ok(store)
-    }
-
-    /// Fails if the database file in the data directory `path` is truncated or is no database. The
-    /// store may be open or missing.
-    pub fn check_files(path: &Path) -> Result<(), DiskError> {
-        let path = path.join(crate::directory::DATABASE_DIRECTORY);
-        Database::check_file(&path).map_err(std::io::Error::other).with_path(&path)
     }
 
     /// Returns what [`DiskStore::open`] found. Every later open also reports
@@ -70,28 +83,22 @@ impl DiskStore {
     /// Flushes the log, then lets later opens report [`StoreOrigin::Intact`]. Call it once the node
     /// has written that it must rebuild. Blocks.
     pub fn acknowledge_origin(&self) -> Result<(), DiskError> {
-        let path = self.engine.database.get_file_path();
-        self.flush_and_set_status(GuardStatus::Intact(FileIdentity::read(&path).with_path(&path)?))
+        self.flush_and_set_status(GuardStatus::Intact(self.engine.database.get_identity()))
     }
 
     /// Makes the next open report [`StoreOrigin::Suspect`], which forces a rebuild. Fails while
     /// the store is open.
     pub fn mark_suspect(options: &StoreOptions) -> Result<(), DiskError> {
+        let guard_file = Guard::lock_existing_file(options)?;
         let _directory = DataDirectory::lock(&options.directory)?;
-        let path = &options.guard_path;
-        if let Some(record) = GuardRecord::read(path).with_path(path)? {
-            Guard::create(path, record)
-                .and_then(|guard| guard.set_status(GuardStatus::Suspect))
-                .with_path(path)?;
-        }
-        Ok(())
+        guard_file.map(|file| Guard::mark_suspect(file, options)).transpose().map(drop)
     }
 
     /// Writes a data directory to `destination`, which must be empty, missing or an interrupted backup,
     /// while the store keeps serving.
     /// It holds exactly the batches up to the returned position. Blocks.
     pub fn write_backup(&self, destination: &Path) -> Result<LogPosition, DiskError> {
-        checkpoint::write_backup(&self.engine, destination).map(LogPosition)
+        backup::write_backup(&self.engine, destination).map(LogPosition)
     }
 
     /// Returns counters for metrics.
@@ -99,7 +106,7 @@ impl DiskStore {
         let Engine { log, counters, overlay, database, guard, .. } = &*self.engine;
         let memory_bytes = overlay.read().get_memory_bytes() as u64;
         StoreStatistics {
-            is_healthy: !log.has_failed()
+            is_healthy: log.check_writable().is_ok()
                 && !counters.has_checkpoint_failed.load(Relaxed)
                 && database.check_open().is_ok(),
             has_corrupt_page: guard.is_damaged(),
@@ -134,6 +141,14 @@ impl DiskStore {
         self.threads.push(thread.with_path(&self.engine.options.directory)?);
         Ok(())
     }
+}
+
+/// Returns whether an initialization has completed, and nothing has opened its store since.
+fn is_newly_initialized(options: &StoreOptions) -> Result<bool, DiskError> {
+    let record = GuardRecord::read(&options.guard_path).with_path(&options.guard_path)?;
+    Ok(record.is_some_and(|record| record.status == GuardStatus::Unbound)
+        && is_complete_backup(&options.directory)
+        && !is_initializing(&options.directory))
 }
 
 impl Store for DiskStore {

@@ -89,8 +89,8 @@ fn run_command(command: Command) -> ExitCode {
         Command::Operator(arguments) => block_on(operator::run(arguments)),
         #[cfg(feature = "development")]
         Command::Dev(arguments) => dev::run(arguments),
-        Command::Serve(arguments) => node::serve(arguments),
-        Command::Relay(arguments) => relay::serve(arguments),
+        Command::Serve(arguments) => process::end_service(node::serve(arguments)),
+        Command::Relay(arguments) => process::end_service(relay::serve(arguments)),
         Command::RelayKey(arguments) => relay::print_key(arguments),
         Command::Setup(command) => setup::run(command),
         Command::Node(command) => node::run(command),

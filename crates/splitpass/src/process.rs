@@ -53,3 +53,18 @@ pub fn check_output(code: ExitCode) -> ExitCode {
     eprintln!("error: cannot write to standard output: {error}");
     if code == ExitCode::SUCCESS { ExitCode::FAILURE } else { code }
 }
+
+/// Ends the process of a node or relay, some of whose threads may still run.
+///
+/// It skips the exit handlers. That of AWS-LC locks its random number generators, after which a thread
+/// that draws its first number aborts the process.
+pub fn end_service(result: anyhow::Result<()>) -> ! {
+    if let Err(error) = &result {
+        eprintln!("error: {error:#}");
+    }
+    #[allow(unsafe_code)]
+    // SAFETY: `_exit` has no preconditions.
+    unsafe {
+        libc::_exit(result.is_err().into())
+    }
+}

@@ -8,12 +8,12 @@ use splitpass_protocol::cluster::{
     Cluster, ClusterDocument, ClusterError, NodeAddress, Reports, SignatureError,
 };
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use super::{PeerRequest, PeerResponse, call};
 use crate::peer::build_variant_error;
-use crate::{Node, NodeParameters, PeerError};
+use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,7 +44,7 @@ impl Node {
             let mut batch = WriteBatch::default();
             batch.put(Table::Metadata, CLUSTER_KEY, merged.get_document());
             self.store.write(batch)?;
-            tracing::info!(target: "audit", revision = merged.get_revision(), "cluster.json updated");
+            log_update(&merged);
             *self.cluster.write() = Arc::new(merged);
         }
         Ok(())
@@ -59,15 +59,36 @@ pub(crate) fn rewrite_cluster(node: &Node) -> Result<(), StoreError> {
     node.store.write(batch).map(drop)
 }
 
-/// Returns the pinned `cluster.json` with the updates that the store holds.
-pub(crate) fn load_cluster(parameters: &NodeParameters) -> Result<Arc<Cluster>, StoreError> {
-    let Some(document) = parameters.store.read(Table::Metadata, CLUSTER_KEY)? else {
-        return Ok(Arc::clone(&parameters.cluster));
+/// Stores and logs the updates that the node has only from the configured file.
+pub(crate) fn record_configured_updates(node: &Node) -> Result<(), StoreError> {
+    let cluster = node.get_cluster();
+    let is_stored = match node.store.read::<ClusterDocument>(Table::Metadata, CLUSTER_KEY)? {
+        Some(stored) => stored == *cluster.get_document(),
+        None => cluster.get_revision() == 0,
+    };
+    if !is_stored {
+        rewrite_cluster(node)?;
+        log_update(&cluster);
+    }
+    Ok(())
+}
+
+fn log_update(cluster: &Cluster) {
+    tracing::info!(target: "audit", revision = cluster.get_revision(), "cluster.json updated");
+}
+
+/// Returns the `configured` `cluster.json` with the updates that `store` holds.
+pub(crate) fn load_cluster(
+    store: &dyn Store,
+    configured: &Arc<Cluster>,
+) -> Result<Arc<Cluster>, StoreError> {
+    let Some(document) = store.read(Table::Metadata, CLUSTER_KEY)? else {
+        return Ok(Arc::clone(configured));
     };
     // The stored document is the pinned one: it was verified when it was accepted, possibly under
     // keys that are retired by now, and the configured file must not replace it with a fork.
     let cluster = Cluster::verify(document).and_then(|stored| {
-        match stored.merge(parameters.cluster.get_document()) {
+        match stored.merge(configured.get_document()) {
             Err(ClusterError::Fork(_) | ClusterError::Signature(_)) => Ok(stored),
             result => Ok(result?.unwrap_or(stored)),
         }

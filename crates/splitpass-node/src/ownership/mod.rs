@@ -18,7 +18,6 @@ use splitpass_protocol::store::StoreError;
 
 pub use self::claim::{Claim, PartitionRange, SignedClaim};
 pub use self::clock::ClockReport;
-pub(crate) use self::membership::load_cluster;
 pub use self::messages::{
     HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse, SourceRule,
 };

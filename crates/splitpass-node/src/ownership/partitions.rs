@@ -35,6 +35,22 @@ pub fn initialize_store(
     store.write(batch)
 }
 
+/// Returns whether the store has a complete partition that another node of this operator claimed, as
+/// the image of that node's disk does.
+pub(crate) fn is_store_of_another_node(parameters: &NodeParameters) -> Result<bool, StoreError> {
+    let NodeParameters { operator, id, cluster, store, .. } = parameters;
+    for partition in iter_partitions(cluster) {
+        let row: PartitionRow =
+            store.read(Table::Metadata, &build_row_key(partition))?.unwrap_or_default();
+        let holder = (row.claims[operator.to_offset()].as_ref())
+            .map_or(cluster.get_initial_owner(*operator, partition), |signed| signed.claim.node);
+        if row.data == DataState::Complete && holder != *id {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// What a node's store holds of one partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum DataState {

@@ -21,7 +21,7 @@ use crate::takeover::new_cluster;
 use crate::{Environment, Node, NodeParameters};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
-/// How many runs a store remembers. Positions from earlier runs prove nothing.
+/// How many runs the [`RunLog`] holds. Each earlier one has an [`ArchivedRun`].
 const MAX_RUN_COUNT: usize = 256;
 
 /// A node's statement that its store durably held a prefix of its log.
@@ -64,6 +64,14 @@ implement_signable!(Position, "splitpass/1/position");
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct RunLog(Vec<(RunId, LogPosition)>);
 
+/// A run that has left the [`RunLog`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+struct ArchivedRun {
+    run: RunId,
+    /// The position of its last batch.
+    end: LogPosition,
+}
+
 pub(crate) struct Positions {
     runs: Mutex<RunLog>,
     checkpoint: Mutex<Checkpoint>,
@@ -91,19 +99,24 @@ impl RunLog {
         environment: &Arc<dyn Environment>,
     ) -> Result<Self, StoreError> {
         let index = self.0.last().map_or(0, |(run, _)| run.index + 1);
-        let mut runs = self.0[self.0.len().saturating_sub(MAX_RUN_COUNT - 1)..].to_vec();
+        let archived_count = self.0.len().saturating_sub(MAX_RUN_COUNT - 1);
+        let mut batch = WriteBatch::default();
+        for (&(run, _), &(_, end)) in self.0[..archived_count].iter().zip(self.0.iter().skip(1)) {
+            batch.put(Table::Metadata, &build_archive_key(run), &ArchivedRun { run, end });
+        }
+        let mut runs = self.0[archived_count..].to_vec();
         runs.push((
             RunId { index, nonce: environment.generate_bytes() },
             store.get_written_position(),
         ));
         let log = Self(runs);
-        let mut batch = WriteBatch::default();
         batch.put(Table::Metadata, RUNS_KEY, &log);
         store.write(batch)?;
         Ok(log)
     }
 
-    /// Returns whether a store with these runs, written up to `end`, lacks `position` of `run`.
+    /// Returns whether these runs show that their store, written up to `end`, lacks `position` of
+    /// `run`. They show nothing of an earlier run.
     fn lacks(&self, run: RunId, position: LogPosition, end: LogPosition) -> bool {
         match self.0.iter().position(|(known_run, _)| *known_run == run) {
             Some(offset) => position > self.0.get(offset + 1).map_or(end, |(_, start)| *start),
@@ -150,8 +163,9 @@ pub(crate) fn begin_run(node: &Node) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Writes the runs and the clocks again.
+/// Writes the runs, the store's owner and the clocks again.
 pub(crate) fn rewrite_rows(node: &Node) -> Result<(), StoreError> {
+    crate::stored_state::record_owner(node)?;
     begin_run(node)?;
     write_bookkeeping(node, CLOCK_KEY, &node.ownership.clock.build_row(&*node.environment))
 }
@@ -215,17 +229,16 @@ async fn try_write_checkpoint(node: &Node) -> Result<(), StoreError> {
 pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     let SignedPosition { position, signature } = signed;
     let positions = &node.ownership.positions;
-    let end = node.store.get_written_position();
-    if !positions.runs.lock().lacks(position.run, position.log_position, end) {
+    let cluster = node.get_cluster();
+    let Ok(is_lacking) = lacks_position(node, position) else { return false };
+    if !is_lacking {
         return true;
     }
-    let cluster = node.get_cluster();
     if position.node != node.id
         || signature.operator != node.operator
         || position.served.iter().any(|(range, _)| range.validate(&cluster).is_err())
-        || cluster.verify_signature(position, signature, KeyPolicy::Listed).is_err()
     {
-        return false;
+        return true;
     }
     let mut served = position.served.iter().flat_map(|(range, epoch)| {
         range.iter_partitions().map(move |partition| (partition, *epoch))
@@ -236,26 +249,49 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
             && guard.get_epochs().get(node.operator) == epoch
     });
     // A store that is declared new would soon serve them.
-    let is_rolled_back = is_still_served || matches!(new_cluster::is_declared_new(node), Ok(true));
-    if is_rolled_back {
-        tracing::error!(
-            target: "audit",
-            signed_position = position.log_position.0,
-            "the store is behind a position that this node signed; rebuilding from the peers"
-        );
-        positions.rollback_count.fetch_add(1, SeqCst);
-        positions.checkpoint.lock().signed = None;
-        // If the store refuses this, the peer keeps the position and the count has the same effect.
-        new_cluster::delete_declaration(&*node.store).ok();
-        for partition in iter_partitions(&cluster) {
-            let mut guard = node.lock_partition(partition);
-            if guard.get_row().data == DataState::Complete {
-                // The next checkpoint writes a row that the store refuses now.
-                guard.set_data_state(DataState::Incomplete).ok();
-            }
+    // Otherwise the position is void, whichever key signed it.
+    if !is_still_served && !matches!(new_cluster::is_declared_new(node), Ok(true)) {
+        return true;
+    }
+    if cluster.verify_signature(position, signature, KeyPolicy::Listed).is_err() {
+        // The rollback may have lost the update that lists the key.
+        return signature.key_epoch <= cluster.get_operator(node.operator).get_key_epoch();
+    }
+    tracing::error!(
+        target: "audit",
+        signed_position = position.log_position.0,
+        "the store is behind a position that this node signed; rebuilding from the peers"
+    );
+    positions.rollback_count.fetch_add(1, SeqCst);
+    positions.checkpoint.lock().signed = None;
+    // If the store refuses this, the peer keeps the position and the count has the same effect.
+    new_cluster::delete_declaration(&*node.store).ok();
+    for partition in iter_partitions(&cluster) {
+        let mut guard = node.lock_partition(partition);
+        if guard.get_row().data == DataState::Complete {
+            // The next checkpoint writes a row that the store refuses now.
+            guard.set_data_state(DataState::Incomplete).ok();
         }
     }
-    !is_rolled_back
+    false
+}
+
+/// Returns whether the store's log never reached `position`.
+fn lacks_position(node: &Node, position: &Position) -> Result<bool, StoreError> {
+    let Position { run, log_position, .. } = *position;
+    let end = node.store.get_written_position();
+    let runs = node.ownership.positions.runs.lock();
+    if runs.0.first().is_none_or(|(oldest_run, _)| run.index >= oldest_run.index) {
+        return Ok(runs.lacks(run, log_position, end));
+    }
+    // Format versions 1 to 3 dropped old runs, whose positions prove nothing.
+    let archived: Option<ArchivedRun> =
+        node.store.read(Table::Metadata, &build_archive_key(run))?;
+    Ok(archived.is_some_and(|archived| archived.run != run || log_position > archived.end))
+}
+
+fn build_archive_key(run: RunId) -> Vec<u8> {
+    [b"recovery/run/".as_slice(), &run.index.to_be_bytes()].concat()
 }
 
 /// Stores `offered` for node `id` of `sender` if that node has checked the position that it
@@ -330,6 +366,7 @@ mod tests {
     #[test]
     fn row_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<RunLog>("version-1/row-runs");
+        splitpass_fixtures::check_encoding::<ArchivedRun>("version-4/row-archived-run");
         splitpass_fixtures::check_encoding::<SignedPosition>("version-1/row-position");
     }
 }

@@ -24,7 +24,7 @@ const DELETION_CHUNK_SIZE: usize = 256;
 /// How a record reached this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// As one recent decision. It enters this node's feed and audit log.
+    /// As one recent decision. It enters this node's feed.
     Live,
     /// With a whole range, which the peers already have or get by comparing digests.
     Bulk,
@@ -142,7 +142,7 @@ fn store_records(
     records: &[PreparedRecord<'_>],
     source: Source,
 ) -> Result<usize, Refusal> {
-    let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
+    let (mut adopted, mut conflicting): (Vec<(&Record, u64)>, Vec<&Record>) = Default::default();
     let mut guard = node.lock_account(&records[0].record.account);
     guard.admit_records()?;
     let (is_serving, mut new_writes) = (guard.check_serving().is_ok(), Vec::new());
@@ -175,7 +175,7 @@ fn store_records(
         if held.is_some() {
             node.records.write_times.insert(record, node.environment.get_monotonic_time());
         }
-        adopted.push(record);
+        adopted.push((record, held_version.map_or(0, |held| held.version)));
     }
     changes.commit()?;
     drop(guard);
@@ -193,10 +193,11 @@ fn store_records(
             %account, version, "two states are certified for one version; an operator is malicious"
         );
     }
-    for record in &adopted {
+    for (record, held_version) in &adopted {
         node.report_decision(record.get_next_instance());
-        if source == Source::Live {
-            log_decision(record);
+        // A takeover copies records whose writes the previous owner logged.
+        if is_serving || source == Source::Live {
+            log_decisions(record, *held_version);
         }
     }
     Ok(adopted.len())
@@ -226,12 +227,15 @@ fn log_provider_writes(node: &Node, record: &Record) {
     }
 }
 
-fn log_decision(record: &Record) {
+/// Logs the writes after `held_version` that `record` names, and its abort.
+fn log_decisions(record: &Record, held_version: u64) {
     let (account, version) = (record.account, record.state.version);
+    let writes = (held_version.saturating_add(1)..=version).rev().zip(&record.state.recent_writes);
+    for (version, write) in writes.collect::<Vec<_>>().into_iter().rev() {
+        tracing::info!(target: "audit", %account, version, kind = ?write.kind, "committed a write");
+    }
     if let Some(abort) = &record.abort_certificate {
         let abort_count = abort.abort_count + 1;
         tracing::info!(target: "audit", %account, version, abort_count, "aborted a write");
-    } else if let Some(write) = record.state.recent_writes.first() {
-        tracing::info!(target: "audit", %account, version, kind = ?write.kind, "committed a write");
     }
 }

@@ -50,7 +50,6 @@ pub(crate) struct Counters {
 
 impl State {
     pub(crate) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
-        shares::check_storage_key(parameters)?;
         let index = storage::Index::load(parameters)?;
         Ok(Self {
             index,

@@ -3,14 +3,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 use splitpass_protocol::AccountId;
+use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::encoding::decode;
-use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::store::{Store, StoreError, Table};
 
 use super::login_record::{LocalShare, reencrypt_shares};
 use super::storage::{RecordBatch, RecordRow, parse_key, read_record};
 use super::summary::ShareStatus;
 use super::{EncryptedShare, LoginCredential, LoginRecord};
-use crate::{Node, NodeParameters};
+use crate::Node;
 
 const SAMPLED_ROW_COUNT: usize = 64;
 
@@ -29,13 +30,13 @@ pub struct StateId {
 /// Fails if the store was written under another storage key, as before the operator was replaced.
 ///
 /// The node would otherwise report shares that it cannot decrypt, and never recover them.
-pub(super) fn check_storage_key(parameters: &NodeParameters) -> Result<(), StoreError> {
+pub(crate) fn check_storage_key(store: &dyn Store, keys: &OperatorKeys) -> Result<(), StoreError> {
     // Corrupt rows have their own repair.
-    let rows = parameters.store.scan(Table::Logins, &[0; 32], &[0xff; 32], SAMPLED_ROW_COUNT);
+    let rows = store.scan(Table::Logins, &[0; 32], &[0xff; 32], SAMPLED_ROW_COUNT);
     for (key, value) in rows.unwrap_or_default() {
         let (account, login): (_, LoginRecord) = (AccountId(parse_key(&key)?), decode(&value)?);
         if let Some(credential) = login.account.filter(|it| it.encrypted_share.is_some())
-            && credential.decrypt_share(&parameters.keys, &account).is_none()
+            && credential.decrypt_share(keys, &account).is_none()
         {
             return Err(StoreError::Unavailable(
                 "the storage key in operator.key does not decrypt the stored shares; if the operator \

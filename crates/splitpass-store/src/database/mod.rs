@@ -1,6 +1,8 @@
 //! The LMDB environment that holds checkpointed rows, each with a checksum.
 
+mod file;
 mod isolation;
+mod lock_table;
 mod pages;
 mod prefetch;
 mod rows;
@@ -11,16 +13,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, WithoutTls};
 use parking_lot::{Mutex, RwLock};
-use splitpass_protocol::store::{DamagedRange, Table};
+use splitpass_protocol::store::{DamagedRange, Row, Table};
 
+pub(crate) use self::file::DatabaseFile;
+use self::lock_table::LockTable;
 use self::pages::{PageFile, Tree};
 use self::prefetch::HitCounter;
-use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row, verify_value};
-use crate::directory::{create_directory, open_file, sync_directory};
+use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row};
+use crate::directory::{create_directory, sync_directory};
+use crate::guard::FileIdentity;
 use crate::memtable::Change;
 
 const FILE_NAME: &str = "data.mdb";
@@ -62,6 +68,11 @@ pub(crate) enum DatabaseError {
 pub(crate) struct Database {
     path: PathBuf,
     file: File,
+    identity: FileIdentity,
+    /// The highest transaction that `file` is known to have had.
+    transaction_id: AtomicU64,
+    map_bytes: usize,
+    lock_table: LockTable,
     page_bytes: usize,
     /// `None` from a fatal error until [`Database::reopen_if_failed`] succeeds.
     environment: RwLock<Option<Arc<Environment>>>,
@@ -90,15 +101,29 @@ struct Environment {
 }
 
 impl Environment {
-    fn open(path: &Path) -> Result<Self, DatabaseError> {
-        Database::check_file(path)?;
+    /// Opens the database in the directory `path`. If `identity` is given, its file must have that.
+    fn open(
+        path: &Path,
+        map_bytes: usize,
+        lock_table: &LockTable,
+        identity: Option<FileIdentity>,
+    ) -> Result<Self, DatabaseError> {
+        if let Some(file) = DatabaseFile::open(path)? {
+            file.check_mappable()?;
+        }
         let mut options = EnvOpenOptions::new().read_txn_without_tls();
-        options.map_size(MAP_BYTES).max_readers(MAX_READER_COUNT);
+        options.map_size(map_bytes).max_readers(MAX_READER_COUNT);
         options.max_dbs(Table::ALL.len() as u32 + 1);
         #[allow(unsafe_code)]
         // SAFETY: the directory lock keeps other processes from changing the mapped file, and
         // `NO_READ_AHEAD` is only advice to the kernel.
-        let handle = unsafe { options.flags(EnvFlags::NO_READ_AHEAD).open(path) }?;
+        let open = || unsafe { options.flags(EnvFlags::NO_READ_AHEAD).open(path) };
+        let handle = lock_table.provide_during(path, open)??;
+        let opened_identity =
+            FileIdentity::from_metadata(&handle.try_clone_inner_file()?.metadata()?);
+        if identity.is_some_and(|identity| identity != opened_identity) {
+            return Err(build_replacement_error());
+        }
         let create_table = |name: &str| -> heed::Result<Rows> {
             let outcome =
                 handle.create_databases_and_commit(handle.write_txn()?, |opener, txn| {
@@ -117,23 +142,14 @@ impl Environment {
         TableView { transaction, rows: self.tables[table as usize], table }
     }
 
-    /// Reads the whole state table, so that a corrupt key cannot hide the damaged ranges.
     fn read_state(&self) -> Result<(Option<DatabaseState>, Vec<DamagedRange>), DatabaseError> {
-        let (mut state, mut ranges) = (None, Vec::new());
         let transaction = self.handle.read_txn()?;
-        for row in self.state_table.iter(&transaction)? {
-            let (key, stored) = row?;
-            let build_error = || DatabaseError::Corrupt("the state row is invalid".to_owned());
-            let (key, value) = match verify_value(key, stored) {
-                Some(value) => (key.to_vec(), value.to_vec()),
-                None => rows::correct_row(key, stored)
-                    .filter(|row| row.0 == key)
-                    .ok_or_else(build_error)?,
-            };
-            if key == DAMAGE_KEY {
-                ranges = borsh::from_slice(&value).map_err(|_| build_error())?;
-            } else {
-                state = Some(borsh::from_slice(&value).map_err(|_| build_error())?);
+        let rows = self.state_table.iter(&transaction)?;
+        let rows = rows.map(|row| row.map(|(key, stored)| (key.to_vec(), stored.to_vec())));
+        let (state, ranges) = decode_state(&rows.collect::<Result<Vec<_>, _>>()?)?;
+        for table in self.tables.iter().filter(|_| state.is_none()) {
+            if !table.is_empty(&transaction)? {
+                return Err(DatabaseError::Corrupt("the state row is missing".to_owned()));
             }
         }
         Ok((state, ranges))
@@ -159,12 +175,34 @@ impl Snapshot {
 impl Database {
     /// Opens or creates the database in the directory `path`, which the caller has locked.
     pub(crate) fn open(path: &Path) -> Result<(Self, DatabaseState), DatabaseError> {
+        Self::open_with_map(path, MAP_BYTES)
+    }
+
+    /// Creates a database in the directory `path` that has room for the rows of this one.
+    pub(crate) fn create_copy_target(
+        &self,
+        path: &Path,
+    ) -> Result<(Self, DatabaseState), DatabaseError> {
+        // A second mapping of `MAP_BYTES` would exceed the address space that a node asks for.
+        Self::open_with_map(path, (2 * self.get_file_bytes() as usize).next_multiple_of(1 << 30))
+    }
+
+    fn open_with_map(
+        path: &Path,
+        map_bytes: usize,
+    ) -> Result<(Self, DatabaseState), DatabaseError> {
         create_directory(path)?;
-        let environment = Environment::open(path)?;
+        let lock_table = LockTable::create()?;
+        let environment = Environment::open(path, map_bytes, &lock_table, None)?;
         let (stored_state, damaged_ranges) = environment.read_state()?;
+        let file = environment.handle.try_clone_inner_file()?;
         let database = Self {
             path: environment.handle.path().to_owned(),
-            file: open_file(&path.join(FILE_NAME))?,
+            identity: FileIdentity::from_metadata(&file.metadata()?),
+            transaction_id: AtomicU64::new(PageFile::read(&file)?.transaction_id),
+            file,
+            map_bytes,
+            lock_table,
             page_bytes: environment.handle.unnamed_database_stat().page_size as usize,
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
@@ -187,33 +225,53 @@ impl Database {
         Ok((database, stored_state.unwrap_or(new_state)))
     }
 
-    /// Fails if the directory `path` has a database file that is unsafe to map.
-    pub(crate) fn check_file(path: &Path) -> Result<(), DatabaseError> {
-        match File::open(path.join(FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            file => PageFile::read(&file?)?.check_length(),
-        }
-    }
-
     /// Returns whether LMDB refuses all transactions, as it does after a failed write of a meta page.
-    pub(crate) fn has_failed(&self) -> bool {
+    fn has_failed(&self) -> bool {
         let environment = self.environment.read();
         environment.as_ref().is_none_or(|environment| {
             matches!(environment.handle.read_txn(), Err(heed::Error::Mdb(MdbError::Panic)))
         })
     }
 
-    /// Replaces a failed environment. That fails until its last snapshot has ended. The transaction
-    /// that failed may or may not be in the file, as after a crash.
+    /// Replaces the environment if it has failed, or if its file is gone. That fails until its last
+    /// snapshot has ended and the file is back. A transaction that failed may or may not be in the
+    /// file, as after a crash.
     pub(crate) fn reopen_if_failed(&self) -> Result<(), DatabaseError> {
-        if self.has_failed() {
-            let _writer = self.writer_lock.lock();
+        let _writer = self.writer_lock.lock();
+        if self.has_failed() || self.check_file().is_err() {
             *self.environment.write() = None;
-            let environment = Environment::open(&self.path)?;
+            let environment = self.reopen_environment()?;
             *self.environment.write() = Some(Arc::new(environment));
-            tracing::warn!("reopened the database after a failed write of its meta page");
+            tracing::warn!("reopened the database after a failure of its file");
         }
         Ok(())
+    }
+
+    /// The caller holds the writer's lock, and has closed the environment.
+    fn reopen_environment(&self) -> Result<Environment, DatabaseError> {
+        // LMDB would create a missing file.
+        self.check_file()?;
+        Environment::open(&self.path, self.map_bytes, &self.lock_table, Some(self.identity))
+    }
+
+    /// Fails unless the database's path still names its file, and that has not been rolled back. The
+    /// caller holds the writer's lock.
+    fn check_file(&self) -> Result<(), DatabaseError> {
+        let metadata = self.get_file_path().metadata();
+        if !metadata.is_ok_and(|metadata| FileIdentity::from_metadata(&metadata) == self.identity) {
+            return Err(build_replacement_error());
+        }
+        let transaction_id = PageFile::read(&self.file)?.transaction_id;
+        match self.transaction_id.fetch_max(transaction_id, SeqCst) {
+            expected_id if expected_id > transaction_id => Err(DatabaseError::Corrupt(format!(
+                "the file went back from transaction {expected_id} to {transaction_id}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_identity(&self) -> FileIdentity {
+        self.identity
     }
 
     pub(crate) fn get_file_path(&self) -> PathBuf {
@@ -239,6 +297,7 @@ impl Database {
     ) -> Result<u64, DatabaseError> {
         self.run_isolating(|| {
             let _writer = self.writer_lock.lock();
+            self.check_file()?;
             let environment = self.get_environment()?;
             let rows = environment.tables[table as usize];
             let mut transaction = environment.handle.write_txn()?;
@@ -255,7 +314,9 @@ impl Database {
             put_row(environment.state_table, &mut transaction, STATE_NAME.as_bytes(), &state)?;
             #[cfg(test)]
             crate::tests::faults::intercept_commit(&self.path)?;
+            let transaction_id = transaction.id() as u64;
             transaction.commit()?;
+            self.transaction_id.store(transaction_id, SeqCst);
             if table == Table::Logins {
                 self.update_login_tree();
             }
@@ -308,10 +369,33 @@ impl From<heed::Error> for DatabaseError {
     }
 }
 
+/// Decodes all `rows` of the table [`STATE_NAME`], so that a corrupt key cannot hide the damaged ranges.
+fn decode_state(rows: &[Row]) -> Result<(Option<DatabaseState>, Vec<DamagedRange>), DatabaseError> {
+    let (mut state, mut ranges) = (None, Vec::new());
+    let build_error = || DatabaseError::Corrupt("the state row is invalid".to_owned());
+    for (key, stored) in rows {
+        let (_, value) =
+            rows::recover_row(key, stored).filter(|row| row.0 == *key).ok_or_else(build_error)?;
+        if key == DAMAGE_KEY {
+            ranges = borsh::from_slice(&value).map_err(|_| build_error())?;
+        } else {
+            state = Some(borsh::from_slice(&value).map_err(|_| build_error())?);
+        }
+    }
+    Ok((state, ranges))
+}
+
 fn get_table_name(table: Table) -> String {
     format!("{table:?}")
 }
 
 fn build_reopening_error() -> DatabaseError {
-    io::Error::other("the database is being reopened after a failed write").into()
+    io::Error::other("the database is being reopened after a failure of its file").into()
+}
+
+fn build_replacement_error() -> DatabaseError {
+    io::Error::other(format!(
+        "{FILE_NAME} was deleted or replaced while the node ran; put it back, or restart the node"
+    ))
+    .into()
 }

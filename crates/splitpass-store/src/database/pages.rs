@@ -12,16 +12,17 @@ use super::{DatabaseError, PAGE_HEADER_BYTES};
 const MAGIC_AND_VERSION: [u32; 2] = [0xbeef_c0de, 1];
 const META_BYTES: usize = 152;
 const META_PAGE_COUNT: u64 = 2;
-const NO_PAGE: u64 = u64::MAX;
-const MAX_DEPTH: usize = 32;
+pub(super) const NO_PAGE: u64 = u64::MAX;
+pub(super) const MAX_DEPTH: usize = 32;
 const NODE_HEADER_BYTES: usize = 8;
 const BRANCH_PAGE_FLAG: u16 = 1;
 const LEAF_PAGE_FLAG: u16 = 2;
 const OVERFLOW_PAGE_FLAG: u16 = 4;
 const OVERFLOW_NODE_FLAG: u16 = 1;
 const TABLE_NODE_FLAG: u16 = 2;
-/// The offsets of the depth and of the root's page number in the description of a tree.
+/// The offsets of the depth, the row count and the root's page number in the description of a tree.
 const DEPTH_OFFSET: usize = 6;
+const ROW_COUNT_OFFSET: usize = 32;
 const ROOT_OFFSET: usize = 40;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
@@ -43,8 +44,9 @@ pub(super) struct PageFile<'a> {
 /// The pages of one table.
 #[derive(Clone, Copy)]
 pub(super) struct Tree {
-    root: u64,
-    depth: u16,
+    pub(super) root: u64,
+    pub(super) depth: u16,
+    pub(super) row_count: u64,
 }
 
 /// A row of a leaf page, or a child of a branch page.
@@ -64,9 +66,11 @@ impl<'a> PageFile<'a> {
         let page_bytes = u32::from_ne_bytes(get_field(&first, 40)?) as usize;
         require(page_bytes.is_power_of_two() && (512..=1 << 16).contains(&page_bytes), 0)?;
         let second = read_bytes(file, page_bytes as u64, META_BYTES)?;
+        for (number, meta) in [(0, &first), (1, &second)] {
+            let identity = [get_field(meta, 16)?, get_field(meta, 20)?].map(u32::from_ne_bytes);
+            require(identity == MAGIC_AND_VERSION, number)?;
+        }
         let meta = if get_u64(&first, 144)? < get_u64(&second, 144)? { second } else { first };
-        let identity = [get_field(&meta, 16)?, get_field(&meta, 20)?].map(u32::from_ne_bytes);
-        require(identity == MAGIC_AND_VERSION, 0)?;
         Ok(Self {
             file,
             page_bytes,
@@ -127,15 +131,23 @@ impl<'a> PageFile<'a> {
         self.visit_tree(self.find_tree(name)?.root, first_key, 0, &mut visit)
     }
 
-    /// Returns the tree of the table `name`.
+    /// Returns the tree of the table `name`, which must exist.
     pub(super) fn find_tree(&self, name: &str) -> Result<Tree> {
-        let mut tree = Tree { root: NO_PAGE, depth: 0 };
+        let build_error = || DatabaseError::Corrupt(format!("the table {name} is missing"));
+        self.find_optional_tree(name)?.ok_or_else(build_error)
+    }
+
+    pub(super) fn find_optional_tree(&self, name: &str) -> Result<Option<Tree>> {
+        let mut tree = None;
         let _ = self.visit_tree(self.main_root, &[], 0, &mut |leaf| {
             let is_table =
                 |node: &&Node| node.key.strip_suffix(&[0]).unwrap_or(node.key) == name.as_bytes();
             if let Some(Node { data, .. }) = leaf.iter().find(is_table) {
-                tree =
-                    Tree { root: get_u64(data, ROOT_OFFSET)?, depth: get_u16(data, DEPTH_OFFSET)? };
+                tree = Some(Tree {
+                    root: get_u64(data, ROOT_OFFSET)?,
+                    depth: get_u16(data, DEPTH_OFFSET)?,
+                    row_count: get_u64(data, ROW_COUNT_OFFSET)?,
+                });
             }
             Ok(ControlFlow::Continue(()))
         })?;
@@ -165,7 +177,7 @@ impl<'a> PageFile<'a> {
         self.zero_unused_bytes(number, &self.read_pages(number, 1)?, 0..self.page_bytes)
     }
 
-    fn read_pages(&self, number: u64, page_count: usize) -> Result<Vec<u8>> {
+    pub(super) fn read_pages(&self, number: u64, page_count: usize) -> Result<Vec<u8>> {
         require(number.saturating_add(page_count as u64) <= self.file_page_count, number)?;
         read_bytes(self.file, number * self.page_bytes as u64, page_count * self.page_bytes)
     }
@@ -192,24 +204,9 @@ impl<'a> PageFile<'a> {
             return Ok(ControlFlow::Continue(()));
         }
         let page = self.read_pages(number, 1)?;
-        require(depth < MAX_DEPTH && get_u64(&page, 0)? == number, number)?;
-        let [lower, upper] = [get_u16(&page, 12)?, get_u16(&page, 14)?].map(usize::from);
-        let nodes: Vec<_> = (get_slice(&page, PAGE_HEADER_BYTES..lower)?.chunks(2))
-            .map(|pointer| Node::parse(&page, get_u16(pointer, 0)?.into()))
-            .collect::<Result<_>>()?;
-        let page_flags = get_u16(&page, 10)?;
-        let is_valid = match page_flags {
-            BRANCH_PAGE_FLAG => !nodes.is_empty(),
-            LEAF_PAGE_FLAG => nodes.iter().all(|node| node.flags <= TABLE_NODE_FLAG),
-            _ => false,
-        };
-        // Nodes fill the page from `upper` on, so a gap is a node whose pointer is lost.
-        let mut extents: Vec<_> = nodes.iter().map(|node| node.get_extent(page_flags)).collect();
-        extents.sort_unstable_by_key(|extent| extent.start);
-        let end = extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
-        require(is_valid && end == Some(self.page_bytes), number)?;
-        self.zero_unused_bytes(number, &page, lower..upper)?;
-        if page_flags == LEAF_PAGE_FLAG {
+        require(depth < MAX_DEPTH, number)?;
+        let (is_leaf, nodes) = self.parse_page(number, &page)?;
+        if is_leaf {
             return visit(&nodes);
         }
         // The first child has no key.
@@ -220,6 +217,32 @@ impl<'a> PageFile<'a> {
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// Checks the layout of `page`, and returns whether it is a leaf, and its nodes.
+    pub(super) fn parse_page<'b>(
+        &self,
+        number: u64,
+        page: &'b [u8],
+    ) -> Result<(bool, Vec<Node<'b>>)> {
+        require(get_u64(page, 0)? == number, number)?;
+        let [lower, upper] = [get_u16(page, 12)?, get_u16(page, 14)?].map(usize::from);
+        let nodes: Vec<_> = (get_slice(page, PAGE_HEADER_BYTES..lower)?.chunks(2))
+            .map(|pointer| Node::parse(page, get_u16(pointer, 0)?.into()))
+            .collect::<Result<_>>()?;
+        let page_flags = get_u16(page, 10)?;
+        let is_valid = match page_flags {
+            BRANCH_PAGE_FLAG => !nodes.is_empty(),
+            LEAF_PAGE_FLAG => nodes.iter().all(|node| node.flags <= TABLE_NODE_FLAG),
+            _ => false,
+        };
+        // Nodes fill the page from `upper` on, so a gap is a node whose pointer is lost.
+        let mut extents: Vec<_> = nodes.iter().map(|node| node.get_extent(page_flags)).collect();
+        extents.sort_unstable_by_key(|extent| extent.start);
+        let end = extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
+        require(is_valid && end == Some(self.page_bytes), number)?;
+        self.zero_unused_bytes(number, page, lower..upper)?;
+        Ok((page_flags == LEAF_PAGE_FLAG, nodes))
     }
 }
 
@@ -245,7 +268,7 @@ impl Tree {
 }
 
 impl<'a> Node<'a> {
-    fn get_child(&self) -> u64 {
+    pub(super) fn get_child(&self) -> u64 {
         u64::from(self.flags) << 32 | u64::from(self.size)
     }
 
@@ -272,7 +295,7 @@ impl<'a> Node<'a> {
     }
 }
 
-fn require(is_valid: bool, page_number: u64) -> Result<()> {
+pub(super) fn require(is_valid: bool, page_number: u64) -> Result<()> {
     let build_error =
         || DatabaseError::Corrupt(format!("page {page_number} is missing or invalid"));
     is_valid.then_some(()).ok_or_else(build_error)

@@ -106,6 +106,12 @@ pub(super) fn verify_value<'a>(key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]>
     (*checksum == compute_checksum(key, value)).then_some(value)
 }
 
+/// Returns the key and value of this row if it is valid, and otherwise as [`correct_row`].
+pub(super) fn recover_row(key: &[u8], stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let row = verify_value(key, stored).map(|value| (key.to_vec(), value.to_vec()));
+    row.or_else(|| correct_row(key, stored))
+}
+
 /// Returns the key and value of the valid row that differs from this one in one bit.
 pub(super) fn correct_row(key: &[u8], stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
     let mut bytes =

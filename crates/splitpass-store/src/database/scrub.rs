@@ -44,7 +44,7 @@ impl Database {
             std::thread::yield_now();
         }
         *environment = None;
-        *environment = Some(Arc::new(Environment::open(&self.path)?));
+        *environment = Some(Arc::new(self.reopen_environment()?));
         tracing::debug!(duration = ?start_time.elapsed(), "reopened the database for a scrub");
         Ok(true)
     }

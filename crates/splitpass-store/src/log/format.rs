@@ -34,6 +34,8 @@ pub struct ReplayedSegment {
     pub last_position: u64,
     /// The byte range of the last group that contributed a batch.
     pub last_applied_group: Option<std::ops::Range<usize>>,
+    /// The offset and first position of each header after that sequence.
+    pub later_headers: Vec<(usize, u64)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -128,7 +130,11 @@ impl LogReplay {
             && let Some(header) = GroupHeader::parse(self.store_id, rest)
             && (offset == 0 || header.first_position - 1 == replayed.last_position)
             && header.first_position - 1 <= self.position
-            && let Some(batches) = header.decode_batches(rest)
+            && let last_position = header.first_position - 1 + u64::from(header.batch_count)
+            && let Some(batches) = match last_position <= self.position {
+                true => Some(Vec::new()),
+                false => header.decode_batches(rest),
+            }
         {
             let end = offset + HEADER_BYTES + header.payload_bytes as usize;
             // A group appears twice if its write failed and was repeated in another segment.
@@ -138,13 +144,16 @@ impl LogReplay {
                     self.position = position;
                     replayed.last_applied_group = Some(offset..end);
                 }
-                replayed.last_position = position;
             }
+            replayed.last_position = last_position;
             offset = end.next_multiple_of(BLOCK_BYTES);
         }
-        let later_positions = (segment.get(offset..).unwrap_or_default().chunks(BLOCK_BYTES))
-            .filter_map(|block| read_first_position(self.store_id, block));
-        self.highest_position = later_positions.fold(self.highest_position, u64::max);
+        for offset in (offset..segment.len()).step_by(BLOCK_BYTES) {
+            if let Some(position) = read_first_position(self.store_id, &segment[offset..]) {
+                self.highest_position = self.highest_position.max(position);
+                replayed.later_headers.push((offset, position));
+            }
+        }
         replayed
     }
 }

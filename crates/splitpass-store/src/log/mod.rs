@@ -3,5 +3,6 @@
 pub mod format;
 mod pacer;
 pub(crate) mod queue;
+pub(crate) mod replay;
 pub(crate) mod segments;
 pub(crate) mod writer;

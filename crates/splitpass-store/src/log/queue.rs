@@ -2,7 +2,7 @@
 
 use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -21,6 +21,9 @@ const FULL_GROUP_BYTES: usize = 1 << 20;
 
 /// The size at which writes are refused because the disk does not keep up.
 const MAX_GROUP_BYTES: usize = 64 << 20;
+
+/// A group commit that takes longer has stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Outcome = Result<(), StoreError>;
 
@@ -43,6 +46,9 @@ struct State {
     is_requested: bool,
     /// The last position and the signal of the group that the writer holds.
     committing: Option<(u64, Signal)>,
+    /// When the writer took the group in `committing`.
+    commit_start_time: Instant,
+    is_stall_logged: bool,
     /// Set from a failed commit until it has been repeated successfully.
     failure: Option<StoreError>,
     is_closing: bool,
@@ -63,6 +69,20 @@ impl Signal {
     }
 }
 
+impl State {
+    fn check_capacity(&self) -> Outcome {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        if self.group.get_payload_bytes() >= MAX_GROUP_BYTES {
+            return Err(StoreError::Unavailable(format!(
+                "more than {MAX_GROUP_BYTES} bytes await the disk"
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl LogQueue {
     pub(crate) fn new(position: u64) -> Self {
         Self {
@@ -71,6 +91,8 @@ impl LogQueue {
                 group_signal: Signal::new(),
                 is_requested: false,
                 committing: None,
+                commit_start_time: Instant::now(),
+                is_stall_logged: false,
                 failure: None,
                 is_closing: false,
             }),
@@ -88,8 +110,18 @@ impl LogQueue {
         self.durable_position.load(Ordering::Acquire)
     }
 
-    pub(crate) fn get_failure(&self) -> Option<StoreError> {
-        self.state.lock().failure.clone()
+    /// Fails if a new batch would be refused, or wait behind a commit that has stalled.
+    pub(crate) fn check_writable(&self) -> Outcome {
+        let mut state = self.state.lock();
+        state.check_capacity()?;
+        if state.committing.is_some() && state.commit_start_time.elapsed() >= STALL_TIMEOUT {
+            let message = format!("a write of the log has stalled for {STALL_TIMEOUT:?}");
+            if !mem::replace(&mut state.is_stall_logged, true) {
+                tracing::error!("{message}; the node is not ready until the disk answers");
+            }
+            return Err(StoreError::Unavailable(message));
+        }
+        Ok(())
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -104,14 +136,7 @@ impl LogQueue {
     /// Adds `batch` to the next group and returns its position.
     pub(crate) fn push_batch(&self, batch: &WriteBatch) -> Result<u64, StoreError> {
         let mut state = self.state.lock();
-        if let Some(failure) = &state.failure {
-            return Err(failure.clone());
-        }
-        if state.group.get_payload_bytes() >= MAX_GROUP_BYTES {
-            return Err(StoreError::Unavailable(format!(
-                "more than {MAX_GROUP_BYTES} bytes await the disk"
-            )));
-        }
+        state.check_capacity()?;
         let was_empty = state.group.is_empty();
         state.group.push_batch(batch);
         if was_empty || state.group.get_payload_bytes() >= FULL_GROUP_BYTES {
@@ -159,6 +184,7 @@ impl LogQueue {
         let last_position = self.get_written_position();
         let signal = mem::replace(&mut state.group_signal, Signal::new());
         state.committing = Some((last_position, signal));
+        (state.commit_start_time, state.is_stall_logged) = (Instant::now(), false);
         state.is_requested = false;
         let group = mem::replace(&mut state.group, GroupBuilder::reuse_buffer(buffer));
         Some((group, last_position))

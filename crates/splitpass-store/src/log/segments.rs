@@ -12,7 +12,7 @@ use crate::directory::{open_file, sync_directory};
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const MAX_FREE_SEGMENT_COUNT: usize = 16;
-const EXTENSION: &str = "wal";
+pub(super) const EXTENSION: &str = "wal";
 
 /// Zeros are synced in pieces of this size, so that a commit never queues behind more.
 const ZEROING_CHUNK_BYTES: usize = 256 << 10;
@@ -51,17 +51,6 @@ impl Segment {
         Ok(segment)
     }
 
-    pub(crate) fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
-        let mut segments = Vec::new();
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                segments.push(Self::open(path)?);
-            }
-        }
-        Ok(segments)
-    }
-
     /// Writes and syncs `bytes`. After a failed sync the kernel may have dropped the data, and a
     /// second sync would succeed without it; so this is the only way to sync a segment.
     pub(crate) fn write_durably(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -73,7 +62,7 @@ impl Segment {
         Ok(())
     }
 
-    fn open(path: PathBuf) -> io::Result<Self> {
+    pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
         let file = open_file(&path)?;
         Ok(Self { length: file.metadata()?.len(), path, file, last_position: 0, generation: 0 })
     }

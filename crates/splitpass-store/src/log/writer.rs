@@ -82,6 +82,7 @@ pub(crate) fn maintain_files(engine: &Engine) {
         let mut result = engine.segments.maintain_free_segments(written_bytes);
         if guard_sync_time.elapsed() >= GUARD_SYNC_INTERVAL {
             guard_sync_time = Instant::now();
+            crate::scrub::make_room_for_rebuild(engine);
             result = result.and(engine.guard.sync_high_water_mark());
         }
         delay = result.map_or_else(

@@ -6,17 +6,17 @@ use StoreOrigin::{Intact, Suspect};
 
 use super::*;
 
-const ROW_COUNT: usize = 2000;
+pub(super) const ROW_COUNT: usize = 2000;
 
-fn build_key(index: usize) -> Vec<u8> {
+pub(super) fn build_key(index: usize) -> Vec<u8> {
     format!("key{index:05}").into_bytes()
 }
 
-fn build_value(index: usize) -> Vec<u8> {
+pub(super) fn build_value(index: usize) -> Vec<u8> {
     format!("value{index:05}{:100}", "").into_bytes()
 }
 
-fn build_checkpointed_fixture() -> Fixture {
+pub(super) fn build_checkpointed_fixture() -> Fixture {
     let fixture = Fixture::new();
     let store = fixture.open_expecting(Intact);
     for index in 0..ROW_COUNT {
@@ -198,10 +198,10 @@ fn corrupt_page_is_quarantined_until_the_node_is_complete() {
 fn truncated_file_fails_the_check_and_is_never_mapped() {
     for percent in [0, 1, 50, 90] {
         let fixture = build_checkpointed_fixture();
-        DiskStore::check_files(&fixture.options.directory).unwrap();
+        crate::StoreExcerpt::read(&fixture.options.directory).unwrap();
         let file = open_database_file(&fixture);
         file.set_len(file.metadata().unwrap().len() * percent / 100).unwrap();
-        let error = DiskStore::check_files(&fixture.options.directory).unwrap_err();
+        let error = crate::StoreExcerpt::read(&fixture.options.directory).err().unwrap();
         assert!(error.to_string().contains("truncated"), "{error}");
         assert!(list_keys(&fixture.open_expecting(Suspect)).is_empty());
     }

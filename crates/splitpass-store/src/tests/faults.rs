@@ -5,11 +5,16 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::log::segments::Segment;
 
 static FAULTS: Mutex<BTreeMap<PathBuf, Faults>> = Mutex::new(BTreeMap::new());
+static BLOCKED_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+static UNBLOCKING: Condvar = Condvar::new();
+
+/// Until it is dropped, syncs of the log and commits of rows below its directory do not return.
+pub(crate) struct CommitGate(PathBuf);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Faults {
@@ -17,13 +22,34 @@ pub(crate) struct Faults {
     pub(crate) log_kept_bytes: Option<usize>,
     /// Database commits fail after this many more have succeeded.
     pub(crate) remaining_commit_count: Option<usize>,
+    /// The file system reports this much free space.
+    pub(crate) available_bytes: Option<u64>,
 }
 
 pub(crate) fn set_faults(directory: &Path, faults: Faults) {
     FAULTS.lock().insert(directory.to_owned(), faults);
 }
 
+pub(crate) fn block_commits(directory: &Path) -> CommitGate {
+    BLOCKED_DIRECTORIES.lock().push(directory.to_owned());
+    CommitGate(directory.to_owned())
+}
+
+impl Drop for CommitGate {
+    fn drop(&mut self) {
+        BLOCKED_DIRECTORIES.lock().retain(|directory| *directory != self.0);
+        UNBLOCKING.notify_all();
+    }
+}
+
+fn wait_until_unblocked(path: &Path) {
+    UNBLOCKING.wait_while(&mut BLOCKED_DIRECTORIES.lock(), |directories| {
+        directories.iter().any(|directory| path.starts_with(directory))
+    });
+}
+
 pub(crate) fn intercept_sync(segment: &Segment, offset: u64, length: usize) -> io::Result<()> {
+    wait_until_unblocked(&segment.path);
     let Some(kept_bytes) = access_faults(&segment.path, |faults| faults.log_kept_bytes) else {
         return Ok(());
     };
@@ -33,6 +59,7 @@ pub(crate) fn intercept_sync(segment: &Segment, offset: u64, length: usize) -> i
 }
 
 pub(crate) fn intercept_commit(path: &Path) -> io::Result<()> {
+    wait_until_unblocked(path);
     let take_commit = |faults: &mut Faults| {
         let count = faults.remaining_commit_count?;
         faults.remaining_commit_count = Some(count.saturating_sub(1));
@@ -42,6 +69,10 @@ pub(crate) fn intercept_commit(path: &Path) -> io::Result<()> {
         Some(0) => Err(io::ErrorKind::StorageFull.into()),
         _ => Ok(()),
     }
+}
+
+pub(crate) fn intercept_available_bytes(path: &Path) -> Option<u64> {
+    access_faults(path, |faults| faults.available_bytes)
 }
 
 fn access_faults<T>(path: &Path, access: impl FnOnce(&mut Faults) -> Option<T>) -> Option<T> {

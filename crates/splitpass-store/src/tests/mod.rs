@@ -4,9 +4,11 @@ mod corruption;
 mod durability;
 mod erasure;
 pub(crate) mod faults;
+mod files;
 mod model;
 mod origin;
 mod prefetch;
+mod resources;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -30,6 +30,8 @@ mod rotation;
 mod runbook;
 mod server;
 mod shares;
+mod shutdown;
 mod sockets;
+mod stored_state;
 mod tickets;
 mod upgrade;

@@ -10,6 +10,7 @@ mod peers;
 mod rebuild;
 mod resharding;
 mod shares;
+mod store_identity;
 mod window;
 
 use std::sync::Arc;
