@@ -139,11 +139,15 @@ describe("an authorization request", { concurrency: CONCURRENCY }, () => {
 
   it("and a logout reach a native application", async () => {
     await using device = await createLoggedInDevice();
-    const page = await device.open("/");
     const targets: string[] = [];
-    const devTools = await device.context.newCDPSession(page);
-    await devTools.send("Page.enable");
-    devTools.on("Page.frameRequestedNavigation", ({ url }) => targets.push(url));
+    // The full Chromium asks whether to open the application, and that dialog blocks its tab's input.
+    async function openTab(): Promise<Page> {
+      const page = await device.open("/");
+      const devTools = await device.context.newCDPSession(page);
+      await devTools.send("Page.enable");
+      devTools.on("Page.frameRequestedNavigation", ({ url }) => targets.push(url));
+      return page;
+    }
     const waitForTarget = () =>
       waitUntil("the page opens the application", () =>
         targets.pop()?.startsWith(NATIVE_REDIRECT_URI),
@@ -153,12 +157,15 @@ describe("an authorization request", { concurrency: CONCURRENCY }, () => {
     const { url } = await device.agent.authorize(client);
     assert.match(url.href, /^com\.example\.app:\/callback\?code=/);
     const query = device.agent.createAuthorizationQuery({ ...client, response_mode: "form_post" });
-    await page.goto(`${deployment.origin}/oidc/authorize?${query}`, { waitUntil: "commit" });
+    const loginPage = await openTab();
+    await loginPage.goto(`${deployment.origin}/oidc/authorize?${query}`, { waitUntil: "commit" });
     await waitForTarget();
     const logoutPath = `/oidc/logout?client_id=native&post_logout_redirect_uri=${NATIVE_REDIRECT_URI}`;
+    const page = await openTab();
     await page.goto(deployment.origin + logoutPath);
     await submitForm(page, "Log out");
     await waitForTarget();
+    assert.equal((await device.agent.navigate("/account")).page?.name, "login");
   });
 });
 
