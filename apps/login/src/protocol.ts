@@ -12,9 +12,16 @@ export interface AccountSummary {
   username: string;
   /** Counts the account's recovery codes. A confirmation names the one that the user saw. */
   codeSerial: number;
+  /** Exceeds `codeSerial` if a newer code was requested, and may or may not have been created. */
+  latestCodeSerial: number;
   isCodeSaved: boolean;
   /** An AES key of this session, under which a tab keeps a new recovery code across a reload. */
   codeKey: string;
+}
+
+/** Returns whether the user has saved a recovery code that no other can have replaced. */
+export function isCodeSettled(account: AccountSummary): boolean {
+  return account.isCodeSaved && account.codeSerial === account.latestCodeSerial;
 }
 
 export interface Application {
@@ -94,13 +101,19 @@ export interface Api {
       needsRecoveryCode: boolean;
     },
   ];
-  "link/claim": [{ link: string }, { username: string; tickets: Tickets }];
+  /** `subject` is the cluster's, once the account has had a login. */
+  "link/claim": [{ link: string }, { username: string; subject: string | null; tickets: Tickets }];
+  /** `username` is present if a login of this browser has spent the link. */
+  "link/outcome": [{ link: string }, { username?: string }];
   "legacy/check": [{ email: string; password: string }, { ticket: string; deletionKey: string }];
   "account/change-ticket": [Owner, { ticket?: string }];
   "account/code-ticket": [Owner, { ticket: string; codeSerial: number }];
+  "account/code-outcome": [Owner & { codeSerial: number; isCreated: boolean }, Empty];
   "account/confirm-code": [Owner & { codeSerial: number }, Empty];
   "account/address": [LoginProof & { email: string }, Empty];
-  "account/delete": [LoginProof, { ticket?: string }];
+  "account/delete": [LoginProof & { deletionId?: string }, { ticket?: string }];
+  /** `deletionId` is a random text that the page has chosen. */
+  "account/deletion-outcome": [{ deletionId: string }, { isDeleted: boolean }];
   "account/logout": [Owner & { isEverywhere: boolean }, Empty];
 }
 

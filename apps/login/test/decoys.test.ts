@@ -61,6 +61,16 @@ for (const database of DATABASES) {
       await lowerDecoyFraction(deployment.config as Config, deployment.database);
     }
 
+    /** For a database in which only the ten `legacyUsers` have moved, and at least 1,000 have not. */
+    async function assertFractionIsExact(): Promise<void> {
+      await waitUntil("the fraction is that of the pending users", async () => {
+        const { length } = await deployment.database.selectFrom("accounts").select("id").execute();
+        const item = await new Store(deployment.database, "decoys").find("parts-per-million");
+        return item?.counter === Math.round((1e6 * (length - legacyUsers.length)) / length);
+      });
+      assert.ok((await listDecoys()).length > 0.9 * addresses.length);
+    }
+
     function restartWithFraction(decoyFraction: number | undefined): Promise<void> {
       const legacy = deployment.config.legacy ?? assert.fail("legacy is not configured");
       return deployment.restartInstances({ legacy: { ...legacy, decoyFraction } });
@@ -92,7 +102,7 @@ for (const database of DATABASES) {
       await restartWithFraction(0.5);
       const expectedDecoys = await listDecoys();
       await deployment.stopInstances();
-      assert.ok(await new Store(deployment.database, "decoys").delete("percentage"));
+      assert.ok(await new Store(deployment.database, "decoys").delete("parts-per-million"));
       await restartWithFraction(undefined);
       assert.deepEqual(await listDecoys(), expectedDecoys);
     });
@@ -122,7 +132,7 @@ for (const database of DATABASES) {
         await input.writeFile(`id,email,note\n${Array.from({ length: 2500 }, formatRow).join("")}`);
         const query = database.selectFrom("accounts").select("id").where("id", "=", "new-0");
         await waitUntil("the first batch is added", () => query.executeTakeFirst());
-        assert.equal((await listDecoys()).length, addresses.length);
+        await assertFractionIsExact();
       } finally {
         await input.close();
         await command;
@@ -138,7 +148,18 @@ for (const database of DATABASES) {
       const path = join(deployment.directory, "truncated.json");
       writeFileSync(path, JSON.stringify(users).slice(0, -9));
       await assert.rejects(deployment.runCommand("import-users", path), { stderr: /truncated/ });
-      assert.deepEqual(await listDecoys(), addresses);
+      await assertFractionIsExact();
+    });
+
+    it("is below 1 while under a hundredth of the users have moved", async () => {
+      const { config, database } = deployment;
+      const moved = database.updateTable("accounts").set({ subject: "moved" });
+      await moved.where("id", "in", ["0", "1", "2", "3", "4", "5", "6", "7"]).execute();
+      await lowerDecoyFraction(config as Config, database);
+      // 18 of 2,010 accounts are not pending. All of 3,000 addresses are decoys once in 10^11 runs.
+      for (let count = 0; (await deployment.post("lookup", { email: createAddress() })).isLegacy;) {
+        assert.ok(++count < 3000, "every unknown address is reported as pending");
+      }
     });
   });
 }

@@ -442,8 +442,6 @@ function defineTests(database: DatabaseName): void {
     const { id, email } = addressIdUser;
     const { salt, copyPath } = await copyTable(addressIdUser);
     const agent = new UserAgent(deployment);
-    // After a suspension, the legacy password still needs no link.
-    for (const command of ["suspend-account", "resume-account"]) await runJson(command, email);
     const { ticket } = await agent.post("legacy/check", addressIdUser);
     const { username, pseudonym } = await runJson("show-account", email);
     await (await deployment.createClient()).register(username, PASSWORD, { ticket });

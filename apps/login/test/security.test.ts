@@ -8,6 +8,8 @@ import { createServer, type IncomingMessage } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
+import { sql } from "kysely";
+
 import { MAILS_PER_ADDRESS } from "../src/server/links.js";
 import {
   CLIENT_SECRET,
@@ -16,6 +18,7 @@ import {
   Deployment,
   NEW_PASSWORD,
   PASSWORD,
+  waitUntil,
 } from "./support/deployment.js";
 import {
   type Device,
@@ -230,7 +233,8 @@ describe("a link", { concurrency: 3 }, () => {
       const { username } = await deployment.post("link/claim", link, cookies);
       for (let count = 0; count <= MAILS_PER_ADDRESS; count++) {
         const change = { ...(await deployment.prove(username, PASSWORD)), email };
-        assert.deepEqual(await deployment.post("account/address", change, cookies), {});
+        const { code } = await deployment.post("account/address", change, cookies);
+        assert.equal(code, count < MAILS_PER_ADDRESS ? undefined : "rate_limited");
       }
       await deployment.waitForLink(email, accountCount * MAILS_PER_ADDRESS - 1);
       await deployment.createUser(); // The queue has moved on.
@@ -254,7 +258,8 @@ describe("a link", { concurrency: 3 }, () => {
         cookies,
       );
       const change = { ...(await deployment.prove(username, PASSWORD)), email };
-      assert.deepEqual(await deployment.post("account/address", change, cookies), {});
+      const { code } = await deployment.post("account/address", change, cookies);
+      assert.equal(code, count < MAILS_PER_ADDRESS ? undefined : "rate_limited");
     }
     await deployment.waitForLink(email, MAILS_PER_ADDRESS - 1);
     await deployment.createUser(); // The queue has moved on.
@@ -275,6 +280,22 @@ describe("an unknown address", () => {
     const username = await deployment.getUsername(newEmail);
     await deployment.signUp(device, newEmail);
     assert.equal(await deployment.getUsername(newEmail), username);
+  });
+
+  it("takes the same commits for a reported failure as a known one, and leaves no row", async () => {
+    const addresses = [(await deployment.createUser()).email, createAddress()];
+    const { database } = deployment;
+    // The trigger counts the inserted rows, also those that their transaction deletes.
+    await sql`CREATE TABLE insertions (account_id text)`.execute(database);
+    await sql`
+      CREATE TRIGGER count_events AFTER INSERT ON events WHEN new.type = 'reported_unavailable'
+      BEGIN INSERT INTO insertions VALUES (new.account_id); END`.execute(database);
+    for (const [index, email] of addresses.entries()) {
+      await deployment.post("report", { email, failure: "unavailable" });
+      assert.equal((await sql`SELECT * FROM insertions`.execute(database)).rows.length, index + 1);
+    }
+    const query = database.selectFrom("events").select("type");
+    assert.equal((await query.where("type", "=", "reported_unavailable").execute()).length, 1);
   });
 
   it("gets the same answers as a known one", async () => {
@@ -518,6 +539,16 @@ describe("with the default limits, behind HTTPS", () => {
       assert.equal(await requestMail(`192.0.2.${index}, 2001:db8::${index}`), 200);
     assert.equal(await requestMail("192.0.2.99, 2001:db8::99"), 429);
     assert.equal(await requestMail("192.0.2.99"), 200);
+
+    // Some proxies also write the port, which is new for each connection.
+    for (let index = 0; index < 30; index++)
+      assert.equal(await requestMail(`198.51.100.1:${40_000 + index}, 127.0.0.1:1`), 200);
+    assert.equal(await requestMail("198.51.100.1"), 429);
+    assert.equal(await requestMail("[2001:db8::99]:40000"), 429);
+    assert.equal(await requestMail("198.51.100.2:40000"), 200);
+    await waitUntil("the source is logged", () =>
+      deployment.readLog().some(({ source }) => source === "198.51.100.2"),
+    );
   });
 
   it("cookies are bound to the host", async () => {

@@ -1,5 +1,5 @@
-// The database of release 0.2.0 opens whole. That release wrote `fixtures/version-2`, with sessions
-// of a hundred years. Never regenerate it.
+// The databases of earlier releases open whole. Release 0.2.0 wrote `fixtures/version-2`, and commit
+// 339ba26 `fixtures/version-3`, with sessions of a hundred years. Never regenerate them.
 
 import assert from "node:assert/strict";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
@@ -9,23 +9,30 @@ import { after, before, describe, it } from "node:test";
 import { sql } from "kysely";
 
 import { isLive } from "../src/server/accounts.js";
-import { connectToPostgresql, connectToSqlite } from "../src/server/database.js";
-import { migrateDatabase } from "../src/server/migrations.js";
+import { connectToPostgresql, connectToSqlite, openDatabase } from "../src/server/database.js";
+import { migrateDatabase } from "../src/server/migrator.js";
+import { Store } from "../src/server/store.js";
 import { DATABASES, Deployment, PASSWORD, waitUntil } from "./support/deployment.js";
 import { type Tokens, UserAgent } from "./support/user-agent.js";
 
-const DIRECTORY = join(import.meta.dirname, "fixtures/version-2");
 type Login = Tokens & { cookie: string };
-const contents = JSON.parse(readFileSync(join(DIRECTORY, "contents.json"), "utf8")) as {
-  time: number;
-  user: { email: string; subject: string };
-} & Record<"live" | "revoked" | "ended" | "deleted", Login> &
-  Record<"resetLink" | "signUpLink", string>;
+
+function getFixturePath(version: number, name: string): string {
+  return join(import.meta.dirname, `fixtures/version-${version}`, name);
+}
+
+function readContents<LoginName extends string, TextName extends string>(version: number) {
+  return JSON.parse(readFileSync(getFixturePath(version, "contents.json"), "utf8")) as {
+    time: number;
+    user: { email: string; subject: string };
+  } & Record<LoginName | "live" | "revoked" | "ended" | "deleted", Login> &
+    Record<TextName | "signUpLink", string>;
+}
 
 /** Returns the location of a database with the fixture's rows, and its accounts. */
-async function loadFixture(deployment: Deployment) {
-  const path = join(deployment.directory, "version-2.sqlite");
-  copyFileSync(join(DIRECTORY, "login.sqlite"), path);
+async function loadFixture(deployment: Deployment, version: 2 | 3) {
+  const path = join(deployment.directory, "fixture.sqlite");
+  copyFileSync(getFixturePath(version, "login.sqlite"), path);
   await using fixture = connectToSqlite(path);
   const accounts = await fixture.selectFrom("accounts").selectAll().orderBy("id").execute();
   if (!deployment.config.database) return { location: path, accounts };
@@ -33,10 +40,14 @@ async function loadFixture(deployment: Deployment) {
   await sql`CREATE DATABASE upgraded`.execute(deployment.database);
   const location = deployment.config.database.replace(/postgres$/, "upgraded");
   await using copy = connectToPostgresql(location, false);
-  await migrateDatabase(copy, "001-create-tables");
-  await copy.insertInto("accounts").values(accounts).execute();
-  const items = await fixture.selectFrom("items").selectAll().execute();
-  await copy.insertInto("items").values(items).execute();
+  const lastName =
+    version === 2 ? "001-create-tables" : "003-require-links-and-replace-deleted-ids";
+  await migrateDatabase(copy, lastName);
+  const laterTables = version === 2 ? [] : (["sessions", "grants", "events"] as const);
+  for (const table of ["accounts", "items", ...laterTables] as const) {
+    const rows = await fixture.selectFrom(table).selectAll().execute();
+    await copy.insertInto(table).values(rows).execute();
+  }
   return { location, accounts };
 }
 
@@ -45,11 +56,12 @@ for (const database of DATABASES) {
     const deployment = new Deployment();
     before(() => deployment.start({ database, hasBrowser: false }));
     after(() => deployment.stop());
+    const contents = readContents<never, "resetLink">(2);
 
     it("accounts, sessions, tokens and links of version 2 keep their state", async () => {
       const { email } = await deployment.createUser();
       const { token } = await deployment.prove(await deployment.getUsername(email), PASSWORD);
-      const { location, accounts } = await loadFixture(deployment);
+      const { location, accounts } = await loadFixture(deployment, 2);
       await deployment.stopInstances();
       deployment.config.database = location;
       await deployment.startInstances(contents.time - Date.now());
@@ -62,6 +74,9 @@ for (const database of DATABASES) {
         is_change_pending: 0,
         is_link_required: 0,
         legacy_row_key: null,
+        is_reset_guarded: 0,
+        is_id_replaced: 0,
+        requested_code_serial: 0,
       };
       assert.deepEqual(
         await query.where("email", "is not", null).execute(),
@@ -106,12 +121,70 @@ for (const database of DATABASES) {
         contents.user.subject,
         undefined,
       ]);
+      const refreshed = await agent.refresh(contents.live);
       await agent.post("account/logout", { isEverywhere: false });
       assert.deepEqual(await listAnswers(contents.live), ["login", ...refusals]);
+      await deployment.notices.waitForNotice(refreshed);
 
       const inspect = async (link: string) => (await agent.post("link/inspect", { link })).email;
       assert.equal(await inspect(contents.resetLink), contents.user.email);
       assert.equal(await inspect(contents.signUpLink), "new@example.com");
     });
+  });
+
+  it(`in ${database}, the rows of version 3 keep their state`, async (context) => {
+    const contents = readContents<"suspended", "claimedLink" | "claimant">(3);
+    const deployment = new Deployment();
+    context.after(() => deployment.stop());
+    await deployment.start({ database, hasBrowser: false });
+    const { email } = await deployment.createUser();
+    const { token } = await deployment.prove(await deployment.getUsername(email), PASSWORD);
+    const { location, accounts } = await loadFixture(deployment, 3);
+    await deployment.stopInstances();
+    deployment.config.database = location;
+    const { clients } = deployment.config;
+    clients.push({ ...clients[0], client_id: "shop" });
+    await deployment.startInstances(contents.time - Date.now());
+
+    await using upgraded = await openDatabase(location);
+    const query = upgraded.selectFrom("accounts").selectAll().orderBy("id");
+    assert.deepEqual(
+      await query.where("email", "is not", null).execute(),
+      accounts.filter(isLive).map((row) => ({
+        ...row,
+        is_reset_guarded: row.is_link_required,
+        is_id_replaced: 0,
+        requested_code_serial: 0,
+      })),
+    );
+    assert.equal((await new Store(upgraded, "decoys").find("parts-per-million"))?.counter, 600_000);
+    // The fixture's cluster is gone, so its tokens are replaced by one of this cluster.
+    await upgraded
+      .updateTable("sessions")
+      .set({ token: JSON.stringify(token) })
+      .execute();
+
+    const agent = new UserAgent(deployment);
+    async function listAnswers(login: Login) {
+      agent.cookies.set("login-session", { value: login.cookie, path: "/" });
+      return [
+        (await agent.navigate("/account")).page?.name,
+        (await agent.fetchUserinfo(login)).sub,
+      ];
+    }
+    for (const login of [contents.ended, contents.suspended, contents.deleted]) {
+      assert.deepEqual(await listAnswers(login), ["login", undefined]);
+    }
+    assert.deepEqual(await listAnswers(contents.revoked), ["account", undefined]);
+    assert.deepEqual(await listAnswers(contents.live), ["account", contents.user.subject]);
+    await agent.post("account/logout", { isEverywhere: false });
+    assert.deepEqual(await listAnswers(contents.live), ["login", undefined]);
+    await deployment.notices.waitForNotice(contents.live);
+
+    const claim = async (link: string) => (await agent.post("link/claim", { link })).code;
+    assert.equal(await claim(contents.signUpLink), undefined);
+    assert.equal(await claim(contents.claimedLink), "invalid_link");
+    agent.cookies.set("login-browser", { value: contents.claimant, path: "/" });
+    assert.equal(await claim(contents.claimedLink), undefined);
   });
 }

@@ -19,7 +19,7 @@ const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   suspended: "This account is suspended. Contact support.",
   invalid_link: "This link has expired or was already used.",
   address_taken: "This address already has an account.",
-  code_replaced: "A newer recovery code has replaced this one. Do not keep it.",
+  code_replaced: "A newer recovery code has replaced this one. Save the newer one instead.",
   throttled: "There were too many wrong passwords for this account. Try again later.",
   rate_limited: "There were too many requests from your network. Try again later.",
   internal_error: "The service failed. Try again.",
@@ -87,6 +87,20 @@ export function explainInterruption(state: string): (error: unknown) => never {
       ? "There were too many attempts, so wait a few minutes."
       : "The connection or the service failed.";
     throw new FormError(`${state} ${cause} Submit the form again to finish.`);
+  };
+}
+
+/** Returns a rejection handler for the login after a new password, whose `state` no error undoes. */
+export function explainFailedLogin(state: string): (error: unknown) => Promise<never> {
+  return async (error) => {
+    if (isInterruption(error)) explainInterruption(state)(error);
+    let cause = await describeError(error);
+    if (hasCode(error, "invalid_credentials")) {
+      cause = "It no longer works, because the account has just been changed elsewhere.";
+    } else if (hasCode(error, "invalid_link")) {
+      cause = "But this link has ended, and another one may have replaced the password.";
+    }
+    throw new FormError(`${state} ${cause}`);
   };
 }
 

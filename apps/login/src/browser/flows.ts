@@ -1,9 +1,10 @@
 // The steps behind the forms. Each flow can be repeated after a failure at any point.
 
-import { Client } from "splitpass";
+import { Client, type Token } from "splitpass";
 
 import { type AccountSummary, ApiError, type LoginContext } from "../protocol.js";
 import {
+  explainFailedLogin,
   explainInterruption,
   explainUnknownOutcome,
   explainWrongCredentials,
@@ -32,10 +33,8 @@ interface Admission {
 }
 
 const MAY_BE_SET = "Your password may have been set.";
-const explainFailedLogin = explainInterruption("Your password was set.");
-
-/** The username of each link that a login has presented, and so may have spent. */
-const presentedLinks = new Map<string, string>();
+const WRONG_CODE = "The address or the recovery code is wrong.";
+export const IS_SET = "Your password was set.";
 
 let loadingClient: Promise<Client> | undefined;
 
@@ -69,9 +68,8 @@ export async function startSession(
   admission?: Admission,
 ): Promise<LoginResult> {
   const { proof, recoveryCode } = await provePassword(username, password, admission);
-  if (context?.link) presentedLinks.set(context.link, username);
   const account = await post("login", { ...proof, ...context });
-  announceSession(username);
+  announceSession(account);
   return { account, recoveryCode };
 }
 
@@ -82,16 +80,25 @@ export async function logOut(isEverywhere = false, username?: string): Promise<v
   announceSession(null);
 }
 
-/** Runs a link's flow. If only the response to its login was lost, a plain login finishes it. */
+/**
+ * Runs a link's flow. If this browser has already completed it, a plain login finishes it, and
+ * `state` tells the user what the link has done.
+ */
 export async function redeemLink(
   link: string,
   password: string,
+  state: string,
   runFlow: () => Promise<LoginResult>,
 ) {
-  const username = presentedLinks.get(link);
-  return runFlow().catch((error: unknown) => {
-    if (!username || !hasCode(error, "invalid_link")) throw error;
-    return startSession(username, password);
+  return runFlow().catch(async (error: unknown) => {
+    if (!hasCode(error, "invalid_link")) throw error;
+    const { username } = await post("link/outcome", { link }).catch(
+      explainInterruption("An earlier submission may have succeeded."),
+    );
+    if (!username) throw error;
+    return startSession(username, password)
+      .catch(explainWrongCredentials(`${state} To log in, enter the password of that submission.`))
+      .catch(explainInterruption(state));
   });
 }
 
@@ -130,31 +137,97 @@ export async function migrate(
   const result = await startSession(username, password, { deletionKey }).catch(
     explainWrongCredentials("You have already chosen another password. Log in with that one."),
   );
-  return { ...result, recoveryCode: recoveryCode ?? result.recoveryCode };
+  return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
 /** Sets a password on the strength of a link: by a registration, a ticket or the recovery code. */
 export async function setPassword(link: string, password: string, oldCode?: string) {
-  const { username, tickets } = await post("link/claim", { link });
-  let recoveryCode = await register(await loadClient(), username, password, tickets.register);
-  if (oldCode) recoveryCode ??= await resetByCode(username, oldCode, password, tickets.change);
-  if (tickets.reset) recoveryCode ??= await resetByTicket(link, username, password);
-  const result = await startSession(username, password, { link }, { ticket: tickets.admit })
-    .catch(explainWrongCredentials("You have already chosen a password. Enter that one."))
-    .catch(explainFailedLogin);
-  return { ...result, recoveryCode: recoveryCode ?? result.recoveryCode };
+  const { username, subject, tickets } = await post("link/claim", { link });
+  const client = await loadClient();
+  const admission = { ticket: tickets.admit };
+
+  function resetPassword(): Promise<string> | undefined {
+    if (oldCode) return resetByCode(username, oldCode, password, tickets.change);
+    return tickets.reset ? resetByTicket(link, username, password) : undefined;
+  }
+
+  /** Another program may have deleted the account's record, which no reset then finds. */
+  async function registerAgain(error: unknown): Promise<string> {
+    const isRefused = hasCode(error, "invalid_credentials");
+    const code = isRefused && (await register(client, username, password, tickets.register));
+    if (!code) throw error;
+    // A repetition of this browser's sign-up also returns a code, but writes nothing.
+    const { proof } = await provePassword(username, password, admission).catch(
+      explainInterruption(MAY_BE_SET),
+    );
+    if (readSubject(proof.token) === subject) throw error;
+    return code;
+  }
+
+  async function writePassword(): Promise<string | undefined> {
+    if (!subject) {
+      return (await register(client, username, password, tickets.register)) ?? resetPassword();
+    }
+    const reset = resetPassword();
+    if (!reset) throw new FormError("This step needs your recovery code. Reload the page.");
+    return reset.catch(registerAgain);
+  }
+
+  const recoveryCode = await writePassword().catch(
+    explainWrongCredentials(oldCode ? WRONG_CODE : "The password could not be set. Try again."),
+  );
+  const login = startSession(username, password, { link }, admission);
+  const result = await (recoveryCode
+    ? login.catch(explainFailedLogin(IS_SET))
+    : login
+        .catch(explainWrongCredentials("You have already chosen a password. Enter that one."))
+        .catch(explainInterruption("This account already has a password.")));
+  return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
+/** The result has `refusal` if the password is set, but the service admits no login with it yet. */
 export async function recover(email: string, oldCode: string, password: string) {
   const { username, canRecover } = await post("recovery/start", { email });
   if (!canRecover) throw new FormError("This service needs a confirmation by e-mail for that.");
-  const recoveryCode = await resetByCode(username, oldCode, password);
-  return { ...(await startSession(username, password).catch(explainFailedLogin)), recoveryCode };
+  const recoveryCode = await resetByCode(username, oldCode, password).catch(
+    explainWrongCredentials(WRONG_CODE),
+  );
+  try {
+    const result = await startSession(username, password);
+    return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
+  } catch (error) {
+    if (!hasCode(error, "suspended", "link_required")) return explainFailedLogin(IS_SET)(error);
+    return { refusal: (error as ApiError).code, recoveryCode };
+  }
 }
 
-export async function confirmRecoveryCode({ username, codeSerial }: AccountSummary) {
+/** Returns the new code and its serial number. */
+export async function replaceRecoveryCode(username: string, password: string) {
+  const client = await loadClient();
+  const { ticket, codeSerial } = await post("account/code-ticket", { username });
+  // If this report is lost, the service tells the user that a newer code may exist.
+  const reportOutcome = (isCreated: boolean) =>
+    void post("account/code-outcome", { username, codeSerial, isCreated }).catch(console.warn);
+  try {
+    const { recoveryCode } = await client.replaceRecoveryCode(username, password, { ticket });
+    reportOutcome(true);
+    return { recoveryCode, codeSerial };
+  } catch (error) {
+    if (!hasCode(error, "outcome_unknown")) reportOutcome(false);
+    return explainUnknownOutcome("Your recovery code may have been replaced.")(error);
+  }
+}
+
+/** Without `code`, the user confirms one that the page does not show, whose backup then stays. */
+export async function confirmRecoveryCode(account: AccountSummary, code?: string) {
+  const { username, codeSerial } = account;
   await post("account/confirm-code", { codeSerial, username });
-  await (await loadClient()).confirmRecoveryCode(username);
+  if (code) await (await loadClient()).confirmRecoveryCode(username);
+}
+
+function readSubject({ payload }: Token): string {
+  const json = atob(payload.replaceAll("-", "+").replaceAll("_", "/"));
+  return (JSON.parse(json) as { sub: string }).sub;
 }
 
 /** Returns the recovery code, or `undefined` if the username is already registered. */
@@ -173,7 +246,6 @@ async function resetByCode(username: string, oldCode: string, password: string, 
     await loadClient()
   )
     .reset(username, oldCode, password, { ticket })
-    .catch(explainWrongCredentials("The address or the recovery code is wrong."))
     .catch(explainUnknownOutcome(MAY_BE_SET));
   return receipt.recoveryCode;
 }

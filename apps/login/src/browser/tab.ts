@@ -5,24 +5,30 @@ import { useEffect } from "preact/hooks";
 import { type AccountSummary, getPagePath } from "../protocol.js";
 
 interface SealedCode {
+  codeSerial: number;
   iv: Uint8Array<ArrayBuffer>;
   ciphertext: ArrayBuffer;
 }
 
-/** Carries the username of each new session, or `null` after a logout. */
+/** The members that a view shows of its account. */
+type Identity = Pick<AccountSummary, "username"> & Partial<Pick<AccountSummary, "email">>;
+
+/** Carries the identity of each new session, or `null` after a logout. */
 const sessionChannel = new BroadcastChannel("login-session");
 
-export function announceSession(username: string | null): void {
-  sessionChannel.postMessage(username);
+export function announceSession(account: Identity | null): void {
+  sessionChannel.postMessage(account && { username: account.username, email: account.email });
 }
 
-/** Reloads a view of `username`'s account when another tab ends or replaces the session. */
-export function useSession(username: string): void {
+/** Reloads a view when another tab ends the session, or starts one with another identity. */
+export function useSession({ username, email }: Identity): void {
   useEffect(() => {
-    const listener = ({ data }: MessageEvent) => data !== username && location.reload();
+    const listener = ({ data }: MessageEvent<Identity | null>) => {
+      if (data?.username !== username || (email && data.email !== email)) location.reload();
+    };
     sessionChannel.addEventListener("message", listener);
     return () => sessionChannel.removeEventListener("message", listener);
-  }, [username]);
+  }, [username, email]);
 }
 
 /**
@@ -33,17 +39,18 @@ export async function keepCode(code: string, account: AccountSummary, returnPath
   const iv = crypto.getRandomValues(new Uint8Array(12));
   const [algorithm, key] = await prepareCipher(account, iv);
   const ciphertext = await crypto.subtle.encrypt(algorithm, key, new TextEncoder().encode(code));
-  const state: SealedCode = { iv, ciphertext };
+  const state: SealedCode = { codeSerial: account.codeSerial, iv, ciphertext };
   history.replaceState(state, "", getPagePath("save-code", returnPath));
 }
 
-/** Returns `undefined` unless this tab has kept the latest code of the current session. */
-export async function loadKeptCode(account: AccountSummary): Promise<string | undefined> {
+/** Returns the code that this tab has kept in the current session, unless a newer one is known. */
+export async function loadKeptCode(current: AccountSummary) {
   const state = history.state as SealedCode | null;
-  if (!state) return undefined;
+  if (!state || state.codeSerial < current.codeSerial) return undefined;
+  const account = { ...current, codeSerial: state.codeSerial };
   const [algorithm, key] = await prepareCipher(account, state.iv);
   return crypto.subtle.decrypt(algorithm, key, state.ciphertext).then(
-    (bytes) => new TextDecoder().decode(bytes),
+    (bytes) => ({ account, code: new TextDecoder().decode(bytes) }),
     () => undefined,
   );
 }

@@ -6,6 +6,7 @@ import { type Selectable, sql, type UpdateObject } from "kysely";
 import { ApiError } from "../protocol.js";
 import type { AccountTable, Database, GrantTable } from "./database.js";
 import { Store } from "./store.js";
+import { ensureTransaction, isPostgresql } from "./transactions.js";
 
 export type AccountRow = Selectable<AccountTable>;
 /** An account that has not been deleted. */
@@ -57,6 +58,11 @@ export function isCodeSaved(account: Account): boolean {
   return account.saved_code_serial === account.code_serial;
 }
 
+/** Returns the serial number of the newest recovery code that may exist. */
+export function getLatestCodeSerial(account: Account): number {
+  return Math.max(account.code_serial, account.requested_code_serial);
+}
+
 export function incrementColumn(name: keyof AccountTable | keyof GrantTable) {
   return sql<number>`${sql.ref(name)} + 1`;
 }
@@ -76,16 +82,19 @@ export class Accounts {
     private readonly lookupKey: string,
   ) {}
 
-  findRow(column: "id" | "username", value: string): Promise<AccountRow | undefined> {
+  /** Reads a row, which no other transaction can then change until this one ends. */
+  lockRow(column: "id" | "username" | "email", value: string): Promise<AccountRow | undefined> {
     return this.database
       .selectFrom("accounts")
       .selectAll()
       .where(column, "=", value)
+      .$if(isPostgresql(this.database), (query) => query.forUpdate())
       .executeTakeFirst();
   }
 
   async findById(id: string): Promise<Account | undefined> {
-    const row = await this.findRow("id", id);
+    const query = this.database.selectFrom("accounts").selectAll().where("id", "=", id);
+    const row = await query.executeTakeFirst();
     return isLive(row) ? row : undefined;
   }
 
@@ -122,36 +131,44 @@ export class Accounts {
     }
   }
 
+  /** Deletes an unfinished sign-up of `email`, and returns whether it is free. Needs a transaction. */
+  async vacateAddress(email: string): Promise<boolean> {
+    const row = await this.lockRow("email", email);
+    if (!row) return true;
+    if (row.subject || row.has_legacy_account || row.is_suspended) return false;
+    await this.update(row.id, { email: null, cleanup_time: Date.now() });
+    return true;
+  }
+
+  /** Changes an account that this transaction has locked, and that `changes` does not delete. */
+  async updateLocked({ id }: Account, changes: Changes): Promise<Account> {
+    return (await this.update(id, changes)) as Account;
+  }
+
   /**
-   * Changes the account if it is live and has the `expected` values, and returns the result. The same
-   * transaction deletes the sessions, links and events that the change ends.
+   * Changes the account if it is live, and returns the result. The same transaction deletes the
+   * sessions, links and events that the change ends.
    */
-  async update(
-    id: string,
-    changes: Changes,
-    expected: Partial<Pick<Account, "generation" | "code_serial" | "link_epoch">> = {},
-  ): Promise<AccountRow | undefined> {
+  async update(id: string, changes: Changes): Promise<AccountRow | undefined> {
     const updateRow = (database: Database, values: Changes) =>
       database
         .updateTable("accounts")
         .set(values)
-        .where((where) => where.and({ id, ...expected }))
+        .where("id", "=", id)
         .where("email", "is not", null)
         .returningAll()
         .executeTakeFirst();
     const { email, ...otherChanges } = changes;
     if (email === undefined && !changes.session_epoch) return updateRow(this.database, changes);
 
-    return this.database.transaction().execute(async (transaction) => {
+    return ensureTransaction(this.database, async (transaction) => {
       // The first statement writes, which locks the row, and returns the previous address.
       const row = await updateRow(transaction, otherChanges);
       if (!isLive(row)) return undefined;
       await transaction.deleteFrom("sessions").where("account_id", "=", id).execute();
       if (email === undefined) return row;
       // A sign-up link names no account, so no epoch can end it.
-      for (const kind of ["link", "quota"]) {
-        await new Store(transaction, kind).deleteByTags([row.email]);
-      }
+      await new Store(transaction, "link").deleteByTags([row.email]);
       if (email === null) {
         await transaction.deleteFrom("events").where("account_id", "=", id).execute();
       }

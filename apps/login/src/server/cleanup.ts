@@ -3,7 +3,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type Provider from "oidc-provider";
-import type { Token } from "splitpass";
 
 import type { AccountRow } from "./accounts.js";
 import { finishGrants } from "./grants.js";
@@ -46,7 +45,7 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
     repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
     repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
     repeatJob("cluster", 10_000, () => service.cluster.adoptUpdates()),
-    repeatJob("decoys", 600_000, () => lowerDecoyFraction(service.config, service.database)),
+    repeatJob("decoys", 60_000, () => lowerDecoyFraction(service.config, service.database)),
     service.legacy && repeatJob("salts", 1000, service.legacy.eraseSalts),
   ]);
 }
@@ -81,7 +80,7 @@ export async function finishMigration(service: Service, id: string, deletionKey?
 }
 
 async function cleanUpAccounts(service: Service): Promise<boolean> {
-  const { accounts, database, legacy } = service;
+  const { database } = service;
   const time = Date.now();
   const retryTime = time + RETRY_DELAY_MS;
   const dueIds = database.selectFrom("accounts").select("id").where("cleanup_time", "<=", time);
@@ -95,18 +94,9 @@ async function cleanUpAccounts(service: Service): Promise<boolean> {
     .execute();
   const cleanUpAccount = async (row: AccountRow) => {
     if (row.has_legacy_account) await finishMigration(service, row.id);
-    if (row.deletion_token)
-      await finishDeletion(service, row, JSON.parse(row.deletion_token) as Token);
-    // A deletion by 0.2.0 left its sessions, which name the id.
-    if (!row.email)
-      await database.deleteFrom("sessions").where("account_id", "=", row.id).execute();
-    // Other copies of the import's table may still have the salt.
-    const tombstone = !row.email && {
-      id: accounts.derivePseudonym(row.id),
-      legacy_row_key: legacy?.getRowKey(row.id),
-    };
-    const query = database.updateTable("accounts").set({ cleanup_time: null, ...tombstone });
-    await query.where("id", "=", row.id).where("cleanup_time", "=", retryTime).execute();
+    const id = row.email ? row.id : await finishDeletion(service, row);
+    const query = database.updateTable("accounts").set({ cleanup_time: null });
+    await query.where("id", "=", id).where("cleanup_time", "=", retryTime).execute();
   };
   for (const result of await Promise.allSettled(rows.map(cleanUpAccount))) {
     if (result.status === "rejected") logError("cannot clean up an account yet", result.reason);
@@ -114,15 +104,37 @@ async function cleanUpAccounts(service: Service): Promise<boolean> {
   return rows.length === BATCH_SIZE;
 }
 
-/** Without the `erase` action, a record that the page did not delete keeps its username reserved. */
-async function finishDeletion({ cluster, database }: Service, row: AccountRow, token: Token) {
-  let { username } = row;
-  if (!(await cluster.verifier.isCurrent(token))) {
-    username = null;
-  } else if (username && cluster.isGranted("erase")) {
-    await cluster.eraseAccount(username);
-    username = null;
+/** Returns the row's final id. It replaces the id first, because the operators may refuse to erase. */
+async function finishDeletion(service: Service, row: AccountRow): Promise<string> {
+  const { accounts, database, legacy } = service;
+  const id = row.is_id_replaced ? row.id : accounts.derivePseudonym(row.id);
+  if (!row.is_id_replaced) {
+    // A deletion by 0.2.0 left its sessions, and one by a later release could miss an event.
+    for (const table of ["sessions", "events"] as const) {
+      await database.deleteFrom(table).where("account_id", "=", row.id).execute();
+    }
+    // Other copies of the import's table may still have the salt.
+    const tombstone = { id, is_id_replaced: 1, legacy_row_key: legacy?.getRowKey(row.id) } as const;
+    await database
+      .updateTable("accounts")
+      .set({ ...tombstone, subject: null, deletion_token: null })
+      .where("id", "=", row.id)
+      .execute();
   }
-  const changes = { username, subject: null, deletion_token: null };
-  await database.updateTable("accounts").where("id", "=", row.id).set(changes).execute();
+  if (row.username) await freeUsername(service, id, row.username);
+  return id;
+}
+
+/**
+ * Frees a deleted account's username once the operators have shown that its record is gone. Without
+ * the `erase` action they cannot, because a changed password looks like a deleted one.
+ */
+async function freeUsername({ cluster, database }: Service, id: string, username: string) {
+  const ticket = cluster.issueTicket(username, "erase");
+  if (!ticket) return;
+  // The ticket is older than this check, so it cannot erase a later holder of the username.
+  const query = database.selectFrom("accounts").select("id").where("username", "=", username);
+  if ((await query.executeTakeFirst())?.id !== id) return;
+  await cluster.eraseAccount(username, ticket);
+  await database.updateTable("accounts").set({ username: null }).where("id", "=", id).execute();
 }

@@ -1,4 +1,4 @@
-import { Client, type TicketAction, TicketIssuer, Verifier } from "splitpass";
+import { Client, SplitpassError, type TicketAction, TicketIssuer, Verifier } from "splitpass";
 
 import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
@@ -66,12 +66,17 @@ export async function openCluster(config: Config, database: Database) {
   }
 
   let eraser: Promise<Client> | undefined;
-  async function eraseAccount(username: string): Promise<void> {
+  /** Succeeds also if `username` is free. */
+  async function eraseAccount(username: string, ticket: string): Promise<void> {
     eraser ??= Client.create({
       cluster: document,
       storage: { get: () => undefined, set: () => undefined },
     });
-    await (await eraser).delete(username, undefined, { ticket: issueTicket(username, "erase") });
+    await (await eraser).delete(username, undefined, { ticket }).catch((error: unknown) => {
+      const isFree =
+        error instanceof SplitpassError && error.code === "invalid_credentials" && !error.subcode;
+      if (!isFree) throw error;
+    });
   }
 
   return {

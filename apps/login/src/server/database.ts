@@ -1,13 +1,14 @@
 import { Socket } from "node:net";
 
 import Sqlite from "better-sqlite3";
-import { type Generated, Kysely, PostgresDialect, SqliteDialect } from "kysely";
+import { type Generated, Kysely, PostgresDialect, sql } from "kysely";
 import pg from "pg";
 
 import { isPostgresUrl } from "./config.js";
 import type { EventType } from "./events.js";
 import { logError } from "./log.js";
-import { migrateDatabase } from "./migrations.js";
+import { listMissingMigrations, migrateDatabase } from "./migrator.js";
+import { ImmediateSqliteDialect, isPostgresql } from "./transactions.js";
 
 /** The longest wait for a PostgreSQL connection, and for the execution of a statement. */
 const STATEMENT_TIMEOUT_MS = 5000;
@@ -16,6 +17,11 @@ const SOCKET_TIMEOUT_MS = 2 * STATEMENT_TIMEOUT_MS;
 /** The second setting releases the locks of an instance that is paused or cut off. */
 const TIMEOUT_SETTINGS = `SET statement_timeout = ${STATEMENT_TIMEOUT_MS};
   SET idle_in_transaction_session_timeout = ${STATEMENT_TIMEOUT_MS}`;
+
+/** The SQLSTATE of a write to a standby. */
+const READ_ONLY_CODE = "25006";
+/** Changes nothing, but fails with `READ_ONLY_CODE` as any write does. */
+const WRITE_PROBE = "DELETE FROM items WHERE false";
 
 /** SQLite has no Boolean type. */
 type Flag = 0 | 1;
@@ -27,6 +33,8 @@ export interface AccountTable {
    * The last step of a deletion replaces it with its pseudonym.
    */
   id: string;
+  /** Whether `id` is the pseudonym. It matters only while `cleanup_time` is set. */
+  is_id_replaced: Generated<Flag>;
   email: string | null;
   is_email_verified: Flag;
   /** The opaque name in the cluster. After a deletion it stays until the cluster's record is gone. */
@@ -42,15 +50,20 @@ export interface AccountTable {
   is_suspended: Generated<Flag>;
   /** Whether the next new password is admitted only in a browser that has used a link. */
   is_link_required: Generated<Flag>;
+  /** Whether that holds for every reset by ticket, since a ticket can outlast `is_link_required`. */
+  is_reset_guarded: Generated<Flag>;
   /** Whether the next new password is expected from a change, which keeps the recovery code. */
   is_change_pending: Generated<Flag>;
   /** An increment ends all sessions. */
   session_epoch: Generated<number>;
   /** An increment invalidates all e-mailed links. */
   link_epoch: Generated<number>;
+  /** Numbers the newest recovery code that is known to have been created. */
   code_serial: Generated<number>;
+  /** Numbers the last ticket for a new code. If it exceeds `code_serial`, that code may exist. */
+  requested_code_serial: Generated<number>;
   saved_code_serial: Generated<number>;
-  /** The token of the login that deleted the account, until the cluster's record is gone. */
+  /** Only earlier releases set it. */
   deletion_token: string | null;
   /** When the account is next due for `cleanUpAccounts`, in milliseconds since 1970. */
   cleanup_time: number | null;
@@ -68,6 +81,10 @@ export interface ItemTable {
 export interface SessionTable {
   /** The hash of the id in the cookie, and the `sid` of OpenID Connect. */
   id: string;
+  /** With the browser's cookie, it gives the id in the session's cookie. */
+  id_salt: string | null;
+  /** The hash of the browser's cookie at the last login. */
+  browser_id: string | null;
   account_id: string;
   /** The account's `session_epoch` at the login. */
   epoch: number;
@@ -80,7 +97,7 @@ export interface SessionTable {
   source: string | null;
 }
 
-/** An application's use of a session. It outlasts the session until the application is notified. */
+/** One authorization in a session. It outlasts the session until the application is notified. */
 export interface GrantTable {
   id: string;
   /** The database sets it to null when the session is deleted. */
@@ -90,6 +107,8 @@ export interface GrantTable {
   account_id: string;
   client_id: string;
   is_revoked: Generated<Flag>;
+  /** When its last token expires. It is null if it may have a refresh token. */
+  expiry_time: number | null;
   notice_count: Generated<number>;
   /** The earliest time of the next attempt to send the logout notice. */
   notice_time: Generated<number>;
@@ -103,27 +122,42 @@ export interface EventTable {
   source: string;
 }
 
+/** A message that has not been sent yet. */
+export interface MessageTable {
+  id: string;
+  /** The JSON of its `Content`. */
+  content: string;
+  request_time: number;
+  /** The earliest time of the next attempt. */
+  due_time: number;
+}
+
 export interface Tables {
   accounts: AccountTable;
   items: ItemTable;
   sessions: SessionTable;
   grants: GrantTable;
   events: EventTable;
+  messages: MessageTable;
 }
 
 export type Database = Kysely<Tables>;
 
 /** Opens a PostgreSQL URL or a SQLite file, and applies missing migrations. */
 export async function openDatabase(location: string): Promise<Database> {
-  if (!isPostgresUrl(location)) {
-    const database = connectToSqlite(location);
-    await migrateDatabase(database);
-    return database;
-  }
+  const isUrl = isPostgresUrl(location);
+  const database = isUrl ? connectToPostgresql(location, true) : connectToSqlite(location);
+  if ((await listMissingMigrations(database)).length === 0) return database;
   // A migration can take longer than any request may.
-  const migrating = connectToPostgresql(location, false);
+  const migrating = isUrl ? connectToPostgresql(location, false) : connectToSqlite(location);
   await migrateDatabase(migrating).finally(() => migrating.destroy());
-  return connectToPostgresql(location, true);
+  return database;
+}
+
+/** Throws unless the database answers, and in PostgreSQL accepts writes. */
+export async function checkDatabase(database: Database): Promise<void> {
+  if (isPostgresql(database)) await sql.raw(WRITE_PROBE).execute(database);
+  else await database.selectFrom("items").select("key").limit(1).execute();
 }
 
 export function connectToSqlite(path: string): Database {
@@ -132,7 +166,7 @@ export function connectToSqlite(path: string): Database {
   database.pragma("synchronous = FULL");
   database.pragma("foreign_keys = ON");
   database.pragma("secure_delete = ON");
-  return new Kysely({ dialect: new SqliteDialect({ database }) });
+  return new Kysely({ dialect: new ImmediateSqliteDialect({ database }) });
 }
 
 export function connectToPostgresql(url: string, hasTimeouts: boolean): Database {
@@ -142,15 +176,28 @@ export function connectToPostgresql(url: string, hasTimeouts: boolean): Database
     idleTimeoutMillis: STATEMENT_TIMEOUT_MS,
     ...(hasTimeouts && {
       stream: createSocket,
-      // PgBouncer refuses these settings as startup parameters.
       // eslint-disable-next-line @typescript-eslint/no-misused-promises -- the pool awaits it
-      onConnect: (client) => client.query(TIMEOUT_SETTINGS),
+      onConnect: prepareConnection,
     }),
   });
   pool.on("error", (error) => logError("an idle database connection failed", error));
   // The pool listens only while a connection is idle. A busy one also rejects its query.
-  pool.on("connect", (client) => client.on("error", () => undefined));
+  pool.on("connect", (client) => {
+    client.on("error", () => undefined);
+    // After a switchover, only a new connection leads to the primary.
+    (client as unknown as pg.Client).connection.on("errorMessage", ({ code }: pg.DatabaseError) => {
+      if (code === READ_ONLY_CODE) void (client as unknown as pg.Client).end();
+    });
+  });
   return new Kysely({ dialect: new PostgresDialect({ pool }) });
+}
+
+/** Refuses a standby, which accepts no login and may still have sessions that have ended. */
+async function prepareConnection(client: pg.ClientBase): Promise<void> {
+  // PgBouncer refuses these settings as startup parameters.
+  await client.query(TIMEOUT_SETTINGS);
+  const { rows } = await client.query("SELECT WHERE pg_is_in_recovery()");
+  if (rows.length > 0) throw new Error("the PostgreSQL server is a standby");
 }
 
 /** pg's own `query_timeout` would return the silent connection to the pool. */

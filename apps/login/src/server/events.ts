@@ -1,14 +1,14 @@
 // What has happened to each account, for support staff, the log and the metrics.
 
-import { isIP } from "node:net";
+import { randomUUID } from "node:crypto";
 
-import type { Request } from "express";
 import { sql } from "kysely";
 
 import type { Accounts } from "./accounts.js";
 import type { Database } from "./database.js";
 import { logError, writeLog } from "./log.js";
 import { createCounter } from "./metrics.js";
+import { isPostgresql } from "./transactions.js";
 
 /** Only the page learns the result of a login, so anyone can send a `reported` failure. */
 export const EVENT_TYPES = {
@@ -47,44 +47,47 @@ const countEvent = createCounter(
   Object.values(EVENT_TYPES).flat(),
 );
 
-/** Behind a trusted proxy, `request.ip` is the text of a header. */
-export function getSource({ ip = "" }: Request): string {
-  return isIP(ip) ? ip : "unknown";
-}
-
-/** An event describes something that has happened, so a failure to store it is only logged. */
+/**
+ * An event describes something that has happened, so a failure to store it is only logged.
+ *
+ * Without `accountId`, it does the same work and keeps nothing. A commit delays other requests, whose
+ * response times would otherwise show which addresses have an account.
+ */
 export async function recordEvent(
   { accounts, database }: { accounts: Accounts; database: Database },
-  accountId: string,
+  accountId: string | undefined,
   type: EventType,
   source: string,
 ): Promise<void> {
-  countEvent(type);
-  writeLog("info", "event", { type, pseudonym: accounts.derivePseudonym(accountId), source });
-  await storeEvent(database, accountId, type, source).catch((error) =>
-    logError(`cannot store the event ${type}`, error),
-  );
-}
-
-async function storeEvent(database: Database, accountId: string, type: EventType, source: string) {
+  const id = accountId ?? randomUUID();
+  const pseudonym = accounts.derivePseudonym(id);
+  if (accountId) countEvent(type);
+  if (accountId) writeLog("info", "event", { type, pseudonym, source });
+  else writeLog("info", "request without effect", { request: type, source });
+  const isFailure = EVENT_TYPES.failures.some((failure) => failure === type);
+  const storeEvent = async (transaction: Database) => {
+    // The lock keeps a concurrent deletion of the account from missing the event.
+    const account = await transaction
+      .selectFrom("accounts")
+      .select("email")
+      .where("id", "=", id)
+      .$if(isPostgresql(transaction), (query) => query.forShare())
+      .executeTakeFirst();
+    if (accountId && !account?.email) return;
+    const event = { account_id: id, time: Date.now(), type, source };
+    await transaction.insertInto("events").values(event).execute();
+    if (accountId && !isFailure) return;
+    const events = sql`events WHERE account_id = ${id} AND type = ${type}`;
+    await sql`
+      DELETE FROM ${events} AND time <= (
+        SELECT time FROM ${events} ORDER BY time DESC
+        LIMIT 1 OFFSET ${accountId ? MAX_FAILURE_COUNT : 0}
+      )`.execute(transaction);
+  };
   await database
-    .insertInto("events")
-    .columns(["account_id", "time", "type", "source"])
-    .expression(
-      database
-        .selectFrom("accounts")
-        .select(["id", sql.lit(Date.now()).as("time")])
-        .select([sql.val(type).as("type"), sql.val(source).as("source")])
-        .where("id", "=", accountId)
-        .where("email", "is not", null),
-    )
-    .execute();
-  if (!EVENT_TYPES.failures.some((failure) => failure === type)) return;
-  const events = sql`events WHERE account_id = ${accountId} AND type = ${type}`;
-  await sql`
-    DELETE FROM ${events} AND time < (
-      SELECT time FROM ${events} ORDER BY time DESC LIMIT 1 OFFSET ${MAX_FAILURE_COUNT - 1}
-    )`.execute(database);
+    .transaction()
+    .execute(storeEvent)
+    .catch((error) => logError(`cannot store the event ${type}`, error));
 }
 
 /** Each category has its own limit, so that a flood of failures hides no change. */

@@ -23,21 +23,29 @@ const countNotice = createCounter(
   ["delivered", "failed", "abandoned"],
 );
 
-/** Returns the id of the client's grant in `session`, which it creates if necessary. */
-export async function ensureGrant(database: Database, session: Session, clientId: string) {
-  const owner = { session_id: session.id, client_id: clientId };
-  const existing = await database
-    .selectFrom("grants")
-    .select("id")
-    .where((where) => where.and({ ...owner, is_revoked: 0 }))
-    .executeTakeFirst();
-  if (existing) return existing.id;
+/**
+ * Returns the id of a new grant. Each authorization has its own, because a revocation ends all tokens
+ * of a grant. `lifetimeMs` is absent if it may get a refresh token.
+ */
+export async function createGrant(
+  database: Database,
+  session: Session,
+  clientId: string,
+  lifetimeMs?: number,
+): Promise<string> {
+  const expiryTime = lifetimeMs === undefined ? null : Date.now() + lifetimeMs;
   const id = createSecret();
   // If a logout has just deleted the session, no row is inserted and the code will be refused.
   await sql`
-    INSERT INTO grants (id, session_id, sid, account_id, client_id)
-    SELECT ${id}, id, id, account_id, ${clientId} FROM sessions
+    INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
+    SELECT ${id}, id, id, account_id, ${clientId}, ${sql.lit(expiryTime)} FROM sessions
     WHERE id = ${session.id}`.execute(database);
+  // The new row suffices for the client's logout notice.
+  await database
+    .deleteFrom("grants")
+    .where((where) => where.and({ session_id: session.id, client_id: clientId }))
+    .where("expiry_time", "<", Date.now())
+    .execute();
   return id;
 }
 
@@ -67,7 +75,8 @@ export async function finishGrants(database: Database, provider: Provider): Prom
     .returningAll()
     .execute();
 
-  const finishedIds: string[] = [];
+  const getNoticeKey = (grant: (typeof grants)[number]) => `${grant.sid} ${grant.client_id}`;
+  const finishedKeys = new Set<string>();
   const sendNotice = async (grant: (typeof grants)[number]) => {
     const client = await provider.Client.find(grant.client_id);
     try {
@@ -85,9 +94,13 @@ export async function finishGrants(database: Database, provider: Provider): Prom
       writeLog("warn", `logout notice ${result}`, fields);
       if (result === "failed") return;
     }
-    finishedIds.push(grant.id);
+    finishedKeys.add(getNoticeKey(grant));
   };
-  await Promise.all(grants.map(sendNotice));
+  const notices = new Map(grants.map((grant) => [getNoticeKey(grant), grant]));
+  await Promise.all([...notices.values()].map(sendNotice));
+  const finishedIds = grants
+    .filter((grant) => finishedKeys.has(getNoticeKey(grant)))
+    .map(({ id }) => id);
   if (finishedIds.length > 0) {
     for (const model of ["AuthorizationCode", "AccessToken", "RefreshToken"]) {
       await new Store(database, `oidc-${model}`).deleteByTags(finishedIds);

@@ -12,11 +12,12 @@ import { type Config, readTextFile } from "./config.js";
 import type { Database } from "./database.js";
 import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
 
-const KEY = "percentage";
+const KEY = "parts-per-million";
+const MILLION = 1_000_000;
 /** Usernames are pseudorandom, so the first ones in their index are a uniform sample. */
 const SAMPLE_SIZE = 10_000;
 /** The fixed default of release 0.2.0, which may have answered for a database that has logins. */
-const PREVIOUS_PERCENTAGE = 50;
+const PREVIOUS_FRACTION = 0.5;
 /** At one batch a second, a pass over 40 million accounts takes a day. */
 const SALT_BATCH_SIZE = 500;
 
@@ -35,7 +36,7 @@ export async function openLegacyAccounts(config: Config, database: Database, clu
 
   async function readFraction(): Promise<number> {
     const item = await new Store(database, "decoys").find(KEY);
-    return (item?.counter ?? PREVIOUS_PERCENTAGE) / 100;
+    return item ? item.counter / MILLION : PREVIOUS_FRACTION;
   }
 
   return {
@@ -84,23 +85,22 @@ async function createSaltEraser(
 export async function lowerDecoyFraction({ legacy }: Config, database: Database): Promise<void> {
   if (!legacy) return;
   await database.transaction().execute((transaction) =>
-    updatePercentage(transaction, ({ stored, pending, hasLogins }) => {
+    updateFraction(transaction, ({ stored, pending, hasLogins }) => {
       const { decoyFraction } = legacy;
-      if (decoyFraction !== undefined)
-        return Math.min(stored ?? 100, Math.floor(100 * decoyFraction));
-      return Math.min(stored ?? (hasLogins ? PREVIOUS_PERCENTAGE : 100), pending);
+      if (decoyFraction !== undefined) return Math.min(stored ?? 1, decoyFraction);
+      return Math.min(stored ?? (hasLogins ? PREVIOUS_FRACTION : 1), pending);
     }),
   );
 }
 
 /** Must end the `transaction` that adds pending accounts, so that their decoys appear with them. */
 export function raiseDecoyFraction(transaction: Database): Promise<void> {
-  return updatePercentage(transaction, ({ stored = 0, pending }) => Math.max(stored, pending));
+  return updateFraction(transaction, ({ stored = 0, pending }) => Math.max(stored, pending));
 }
 
-async function updatePercentage(
+async function updateFraction(
   transaction: Database,
-  choosePercentage: (state: { stored?: number; pending: number; hasLogins: boolean }) => number,
+  chooseFraction: (state: { stored?: number; pending: number; hasLogins: boolean }) => number,
 ): Promise<void> {
   const store = new Store<null>(transaction, "decoys");
   // This also locks an existing item, so no import commits between the sample and the update.
@@ -120,10 +120,13 @@ async function updatePercentage(
       sql`count(*) FILTER (WHERE has_legacy_account = 1 AND subject IS NULL)`.as("pendingCount"),
     ])
     .executeTakeFirstOrThrow();
-  const percentage = choosePercentage({
-    stored: isNew ? undefined : (await store.find(KEY))?.counter,
-    pending: Number(rowCount) ? Math.ceil((100 * Number(pendingCount)) / Number(rowCount)) : 100,
+  // Accounts outside a full sample may have moved. With a fraction of 1, `false` would prove one.
+  const accountCount = Number(rowCount) + (Number(rowCount) === SAMPLE_SIZE ? 1 : 0);
+  const item = isNew ? undefined : await store.find(KEY);
+  const fraction = chooseFraction({
+    stored: item && item.counter / MILLION,
+    pending: accountCount ? Number(pendingCount) / accountCount : 1,
     hasLogins: Number(loginCount) > 0,
   });
-  await store.setCounter(KEY, percentage);
+  await store.setCounter(KEY, Math.round(fraction * MILLION));
 }

@@ -3,13 +3,18 @@ import type { Request, Response } from "express";
 import { ApiError, type LinkPurpose } from "../protocol.js";
 import { type Account, type Accounts, refuseSuspended } from "./accounts.js";
 import { createSecret } from "./config.js";
-import { Cookie } from "./cookies.js";
+import { BrowserCookie } from "./cookies.js";
 import type { Database } from "./database.js";
 import { hashSecret, Store } from "./store.js";
+import { acquireLock } from "./transactions.js";
 
-const LINK_LIFETIME_MS = 3_600_000;
+export const LINK_LIFETIME_MS = 3_600_000;
 const PERMIT_LIFETIME_MS = 900_000;
 export const MAILS_PER_ADDRESS = 3;
+/** For all accounts together that ask to move to one address. */
+export const MAILS_PER_NEW_ADDRESS = 5 * MAILS_PER_ADDRESS;
+/** Replaces a claimant that has logged out. It is no browser's id. */
+const ENDED_CLAIMANT = "ended";
 
 export interface Link {
   purpose: LinkPurpose;
@@ -19,6 +24,13 @@ export interface Link {
   accountId?: string;
   epoch: number;
   returnPath: string;
+  isClaimed?: boolean;
+}
+
+/** An account's `password` link that was claimed last. */
+interface ActiveLink {
+  tokenHash: string;
+  browserId: string;
 }
 
 /**
@@ -26,24 +38,31 @@ export interface Link {
  *
  * Opening a link changes nothing, so a mail scanner cannot use it up. The first browser that submits
  * the link's form claims it, and can repeat its steps after a failure. A completed login spends it.
+ *
+ * Of an account's claimed `password` links, only the last works. Its write voids the others' tickets,
+ * and they get no new ones, so none of them can overwrite it.
  */
 export class Links {
   readonly #links: Store<Link>;
   readonly #claims: Store<string>;
+  readonly #activeLinks: Store<ActiveLink>;
+  readonly #completions: Store<string>;
   readonly #quotas: Store<null>;
   readonly #permits: Store<true>;
-  readonly #browserCookie: Cookie;
+  readonly #browserCookie: BrowserCookie;
 
   constructor(
-    private readonly origin: string,
-    database: Database,
+    origin: string,
+    private readonly database: Database,
     private readonly accounts: Accounts,
   ) {
     this.#links = new Store(database, "link");
     this.#claims = new Store(database, "claim");
+    this.#activeLinks = new Store(database, "active-link");
+    this.#completions = new Store(database, "completion");
     this.#quotas = new Store(database, "quota");
     this.#permits = new Store(database, "permit");
-    this.#browserCookie = new Cookie("login-browser", origin);
+    this.#browserCookie = new BrowserCookie(origin);
   }
 
   identifyBrowser(request: Request, response: Response): void {
@@ -51,21 +70,52 @@ export class Links {
   }
 
   /**
-   * Returns the URL of a new link, or `undefined` if the address has had its quota. A quota lasts
-   * no longer than its links, so whoever exhausts it leaves valid links in the owner's mailbox.
-   * A link to a new address serves only the account that requested it, so each has its own quota.
-   *
-   * The URL ends with `retryPath`, the page that gives a new link, because the service forgets
-   * an expired one.
+   * Stores a link to an account's own address, unless `MAILS_PER_ADDRESS` equivalent ones are unused
+   * and valid. So whoever exhausts the quota leaves working links in the owner's mailbox or on their
+   * way to it. Needs a transaction.
    */
-  async create(link: Link, retryPath: string): Promise<string | undefined> {
-    const quotaKey = getQuotaKey(link);
-    await this.#quotas.add(quotaKey, null, LINK_LIFETIME_MS, link.email);
-    if (((await this.#quotas.incrementCounter(quotaKey)) ?? 0) > MAILS_PER_ADDRESS) return;
-    const token = createSecret();
+  async create(token: string, link: Link): Promise<boolean> {
+    await acquireLock(this.database, `links ${hashSecret(link.email)}`);
+    const unusedLinks = (await this.#links.listByTag(link.email)).filter(
+      ({ purpose, epoch, isClaimed }) =>
+        purpose === link.purpose && epoch === link.epoch && !isClaimed,
+    );
+    if (unusedLinks.length >= MAILS_PER_ADDRESS) return false;
     await this.#links.set(token, link, LINK_LIFETIME_MS, link.email);
-    // A fragment reaches no server log and no Referer header.
-    return `${this.origin}/link#${token}${retryPath}`;
+    return true;
+  }
+
+  /**
+   * Stores a link to the new address `email`, or throws if it has had its quota. The requester can end
+   * these links at will, so ended ones count too. Needs a transaction.
+   */
+  async createForNewAddress(token: string, account: Account, email: string): Promise<void> {
+    for (const [key, limit] of [
+      [JSON.stringify([email, account.id]), MAILS_PER_ADDRESS],
+      [JSON.stringify([email]), MAILS_PER_NEW_ADDRESS],
+    ] as const) {
+      await this.#quotas.add(key, null, LINK_LIFETIME_MS);
+      if (((await this.#quotas.incrementCounter(key)) ?? 0) > limit) {
+        const detail = "Too many links were requested for this address. Try again in an hour.";
+        throw new ApiError("rate_limited", detail);
+      }
+    }
+    const { id: accountId, link_epoch: epoch } = account;
+    const link: Link = { purpose: "address", email, accountId, epoch, returnPath: "/account" };
+    // With this tag, the account's deletion deletes the link.
+    await this.#links.set(token, link, LINK_LIFETIME_MS, account.email);
+  }
+
+  /** Restarts the lifetime of a link that is about to be sent again. Returns whether it is unused. */
+  async renew(token: string): Promise<boolean> {
+    const link = await this.#links.get(token);
+    if (!link || link.isClaimed) return false;
+    await this.#links.prolong(token, LINK_LIFETIME_MS);
+    return true;
+  }
+
+  async delete(token: string): Promise<void> {
+    await this.#links.delete(token);
   }
 
   async inspect(request: Request, token: string): Promise<{ link: Link; account?: Account }> {
@@ -79,28 +129,65 @@ export class Links {
       : (await this.accounts.lookUp(link.email)).account;
     const isCurrent = account ? account.link_epoch === link.epoch : !link.accountId;
     if (!isCurrent) throw new ApiError("invalid_link");
+    if (claimant && account && link.purpose === "password") {
+      const activeLink = await this.#activeLinks.get(getEpochKey(account));
+      if (activeLink && activeLink.tokenHash !== hashSecret(token)) {
+        throw new ApiError("invalid_link");
+      }
+    }
     refuseSuspended(account);
     return { link, account };
   }
 
+  /** Needs a transaction, for which it locks the link's account. */
   async claim(request: Request, token: string): Promise<{ link: Link; account: Account }> {
-    await this.inspect(request, token);
-    await this.#claims.add(token, this.#getBrowserId(request), LINK_LIFETIME_MS);
-    const { link, ...rest } = await this.inspect(request, token); // Another browser may have won.
-    const account = rest.account ?? (await this.accounts.findOrCreate(link.email));
+    const browserId = this.#getBrowserId(request);
+    const unlocked = await this.inspect(request, token);
+    const { id } = unlocked.account ?? (await this.accounts.findOrCreate(unlocked.link.email));
+    await this.accounts.lockRow("id", id);
+    const { link, account } = await this.inspect(request, token);
+    if (account?.id !== id) throw new ApiError("invalid_link");
+
+    await this.#claims.set(token, browserId, LINK_LIFETIME_MS, browserId);
+    await this.#links.replace(token, { ...link, isClaimed: true });
+    if (link.purpose === "password") {
+      const activeLink = { tokenHash: hashSecret(token), browserId };
+      await this.#activeLinks.set(getEpochKey(account), activeLink, LINK_LIFETIME_MS);
+    }
     if (link.purpose !== "address") await this.addPermit(request, account, "mail");
     return { link, account };
   }
 
-  async spend(token: string, link: Link): Promise<void> {
-    await this.#links.delete(token);
-    await this.#quotas.delete(getQuotaKey(link));
+  /** Returns whether a `password` link of `account` is claimed, and by the request's browser. */
+  async findActiveLink(request: Request, account: Account) {
+    const activeLink = await this.#activeLinks.get(getEpochKey(account));
+    return activeLink && { isOwn: activeLink.browserId === this.#browserCookie.readId(request) };
+  }
+
+  async spend(request: Request, token: string, username: string): Promise<void> {
+    const browserId = this.#getBrowserId(request);
+    await this.delete(token);
+    await this.#completions.set(`${browserId} ${token}`, username, LINK_LIFETIME_MS, browserId);
+  }
+
+  /** Returns the username of the login with which the request's browser has spent the link. */
+  findCompletion(request: Request, token: string): Promise<string | undefined> {
+    return this.#completions.get(`${this.#getBrowserId(request)} ${token}`);
+  }
+
+  /** Ends the links that the request's browser has claimed, and its permits. */
+  async forgetBrowser(request: Request): Promise<void> {
+    const browserId = this.#browserCookie.readId(request);
+    if (!browserId) return;
+    await this.#claims.replaceByTag(browserId, ENDED_CLAIMANT);
+    await this.#permits.deleteByTags([browserId]);
+    await this.#completions.deleteByTags([browserId]);
   }
 
   /** Records that the browser has just shown control of the account's address or legacy password. */
   addPermit(request: Request, account: Account, evidence: "mail" | "legacy"): Promise<void> {
     const key = this.#getPermitKey(request, account, evidence);
-    return this.#permits.set(key, true, PERMIT_LIFETIME_MS);
+    return this.#permits.set(key, true, PERMIT_LIFETIME_MS, this.#getBrowserId(request));
   }
 
   async hasPermit(request: Request, account: Account, evidence: "mail" | "legacy") {
@@ -113,13 +200,12 @@ export class Links {
   }
 
   #getBrowserId(request: Request): string {
-    const secret = this.#browserCookie.read(request);
-    if (!secret) throw new ApiError("cookies_required");
-    return hashSecret(secret);
+    const browserId = this.#browserCookie.readId(request);
+    if (!browserId) throw new ApiError("cookies_required");
+    return browserId;
   }
 }
 
-/** A user can increment the account's epoch, which must not allow more mail to another's address. */
-function getQuotaKey({ purpose, email, accountId, epoch }: Link): string {
-  return JSON.stringify([purpose, email, accountId, purpose === "address" ? 0 : epoch]);
+function getEpochKey({ id, link_epoch }: Account): string {
+  return JSON.stringify([id, link_epoch]);
 }

@@ -1,14 +1,10 @@
-import { setTimeout as sleep } from "node:timers/promises";
-
 import { createTransport } from "nodemailer";
 
-import { ApiError } from "../protocol.js";
 import { type Config, isLoopback } from "./config.js";
-import { logError } from "./log.js";
-import { createCounter } from "./metrics.js";
 
-const MAX_QUEUE_LENGTH = 1000;
-const RETRY_DELAYS_MS = [1000, 5000, 30_000, 120_000];
+export const CONNECTION_COUNT = 5;
+/** For a connection, the server's greeting, and each reply. `mail.url` can override them. */
+const TIMEOUTS_MS = { connectionTimeout: 10_000, greetingTimeout: 20_000, socketTimeout: 20_000 };
 const LINK_FOOTER =
   "The link works once, for an hour. If you did not ask for it, ignore this message.";
 
@@ -33,18 +29,12 @@ const TEMPLATES = {
     "Your address was changed",
     "Your account no longer uses this address. If you did not change it, contact us now.",
   ],
-  "code-replaced": [
+  "code-requested": [
     "A new recovery code was requested",
-    'It replaces your earlier code. If you did not ask for it, use "Forgot your password?" on the login page now.',
+    'Once it is created, your earlier code stops working. If you did not ask for it, use "Forgot your password?" on the login page now.',
   ],
   deleted: ["Your account was deleted", "If you did not delete it, contact us now."],
 } as const;
-
-const countMessage = createCounter("messages", "Attempts to send e-mail", "result", [
-  "sent",
-  "deferred",
-  "lost",
-]);
 
 export interface Message {
   to: string;
@@ -52,74 +42,47 @@ export interface Message {
   url?: string;
 }
 
-/** Sends in the background, so that no response shows whether there was a message to send. */
 export class Mailer {
   readonly #transport;
-  readonly #queue = new Set<Promise<void>>();
 
   constructor(private readonly config: Config) {
     const url = new URL(config.mail.url);
-    if (!isLoopback(url) && !url.searchParams.has("requireTLS")) {
-      url.searchParams.set("requireTLS", "true");
+    const defaults = { ...TIMEOUTS_MS, ...(!isLoopback(url) && { requireTLS: true }) };
+    for (const [name, value] of Object.entries(defaults)) {
+      if (!url.searchParams.has(name)) url.searchParams.set(name, String(value));
     }
     url.searchParams.set("pool", "true");
+    url.searchParams.set("maxConnections", String(CONNECTION_COUNT));
+    // The outbox repeats a message whose connection has closed.
+    url.searchParams.set("maxRequeues", "0");
     this.#transport = createTransport(url.href, { from: config.mail.from });
   }
 
-  /** Fails if the queue is full. */
-  enqueue(compose: () => Promise<Message | undefined>): void {
-    if (this.#queue.size >= MAX_QUEUE_LENGTH) throw new ApiError("unavailable");
-    this.#startTask(compose);
-  }
-
-  /** Reports a completed change, which a full queue must not turn into a failure. */
-  notify(to: string, template: Message["template"]): void {
-    if (this.#queue.size < 2 * MAX_QUEUE_LENGTH) this.#startTask(() => ({ to, template }));
-    else reportLoss(`the queue has no room for the message ${template}`);
-  }
-
-  async close(): Promise<void> {
-    await Promise.all(this.#queue);
-    this.#transport.close();
-  }
-
-  #startTask(compose: () => Message | Promise<Message | undefined>): void {
-    // The delay lets the response leave before any work that depends on the account.
-    const task: Promise<void> = sleep(20)
-      .then(compose)
-      .then((message) => message && this.#send(message))
-      .catch(reportLoss)
-      .finally(() => this.#queue.delete(task));
-    this.#queue.add(task);
-  }
-
-  async #send({ to, template, url }: Message): Promise<void> {
+  /** Makes one attempt, and returns its failure, if any. */
+  async send({ to, template, url }: Message) {
     const [subject, paragraph] = TEMPLATES[template];
-    const mail = {
-      to: { name: "", address: to },
-      subject: `${this.config.name}: ${subject}`,
-      text: (url ? [paragraph, url, LINK_FOOTER] : [paragraph, this.config.origin]).join("\n\n"),
-      headers: { "Auto-Submitted": "auto-generated" },
-    };
-    for (const delayMs of [...RETRY_DELAYS_MS, undefined]) {
-      try {
-        await this.#transport.sendMail(mail);
-        countMessage("sent");
-        return;
-      } catch (error) {
-        // The text of a server's reply can quote the address.
-        const { code, responseCode = 0 } = error as { code?: string; responseCode?: number };
-        if (responseCode >= 500 || delayMs === undefined) {
-          return reportLoss(responseCode ? `${code} with the status ${responseCode}` : error);
-        }
-        countMessage("deferred");
-        await sleep(delayMs);
-      }
+    try {
+      await this.#transport.sendMail({
+        to: { name: "", address: to },
+        subject: `${this.config.name}: ${subject}`,
+        text: (url ? [paragraph, url, LINK_FOOTER] : [paragraph, this.config.origin]).join("\n\n"),
+        headers: { "Auto-Submitted": "auto-generated" },
+      });
+      return undefined;
+    } catch (error) {
+      const { code, responseCode = 0 } = error as { code?: string; responseCode?: number };
+      // Any other refusal, such as that of the service's password, is not about this message.
+      const isRefused = code === "EENVELOPE" || code === "EMESSAGE";
+      // The text of a refusal can quote the address.
+      const summary = new Error(`${code} with the status ${responseCode}`);
+      return {
+        error: isRefused || responseCode ? summary : (error as Error),
+        isPermanent: isRefused && Math.floor(responseCode / 100) !== 4,
+      };
     }
   }
-}
 
-function reportLoss(error: unknown): void {
-  countMessage("lost");
-  logError("cannot send a message", error);
+  close(): void {
+    this.#transport.close();
+  }
 }

@@ -1,65 +1,73 @@
 // The history of the database's schema. A released migration never changes.
 
-import { type ColumnDefinitionBuilder, type Migration, Migrator, sql } from "kysely";
+import { type ColumnDefinitionBuilder, sql } from "kysely";
 
 import type { Database, ItemTable } from "./database.js";
 import { hashSecret } from "./store.js";
+import { isPostgresql } from "./transactions.js";
 
 const PAGE_SIZE = 1000;
+const TOKEN_KINDS = ["oidc-AuthorizationCode", "oidc-AccessToken", "oidc-RefreshToken"];
 
 const required = (column: ColumnDefinitionBuilder) => column.notNull();
 const zeroByDefault = (column: ColumnDefinitionBuilder) => column.notNull().defaultTo(0);
 
-const MIGRATIONS: Record<string, Migration> = {
-  "001-create-tables": {
-    async up({ schema }) {
-      let accounts = schema
-        .createTable("accounts")
-        .addColumn("id", "text", (column) => column.primaryKey())
-        .addColumn("email", "text", (column) => column.unique())
-        .addColumn("username", "text", (column) => column.unique())
-        .addColumn("subject", "text")
-        .addColumn("deletion_token", "text")
-        .addColumn("cleanup_time", "double precision");
-      const integerColumns: string[] = [
-        "is_email_verified",
-        "has_legacy_account",
-        "generation",
-        "session_epoch",
-        "link_epoch",
-        "code_serial",
-        "saved_code_serial",
-      ];
-      for (const name of integerColumns) {
-        accounts = accounts.addColumn(name, "integer", (column) => column.notNull().defaultTo(0));
+type Migration = (transaction: Database) => Promise<void>;
+
+export const MIGRATIONS: Record<string, Migration> = {
+  async "001-create-tables"(database) {
+    const { schema } = database;
+    // Earlier releases ran it without a transaction in SQLite, where a crash left some empty tables.
+    for (const table of isPostgresql(database) ? [] : (["accounts", "items"] as const)) {
+      if (!(await listSqliteColumns(database, table)).length) continue;
+      if (await database.selectFrom(table).selectAll().limit(1).executeTakeFirst()) {
+        throw new Error(`the database has a table ${table}, but no record of its migrations`);
       }
-      await accounts.execute();
-      await schema
-        .createIndex("accounts_by_cleanup_time")
-        .on("accounts")
-        .column("cleanup_time")
-        .where("cleanup_time", "is not", null)
-        .execute();
-      await schema
-        .createTable("items")
-        .addColumn("key", "text", (column) => column.primaryKey())
-        .addColumn("value", "text", (column) => column.notNull())
-        .addColumn("tag", "text")
-        .addColumn("counter", "integer", (column) => column.notNull().defaultTo(0))
-        .addColumn("expiry_time", "double precision", (column) => column.notNull())
-        .execute();
-      for (const name of ["tag", "expiry_time"]) {
-        await schema.createIndex(`items_by_${name}`).on("items").column(name).execute();
-      }
-    },
+      await schema.dropTable(table).execute();
+    }
+    let accounts = schema
+      .createTable("accounts")
+      .addColumn("id", "text", (column) => column.primaryKey())
+      .addColumn("email", "text", (column) => column.unique())
+      .addColumn("username", "text", (column) => column.unique())
+      .addColumn("subject", "text")
+      .addColumn("deletion_token", "text")
+      .addColumn("cleanup_time", "double precision");
+    const integerColumns: string[] = [
+      "is_email_verified",
+      "has_legacy_account",
+      "generation",
+      "session_epoch",
+      "link_epoch",
+      "code_serial",
+      "saved_code_serial",
+    ];
+    for (const name of integerColumns) {
+      accounts = accounts.addColumn(name, "integer", (column) => column.notNull().defaultTo(0));
+    }
+    await accounts.execute();
+    await schema
+      .createIndex("accounts_by_cleanup_time")
+      .on("accounts")
+      .column("cleanup_time")
+      .where("cleanup_time", "is not", null)
+      .execute();
+    await schema
+      .createTable("items")
+      .addColumn("key", "text", (column) => column.primaryKey())
+      .addColumn("value", "text", (column) => column.notNull())
+      .addColumn("tag", "text")
+      .addColumn("counter", "integer", (column) => column.notNull().defaultTo(0))
+      .addColumn("expiry_time", "double precision", (column) => column.notNull())
+      .execute();
+    for (const name of ["tag", "expiry_time"]) {
+      await schema.createIndex(`items_by_${name}`).on("items").column(name).execute();
+    }
   },
 
-  "002-add-sessions-grants-and-events": createAtomicMigration(
-    "is_suspended",
-    addSessionsGrantsAndEvents,
-  ),
+  "002-add-sessions-grants-and-events": skipIfApplied("is_suspended", addSessionsGrantsAndEvents),
 
-  "003-require-links-and-replace-deleted-ids": createAtomicMigration(
+  "003-require-links-and-replace-deleted-ids": skipIfApplied(
     "is_link_required",
     async (database) => {
       const table = database.schema.alterTable("accounts");
@@ -72,39 +80,42 @@ const MIGRATIONS: Record<string, Migration> = {
         .execute();
     },
   ),
+
+  async "004-add-outbox-and-browser-ids"(database) {
+    await extendTables(database);
+    await database
+      .updateTable("accounts")
+      .set({ is_reset_guarded: 1 })
+      .where("is_link_required", "=", 1)
+      .execute();
+    for (const kind of TOKEN_KINDS) await addMissingSessionIds(database, kind);
+    await sql`
+      INSERT INTO items (key, value, counter, expiry_time)
+      SELECT ${`decoys:${hashSecret("parts-per-million")}`}, value, counter * 10000, expiry_time
+      FROM items WHERE key = ${`decoys:${hashSecret("percentage")}`}`.execute(database);
+  },
 };
 
-/** `migrate` must add `columnName` to the accounts. */
-function createAtomicMigration(
-  columnName: string,
-  migrate: (database: Database) => Promise<void>,
-): Migration {
-  return {
-    async up(database: Database) {
-      if (database.isTransaction) return migrate(database);
-      // For SQLite, Kysely opens no transaction, and a crash can precede its record of success.
-      const tables = await database.introspection.getTables();
-      const accounts = tables.find(({ name }) => name === "accounts");
-      if (accounts?.columns.some(({ name }) => name === columnName)) return;
-      await database.transaction().execute(migrate);
-    },
+/**
+ * `migrate` must add `columnName` to the accounts. In SQLite, earlier releases recorded it in a
+ * second transaction, which a crash could prevent.
+ */
+function skipIfApplied(columnName: string, migrate: Migration): Migration {
+  return async (database) => {
+    const columnNames = isPostgresql(database) ? [] : await listSqliteColumns(database, "accounts");
+    if (!columnNames.includes(columnName)) await migrate(database);
   };
 }
 
-/** Applies the missing migrations up to `lastName`, by default all. */
-export async function migrateDatabase(database: Database, lastName?: string): Promise<void> {
-  const provider = { getMigrations: () => Promise.resolve(MIGRATIONS) };
-  const migrator = new Migrator({ db: database, provider });
-  const { error } = await (lastName ? migrator.migrateTo(lastName) : migrator.migrateToLatest());
-  if (error) throw error as Error;
+async function listSqliteColumns(database: Database, table: string): Promise<string[]> {
+  const query = sql<{ name: string }>`SELECT name FROM pragma_table_info(${table})`;
+  return (await query.execute(database)).rows.map(({ name }) => name);
 }
 
 async function addSessionsGrantsAndEvents(database: Database): Promise<void> {
   await createSessionTables(database);
   await moveSessions(database);
-  for (const model of ["AuthorizationCode", "AccessToken", "RefreshToken"]) {
-    await moveGrants(database, `oidc-${model}`);
-  }
+  for (const kind of TOKEN_KINDS) await moveGrants(database, kind);
   await tagLinks(database);
   for (const kind of ["session", "oidc-Session", "oidc-Grant", "oidc-Interaction"]) {
     await database.deleteFrom("items").where("key", "like", `${kind}:%`).execute();
@@ -206,6 +217,37 @@ async function moveGrants(database: Database, kind: string): Promise<void> {
 async function tagLinks(database: Database): Promise<void> {
   for await (const { key, value } of listItems<{ email: string }>(database, "link")) {
     const changes = { tag: `link:${hashSecret(value.email)}` };
+    await database.updateTable("items").set(changes).where("key", "=", key).execute();
+  }
+}
+
+async function extendTables({ schema }: Database): Promise<void> {
+  for (const name of ["is_id_replaced", "is_reset_guarded", "requested_code_serial"]) {
+    await schema.alterTable("accounts").addColumn(name, "integer", zeroByDefault).execute();
+  }
+  for (const name of ["id_salt", "browser_id"]) {
+    await schema.alterTable("sessions").addColumn(name, "text").execute();
+  }
+  await schema.createIndex("sessions_by_browser_id").on("sessions").column("browser_id").execute();
+  await schema.alterTable("grants").addColumn("expiry_time", "double precision").execute();
+  await schema
+    .createTable("messages")
+    .addColumn("id", "text", (column) => column.primaryKey())
+    .addColumn("content", "text", required)
+    .addColumn("request_time", "double precision", required)
+    .addColumn("due_time", "double precision", required)
+    .execute();
+  await schema.createIndex("messages_by_due_time").on("messages").column("due_time").execute();
+}
+
+/** Gives the tokens of release 0.2.0 the `sid` of their logout notice, which their ID tokens copy. */
+async function addMissingSessionIds(database: Database, kind: string): Promise<void> {
+  for await (const { key, value } of listItems<{ grantId: string; sid?: string }>(database, kind)) {
+    if (value.sid) continue;
+    const query = database.selectFrom("grants").select("sid").where("id", "=", value.grantId);
+    const grant = await query.executeTakeFirst();
+    if (!grant) continue;
+    const changes = { value: JSON.stringify({ ...value, ...grant }) };
     await database.updateTable("items").set(changes).where("key", "=", key).execute();
   }
 }

@@ -9,7 +9,7 @@ import Provider, {
 } from "oidc-provider";
 
 import { ApiError, UNAVAILABLE_PAGE } from "../protocol.js";
-import { ensureGrant, revokeGrant } from "./grants.js";
+import { createGrant, revokeGrant } from "./grants.js";
 import { logError } from "./log.js";
 import { describeRequest } from "./metrics.js";
 import { createAdapter } from "./oidc-adapter.js";
@@ -20,6 +20,8 @@ import type { Service } from "./service.js";
 import type { Session } from "./sessions.js";
 
 const HOUR_SECONDS = 3600;
+/** Outlasts a code and the access token that it gives. */
+const GRANT_LIFETIME_MS = 2000 * HOUR_SECONDS;
 /** For what is deleted with its session, which each login prolongs. */
 const UNLIMITED_SECONDS = 10 * 365 * 24 * HOUR_SECONDS;
 /** The provider configures every client itself, so users are not asked for consent. */
@@ -94,8 +96,10 @@ export function createProvider(service: Service, pages: Pages, verifyHint: HintV
       const [session, clientId] = [browserSessions.get(context), context.oidc.client?.clientId];
       if (!session || !clientId) return undefined;
       context.oidc.session?.sidFor(clientId, session.id);
+      const isOffline = context.oidc.requestParamScopes.has("offline_access");
+      const lifetimeMs = isOffline ? undefined : GRANT_LIFETIME_MS;
       return Object.assign(new provider.Grant({ accountId: session.account.id, clientId }), {
-        jti: await ensureGrant(database, session, clientId),
+        jti: await createGrant(database, session, clientId, lifetimeMs),
         openid: GRANTED_SCOPES,
       });
     },

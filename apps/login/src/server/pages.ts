@@ -5,7 +5,7 @@ import escapeHtml from "escape-html";
 import express, { type Request, type Response, Router } from "express";
 import { z } from "zod";
 
-import { type Application, type Page, type PageData } from "../protocol.js";
+import { type Application, isCodeSettled, type Page, type PageData } from "../protocol.js";
 import type { Config } from "./config.js";
 import type { Service } from "./service.js";
 
@@ -78,7 +78,7 @@ export class Pages {
       const session = await sessions.find(request);
       if (!session) return this.send(request, response, { name: "login", returnPath });
       const account = sessions.summarize(session);
-      if (account.isCodeSaved) return response.redirect(303, returnPath);
+      if (isCodeSettled(account)) return response.redirect(303, returnPath);
       this.send(request, response, { name: "save-code", account, returnPath });
     });
 

@@ -18,6 +18,8 @@ import { addLoginRoutes } from "./api/login.js";
 import { ApiRouter, limitSources } from "./api/router.js";
 import { runCleanup } from "./cleanup.js";
 import type { Config } from "./config.js";
+import { checkDatabase } from "./database.js";
+import { runDelivery } from "./delivery.js";
 import { logError, writeLog } from "./log.js";
 import { describeRequest, observeRequest, startMetricsServer } from "./metrics.js";
 import { openOidc } from "./oidc.js";
@@ -25,6 +27,7 @@ import { createUserinfoHandler, readPlainUserinfoRequest } from "./oidc-userinfo
 import { Pages } from "./pages.js";
 import { createRelayRouter } from "./relay.js";
 import { openService, type Service } from "./service.js";
+import { removeForwardedPorts } from "./source.js";
 
 const MINUTE_MS = 60_000;
 const SHUTDOWN_TIMEOUT_MS = 5000;
@@ -61,10 +64,10 @@ export async function startServer(config: Config): Promise<() => Promise<void>> 
   }
   const stopController = new AbortController();
   const cleanup = runCleanup(service, oidc.provider, stopController.signal);
+  const delivery = runDelivery(service, stopController.signal);
   return async () => {
     stopController.abort();
-    await Promise.all([cleanup, ...servers.map(closeServer)]);
-    await service.mailer.close();
+    await Promise.all([cleanup, delivery, ...servers.map(closeServer)]);
     await service.database.destroy();
   };
 }
@@ -90,9 +93,9 @@ function createApplication(service: Service, pages: Pages, oidcRouter: Router): 
 
   return express()
     .set("trust proxy", trustedProxies)
-    .use(createHeaderMiddleware(service), createProxyCheck())
+    .use(removeForwardedPorts, createHeaderMiddleware(service), createProxyCheck())
     .get("/healthz", async (_, response) => {
-      await service.database.selectFrom("items").select("key").limit(1).execute();
+      await checkDatabase(service.database);
       response.type("text").send("ok\n");
     })
     .use(

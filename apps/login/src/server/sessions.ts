@@ -2,16 +2,18 @@ import { createHmac } from "node:crypto";
 import type { IncomingMessage } from "node:http";
 
 import type { Request, Response } from "express";
+import type { ExpressionBuilder } from "kysely";
 import type { Token, Verifier } from "splitpass";
 
 import { type AccountSummary, ApiError } from "../protocol.js";
-import { type Account, type AccountRow, isCodeSaved } from "./accounts.js";
+import { type Account, type AccountRow, getLatestCodeSerial, isCodeSaved } from "./accounts.js";
 import { type Config, createSecret } from "./config.js";
-import { Cookie } from "./cookies.js";
-import type { Database } from "./database.js";
-import { getSource } from "./events.js";
+import { BrowserCookie, Cookie } from "./cookies.js";
+import type { Database, Tables } from "./database.js";
 import { createCounter } from "./metrics.js";
+import { getSource } from "./source.js";
 import { hashSecret } from "./store.js";
+import { acquireLock } from "./transactions.js";
 
 export interface Session {
   id: string;
@@ -36,6 +38,8 @@ export class Sessions {
   readonly #lifetimeMs: number;
   /** Holds `ID.SECRET`. Each login replaces the secret. */
   readonly #cookie: Cookie;
+  /** Finds the session of a browser that has not received `#cookie`, as after overlapping logins. */
+  readonly #browserCookie: BrowserCookie;
 
   constructor(
     config: Config,
@@ -45,56 +49,76 @@ export class Sessions {
   ) {
     this.#lifetimeMs = config.sessionLifetimeHours * 3_600_000;
     this.#cookie = new Cookie("login-session", config.origin);
+    this.#browserCookie = new BrowserCookie(config.origin);
+  }
+
+  /** Orders the browser's logins and logouts. It must be the transaction's first lock. */
+  async lockBrowser(request: IncomingMessage): Promise<void> {
+    const browserId = this.#browserCookie.readId(request);
+    if (browserId) await acquireLock(this.database, `browser ${browserId}`);
   }
 
   /**
-   * Replaces the browser's session, and returns the id of the new one. A repeated login keeps the
-   * id, so that the applications' tokens stay valid.
+   * Replaces the browser's session, after `lockBrowser`. A repeated login keeps the id, so that the
+   * applications' tokens stay valid. Call the result's `writeCookies` after the commit.
    */
-  async start(request: Request, response: Response, account: Account, token: Token) {
+  async start(request: Request, account: Account, token: Token) {
+    const browserSecret = this.#browserCookie.read(request) || createSecret();
+    const deriveId = (salt: string) =>
+      createHmac("sha256", browserSecret).update(salt).digest("base64url");
+    const query = this.database.selectFrom("sessions").selectAll();
+    const rows = await query.where(this.#matchBrowser(request)).execute();
+    const renewable = rows.find(
+      (row) =>
+        row.account_id === account.id &&
+        row.epoch === account.session_epoch &&
+        row.expiry_time > Date.now(),
+    );
+    const salt = renewable?.id_salt ?? createSecret();
+    // A session's id differs from the derived one if it began with another `browserSecret`.
+    const cookieId = this.#readCookie(request).id;
+    const id = hashSecret(cookieId) === renewable?.id ? cookieId : deriveId(salt);
     const secret = createSecret();
-    const owner = { account_id: account.id, epoch: account.session_epoch };
-    const login = {
+    const row = {
+      id: hashSecret(id),
+      id_salt: salt,
+      browser_id: hashSecret(browserSecret),
+      account_id: account.id,
+      epoch: account.session_epoch,
       secret_hash: hashSecret(secret),
       token: JSON.stringify(token),
       login_time: Date.now(),
       expiry_time: Date.now() + this.#lifetimeMs,
       source: getSource(request),
     };
-    let { id } = this.#readCookie(request);
-    const renewed =
-      id &&
-      (await this.database
-        .updateTable("sessions")
-        .set(login)
-        .where((where) => where.and({ id: hashSecret(id), ...owner }))
-        .where("expiry_time", ">", Date.now())
-        .returning("id")
-        .executeTakeFirst());
-    if (!renewed) {
-      await this.end(request);
-      id = createSecret();
-      const row = { id: hashSecret(id), ...owner, ...login };
-      await this.database.insertInto("sessions").values(row).execute();
+    for (const other of rows.filter((other) => other.id !== row.id)) {
+      await this.database.deleteFrom("sessions").where("id", "=", other.id).execute();
     }
-    this.#cookie.write(response, `${id}.${secret}`, this.#lifetimeMs);
-    return hashSecret(id);
+    await this.database
+      .insertInto("sessions")
+      .values(row)
+      .onConflict((conflict) => conflict.column("id").doUpdateSet(row))
+      .execute();
+    const writeCookies = (response: Response) => {
+      this.#cookie.write(response, `${id}.${secret}`, this.#lifetimeMs);
+      this.#browserCookie.write(response, browserSecret, this.#lifetimeMs);
+    };
+    return { id: row.id, account, writeCookies };
   }
 
   /**
    * Ends the browser's session, and returns its account's id. It needs no operator. It needs no
    * secret either, because the response that replaced the secret may have been lost.
    */
-  async end(request: IncomingMessage): Promise<string | undefined> {
-    const { id } = this.#readCookie(request);
-    if (!id) return undefined;
-    const query = this.database.deleteFrom("sessions").where("id", "=", hashSecret(id));
-    return (await query.returning("account_id").executeTakeFirst())?.account_id;
+  async end(request: IncomingMessage): Promise<string[]> {
+    const query = this.database.deleteFrom("sessions").where(this.#matchBrowser(request));
+    return (await query.returning("account_id").execute()).map((row) => row.account_id);
   }
 
   /** Returns whether `end` would end a session. */
   async canEnd(request: IncomingMessage): Promise<boolean> {
-    return (await this.#findByCookie(request)) !== undefined;
+    const query = this.#selectSessions().where(this.#matchBrowser(request));
+    return (await query.executeTakeFirst()) !== undefined;
   }
 
   /** Returns the browser's session, if three operators confirm its password. */
@@ -146,7 +170,16 @@ export class Sessions {
   summarize({ id, account }: Pick<Session, "id" | "account">): AccountSummary {
     const { email, username, code_serial: codeSerial } = account;
     const codeKey = createHmac("sha256", this.lookupKey).update(`code-key ${id}`).digest("base64");
-    return { email, username, codeSerial, isCodeSaved: isCodeSaved(account), codeKey };
+    const latestCodeSerial = getLatestCodeSerial(account);
+    const codeState = { codeSerial, latestCodeSerial, isCodeSaved: isCodeSaved(account) };
+    return { email, username, ...codeState, codeKey };
+  }
+
+  #matchBrowser(request: IncomingMessage) {
+    const id = hashSecret(this.#readCookie(request).id);
+    const browserId = this.#browserCookie.readId(request) ?? "";
+    return (where: ExpressionBuilder<Tables, "sessions">) =>
+      where("sessions.id", "=", id).or("sessions.browser_id", "=", browserId);
   }
 
   #selectSessions() {

@@ -64,6 +64,22 @@ export class Store<Value> {
     return result.numInsertedOrUpdatedRows === 1n;
   }
 
+  /** Changes the value of `key` if it exists, and keeps its expiry. */
+  async replace(key: string, value: Value): Promise<void> {
+    const query = this.database.updateTable("items").set({ value: JSON.stringify(value) });
+    await query.where("key", "=", this.#hashKey(key)).execute();
+  }
+
+  async replaceByTag(tag: string, value: Value): Promise<void> {
+    const query = this.database.updateTable("items").set({ value: JSON.stringify(value) });
+    await query.where("tag", "=", this.#hashKey(tag)).execute();
+  }
+
+  async prolong(key: string, lifetimeMs: number): Promise<void> {
+    const query = this.database.updateTable("items").set({ expiry_time: Date.now() + lifetimeMs });
+    await query.where("key", "=", this.#hashKey(key)).execute();
+  }
+
   /** Returns the new value of the item's counter, or `undefined` if `key` does not exist. */
   async incrementCounter(key: string): Promise<number | undefined> {
     const row = await this.database

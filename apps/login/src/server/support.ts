@@ -34,7 +34,7 @@ interface Context {
 const END_SESSIONS = { session_epoch: incrementColumn("session_epoch") };
 const END_LINKS = { link_epoch: incrementColumn("link_epoch") };
 /** Operators accept a ticket until its expiry, so the service refuses the password that it sets. */
-const DISTRUST_TICKETS = { is_link_required: 1 } as const;
+const DISTRUST_TICKETS = { is_link_required: 1, is_reset_guarded: 1 } as const;
 
 /** Each command's first operand is the account's address. */
 const COMMANDS = {
@@ -65,7 +65,11 @@ const COMMANDS = {
     const email = parseAddress(text);
     const problem = findAddressProblem(email);
     if (problem) throw new Error(`NEW is invalid. ${problem}`);
-    if ((await context.accounts.lookUp(email)).account) {
+    const { account, config, database } = context;
+    const { lookupKey } = readSecrets(config.secretsFile);
+    const vacateAddress = (transaction: Database) =>
+      new Accounts(transaction, lookupKey).vacateAddress(email);
+    if (email === account.email || !(await database.transaction().execute(vacateAddress))) {
       throw new Error(`an account already has the address ${email}`);
     }
     return changeAccount(

@@ -39,6 +39,14 @@ export { CLIENT_SECRET };
 export const NATIVE_REDIRECT_URI = "com.example.app:/callback";
 const METRICS_PORT_OFFSET = 32;
 const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
+/** Runs the script in its first argument, with an offset to Authlib's clock for access tokens. */
+const APPLICATION_LAUNCHER = `
+import os, pathlib, runpy, sys, time, types
+from authlib.oauth2.rfc6749 import wrappers
+offset_path = pathlib.Path(os.environ["CLOCK_OFFSET_PATH"])
+wrappers.time = types.SimpleNamespace(time=lambda: time.time() + int(offset_path.read_text()))
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")`;
 
 /** How many browser tests of one deployment run at once. */
 export const CONCURRENCY = availableParallelism() < 8 ? 2 : 5;
@@ -82,8 +90,9 @@ export class Deployment {
   sparePort = 0;
   origin = "";
   applicationUrl = "";
+  readonly #clockOffsetPath = join(this.directory, "clock-offset");
   #stopFunctions: (() => Promise<unknown>)[] = [];
-  #instances: { stop: () => Promise<unknown> }[] = [];
+  #instances: { stop: () => Promise<unknown>; sendSignal: (signal: string) => unknown }[] = [];
 
   async start({
     database,
@@ -175,9 +184,19 @@ export class Deployment {
     if (!hasBrowser) return;
 
     const script = join(APP_DIRECTORY, "example/relying_party.py");
-    const args = ["-u", script, `--issuer=${this.origin}`, `--port=${applicationPort}`];
-    const options = { env: { ...process.env, CLIENT_SECRET }, stdio: ["ignore", "pipe", "ignore"] };
-    this.#stopFunctions.push((await startServer("python", args, /Debug mode/, options)).stop);
+    const args = [
+      "-u",
+      "-c",
+      APPLICATION_LAUNCHER,
+      script,
+      `--issuer=${this.origin}`,
+      `--port=${applicationPort}`,
+    ];
+    const env = { ...process.env, CLIENT_SECRET, CLOCK_OFFSET_PATH: this.#clockOffsetPath };
+    this.setTokenClockOffset(0);
+    const options = { env, stdio: ["ignore", "pipe", "ignore"] };
+    const application = await startServer("python", args, /Debug mode/, options);
+    this.#stopFunctions.push(application.stop);
     // Flask prints that line before it listens.
     await waitForUrl(this.applicationUrl);
     this.browser = await launchBrowser(this.cluster);
@@ -227,6 +246,16 @@ export class Deployment {
   async stopInstances(): Promise<void> {
     const statuses = await Promise.all(this.#instances.splice(0).map(({ stop }) => stop()));
     for (const status of statuses) assert.equal(status, 0);
+  }
+
+  async killInstances(): Promise<void> {
+    for (const { sendSignal } of this.#instances) sendSignal("SIGKILL");
+    await Promise.all(this.#instances.splice(0).map(({ stop }) => stop()));
+  }
+
+  /** Sets how far ahead the clock is by which the relying party's access tokens expire. */
+  setTokenClockOffset(seconds: number): void {
+    writeFileSync(this.#clockOffsetPath, String(seconds));
   }
 
   stopOperator(operator: number): Promise<void> {
@@ -296,6 +325,11 @@ export class Deployment {
     return this.waitForLink(email, linkCount);
   }
 
+  /** Returns the body of a request that presents a new link. */
+  async requestLinkToken(kind: MailKind, email: string): Promise<{ link: string }> {
+    return { link: new URL(await this.requestLink(kind, email)).hash.slice(1) };
+  }
+
   async waitForLink(email: string, index: number): Promise<string> {
     await waitUntil(`link ${index} for ${email} arrives`, () => this.listLinks(email)[index]);
     return this.listLinks(email)[index] ?? "";
@@ -345,6 +379,15 @@ export class Deployment {
     const proof = await this.prove(await this.getUsername(email), password);
     assert.equal((await agent.post("login", proof)).email, email);
     return agent;
+  }
+
+  /** Returns a new user's browser, which is logged in and has just confirmed that by a link. */
+  async createConfirmedLogin() {
+    const user = await this.createUser();
+    const agent = await this.logIn(user);
+    const link = await this.requestLinkToken("login", user.email);
+    const { username } = await agent.post("link/claim", link);
+    return { ...user, username, agent };
   }
 
   async prove(username: string, password: string): Promise<LoginProof> {

@@ -11,6 +11,8 @@ import type { Tokens } from "./user-agent.js";
 export class NoticeReceiver {
   /** The logout tokens that it has accepted, by `sid`. */
   readonly tokens = new Map<unknown, string>();
+  /** The `sid` of each accepted notice, with repetitions. */
+  readonly acceptedIds: unknown[] = [];
   /** The first notice for each of these `sid` values gets the status 503. */
   readonly refusedIds = new Set<unknown>();
   readonly #server = createServer((request, response) => {
@@ -18,7 +20,10 @@ export class NoticeReceiver {
       const token = new URLSearchParams(body).get("logout_token") ?? "";
       const { sid } = decodeJwt(token);
       if (this.refusedIds.delete(sid)) response.statusCode = 503;
-      else this.tokens.set(sid, token);
+      else {
+        this.tokens.set(sid, token);
+        this.acceptedIds.push(sid);
+      }
       response.end();
     });
   });

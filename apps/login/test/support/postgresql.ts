@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { spawn, type SpawnOptions } from "node:child_process";
 import { once } from "node:events";
 import { chownSync } from "node:fs";
 
@@ -19,9 +19,20 @@ export async function startPostgresql(port: number) {
   await runProgram("initdb", [...settings, "--no-sync", "data"], options);
 
   const args = ["-D", "data", "-h", "127.0.0.1", "-p", String(port), "-k", ""];
+  const url = `postgres://login@127.0.0.1:${port}/postgres`;
+  let stopServer = await startServer(args, options, url);
+  async function restartAsStandby(): Promise<void> {
+    await stopServer("SIGINT");
+    await runProgram("touch", ["data/standby.signal"], options);
+    stopServer = await startServer(args, options, url);
+  }
+  return { url, stop: () => stopServer("SIGQUIT"), restartAsStandby };
+}
+
+/** Returns the function that stops the server. */
+async function startServer(args: string[], options: SpawnOptions, url: string) {
   const server = spawn("postgres", args, { ...options, stdio: "ignore" });
   const exit = once(server, "exit");
-  const url = `postgres://login@127.0.0.1:${port}/postgres`;
   await waitUntil("PostgreSQL accepts connections", () => {
     const client = new pg.Client(url);
     return client.connect().then(
@@ -29,9 +40,8 @@ export async function startPostgresql(port: number) {
       () => false,
     );
   });
-  const stop = async () => {
-    server.kill("SIGQUIT");
+  return async (signal: NodeJS.Signals) => {
+    server.kill(signal);
     await exit;
   };
-  return { url, stop };
 }

@@ -2,19 +2,29 @@
 
 import { useRef } from "preact/hooks";
 
-import type { AccountAction, AccountSummary, Application } from "../../protocol.js";
 import {
+  type AccountAction,
+  type AccountSummary,
+  type Application,
+  isCodeSettled,
+} from "../../protocol.js";
+import {
+  explainFailedLogin,
   explainInterruption,
-  explainUnknownOutcome,
   explainWrongCredentials,
   hasCode,
   isInterruption,
   post,
 } from "../api.js";
 import { AddressField, Form, PasswordField, View } from "../components.js";
-import { loadClient, logOut, provePassword, startSession } from "../flows.js";
+import { loadClient, logOut, provePassword, replaceRecoveryCode, startSession } from "../flows.js";
 import { announceSession, useSession } from "../tab.js";
-import { completeLogin, explainUnsentLink, MailSentView } from "./completion.js";
+import {
+  completeLogin,
+  describeUnsettledCode,
+  explainUnsentLink,
+  MailSentView,
+} from "./completion.js";
 import { ConfirmationView } from "./login.js";
 
 interface Props {
@@ -34,7 +44,7 @@ export function AccountPage(
   props: Props & { action?: AccountAction; needsLink: boolean; application?: Application },
 ) {
   const { account, action, needsLink, application } = props;
-  useSession(account.username);
+  useSession(account);
   if (!action) return <Overview account={account} application={application} />;
   if (needsLink)
     return <ConfirmationView email={account.email} returnPath={`/account/${action}`} />;
@@ -60,9 +70,7 @@ function Overview({ account, application }: Props & { application?: Application 
           <a href={application.url}>Continue to {application.name}</a>
         </p>
       )}
-      {!account.isCodeSaved && (
-        <p class="notice">You have not confirmed that you saved your recovery code.</p>
-      )}
+      {!isCodeSettled(account) && <p class="notice">{describeUnsettledCode(account)}</p>}
       <ul class="menu">
         {Object.entries(ACTIONS).map(([action, { title }]) => (
           <li key={action}>
@@ -100,7 +108,7 @@ function PasswordForm({ account: { email, username } }: Props) {
       explainWrongCredentials("The current password is wrong.")(error);
     });
     sentChange.current = { password: newPassword, state: "Your password was changed." };
-    return startSession(username, newPassword).catch(explainInterruption(sentChange.current.state));
+    return startSession(username, newPassword).catch(explainFailedLogin(sentChange.current.state));
   }
 
   async function submit(getValue: (name: string) => string) {
@@ -142,15 +150,12 @@ function AddressForm({ account: { username } }: Props) {
 
 function RecoveryCodeForm({ account }: Props) {
   async function submit(password: string) {
-    // A typo must not mark the current code as replaced.
+    // A typo must not send the notice about a new code.
     const { username } = account;
     await provePassword(username, password).catch(explainWrongPassword);
-    const { ticket, codeSerial } = await post("account/code-ticket", { username });
-    const client = await loadClient();
-    const { recoveryCode } = await client
-      .replaceRecoveryCode(username, password, { ticket })
-      .catch(explainUnknownOutcome("Your recovery code may have been replaced."));
-    return completeLogin({ account: { ...account, codeSerial }, recoveryCode }, "/account");
+    const { recoveryCode, codeSerial } = await replaceRecoveryCode(username, password);
+    const updated = { ...account, latestCodeSerial: codeSerial };
+    return completeLogin({ account: updated, recoveryCode }, "/account");
   }
   return (
     <Form button="Create the code" onSubmit={(getValue) => submit(getValue("current-password"))}>
@@ -162,25 +167,27 @@ function RecoveryCodeForm({ account }: Props) {
 }
 
 function DeleteForm({ account: { email, username } }: Props) {
-  /** The password of a deletion that may have taken effect. */
-  const sentPassword = useRef<string>(undefined);
+  /** Set once a request has been sent, whose response may be lost. */
+  const deletionId = useRef<string>(undefined);
 
   async function deleteAccount(password: string): Promise<void> {
     const { proof } = await provePassword(username, password);
-    const options = await post("account/delete", proof).catch((error: unknown) => {
-      if (isInterruption(error)) sentPassword.current = password;
-      throw error;
-    });
+    deletionId.current ??= crypto.randomUUID();
+    const options = await post("account/delete", { ...proof, deletionId: deletionId.current });
     // The account has ended. If this last step fails, the service's cleanup takes over.
     await (await loadClient()).delete(username, password, options).catch(console.warn);
   }
 
   async function submit(password: string) {
-    await deleteAccount(password).catch((error: unknown) => {
-      if (sentPassword.current !== password) explainWrongPassword(error);
-      // The cleanup has erased the password of the earlier submission.
-      if (hasCode(error, "invalid_credentials")) return;
-      explainInterruption("Your account may have been deleted.")(error);
+    await deleteAccount(password).catch(async (error: unknown) => {
+      if (deletionId.current) {
+        const explainUncertainty = explainInterruption("Your account may have been deleted.");
+        const query = post("account/deletion-outcome", { deletionId: deletionId.current });
+        if ((await query.catch(explainUncertainty)).isDeleted) return;
+        // The service may yet execute a request that has timed out.
+        if (isInterruption(error)) explainUncertainty(error);
+      }
+      explainWrongPassword(error);
     });
     announceSession(null);
     return (

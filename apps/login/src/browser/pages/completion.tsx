@@ -3,7 +3,7 @@
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 
-import type { AccountSummary, MailKind } from "../../protocol.js";
+import { type AccountSummary, isCodeSettled, type MailKind } from "../../protocol.js";
 import { explainInterruption, hasCode, post } from "../api.js";
 import { Form, View } from "../components.js";
 import { confirmRecoveryCode, type LoginResult } from "../flows.js";
@@ -14,22 +14,30 @@ export async function completeLogin(
   result: LoginResult,
   returnPath: string,
 ): Promise<VNode | string> {
-  const { account, recoveryCode } = result;
-  const props = { account, returnPath };
+  const { recoveryCode } = result;
   if (recoveryCode) {
+    // The code is the account's current one, so no earlier request has created a newer one.
+    const account = { ...result.account, codeSerial: result.account.latestCodeSerial };
     await keepCode(recoveryCode, account, returnPath);
-    return <RecoveryCodeView code={recoveryCode} {...props} />;
+    return <RecoveryCodeView code={recoveryCode} account={account} returnPath={returnPath} />;
   }
-  const isReplacingCode = returnPath === "/account/recovery-code";
-  return account.isCodeSaved || isReplacingCode ? returnPath : <MissingCodeView {...props} />;
+  if (isCodeSettled(result.account) || returnPath === "/account/recovery-code") return returnPath;
+  return <MissingCodeView account={result.account} returnPath={returnPath} />;
+}
+
+/** Returns why the user may lack the current recovery code, unless `isCodeSettled(account)`. */
+export function describeUnsettledCode({ codeSerial, latestCodeSerial }: AccountSummary): string {
+  return codeSerial < latestCodeSerial
+    ? "A new recovery code was requested, and it is unknown whether it was created. An earlier code may no longer work."
+    : "You have not confirmed that you saved your recovery code.";
 }
 
 /** What a reload of `RecoveryCodeView` shows. */
 export function SaveCodePage(props: CodeProps) {
   const [view, setView] = useState<VNode | null>(null);
   useEffect(() => {
-    void loadKeptCode(props.account).then((code) =>
-      setView(code ? <RecoveryCodeView code={code} {...props} /> : <MissingCodeView {...props} />),
+    void loadKeptCode(props.account).then((kept) =>
+      setView(kept ? <RecoveryCodeView {...props} {...kept} /> : <MissingCodeView {...props} />),
     );
   }, [props]);
   return view;
@@ -70,11 +78,10 @@ interface CodeProps {
   returnPath: string;
 }
 
-function ConfirmCodeForm({ account, returnPath, button }: CodeProps & { button: string }) {
-  useSession(account.username);
-  return (
-    <Form button={button} onSubmit={() => confirmRecoveryCode(account).then(() => returnPath)} />
-  );
+function ConfirmCodeForm(props: CodeProps & { button: string; code?: string }) {
+  const { account, returnPath, button, code } = props;
+  const submit = () => confirmRecoveryCode(account, code).then(() => returnPath);
+  return <Form button={button} onSubmit={submit} />;
 }
 
 export function CodeText({ code, email }: { code: string; email: string }) {
@@ -90,6 +97,7 @@ export function CodeText({ code, email }: { code: string; email: string }) {
 }
 
 function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {
+  useSession({ username: props.account.username });
   return (
     <View title="Save your recovery code">
       <p>
@@ -97,16 +105,20 @@ function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {
         password. Any earlier code no longer works.
       </p>
       <CodeText code={code} email={props.account.email} />
-      <ConfirmCodeForm button="I have saved it" {...props} />
+      <ConfirmCodeForm button="I have saved it" code={code} {...props} />
     </View>
   );
 }
 
 function MissingCodeView(props: CodeProps) {
+  const { account } = props;
+  useSession({ username: account.username });
   return (
     <View title="Do you have your recovery code?">
-      <p>You have not confirmed that you saved your latest code, and this page cannot show it.</p>
-      <ConfirmCodeForm button="I have it" {...props} />
+      <p>{describeUnsettledCode(account)} This page cannot show the code.</p>
+      {account.codeSerial === account.latestCodeSerial && (
+        <ConfirmCodeForm button="I have it" {...props} />
+      )}
       <p class="links">
         <a href="/account/recovery-code">Create a new code</a>
         <a href={props.returnPath}>Ask me next time</a>

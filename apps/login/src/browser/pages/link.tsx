@@ -16,6 +16,13 @@ import { completeLogin } from "./completion.js";
 
 type Details = Api["link/inspect"][1];
 
+/** What a completed link of each purpose has done. */
+const COMPLETED_STATES = {
+  password: "Your password was set by an earlier submission.",
+  login: "An earlier submission has confirmed that it is you.",
+  address: "Your address was changed by an earlier submission.",
+};
+
 export function LinkPage() {
   const link = location.hash.slice(1);
   const [state, setState] = useState<{ details?: Details; error?: string; isInvalid?: boolean }>(
@@ -68,11 +75,12 @@ function getRetryPath(link: string): string {
 async function finishLink(
   link: string,
   password: string,
-  returnPath: string,
+  { purpose, returnPath }: Pick<Details, "purpose" | "returnPath">,
   runFlow: () => Promise<LoginResult>,
 ) {
   try {
-    return await completeLogin(await redeemLink(link, password, runFlow), returnPath);
+    const result = await redeemLink(link, password, COMPLETED_STATES[purpose], runFlow);
+    return await completeLogin(result, returnPath);
   } catch (error) {
     if (hasCode(error, "invalid_link")) return <InvalidLinkView link={link} />;
     throw error;
@@ -88,7 +96,7 @@ function PasswordView({
 }: Details & { link: string }) {
   function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
-    return finishLink(link, password, returnPath, () =>
+    return finishLink(link, password, { purpose: "password", returnPath }, () =>
       setPassword(link, password, getValue("code")),
     );
   }
@@ -112,9 +120,9 @@ function PasswordView({
 function LoginView({ link, email, returnPath, purpose }: Details & { link: string }) {
   const isAddress = purpose === "address";
   function submit(password: string) {
-    const result = finishLink(link, password, returnPath, () => logInByLink(link, password)).catch(
-      explainWrongCredentials("The password is wrong."),
-    );
+    const result = finishLink(link, password, { purpose, returnPath }, () =>
+      logInByLink(link, password),
+    ).catch(explainWrongCredentials("The password is wrong."));
     return isAddress ? result.catch(explainInterruption("Your address may have changed.")) : result;
   }
   return (

@@ -1,12 +1,20 @@
 // The pages for a user who is not logged in.
 
-import type { VNode } from "preact";
+import type { ComponentChildren, VNode } from "preact";
 import { SplitpassError } from "splitpass";
 
 import { getPagePath } from "../../protocol.js";
 import { explainWrongCredentials, FormError, hasCode, post } from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
-import { loadClient, logIn, type LoginResult, migrate, type Migration, recover } from "../flows.js";
+import {
+  IS_SET,
+  loadClient,
+  logIn,
+  type LoginResult,
+  migrate,
+  type Migration,
+  recover,
+} from "../flows.js";
 import { CodeText, completeLogin, requestLink } from "./completion.js";
 
 interface Props {
@@ -87,14 +95,24 @@ export function ForgotPasswordPage({ returnPath }: Props) {
 export function RecoverPage({ returnPath }: Props) {
   async function submit(getValue: (name: string) => string) {
     const email = getValue("email");
-    try {
-      const result = await recover(email, getValue("code"), getValue("new-password"));
-      return await completeLogin(result, returnPath);
-    } catch (error) {
-      if (!hasCode(error, "link_required")) throw error;
-      // The password is set, and the login by link shows the new code from the browser's backup.
-      return <ConfirmationView email={email} returnPath={returnPath} />;
+    const result = await recover(email, getValue("code"), getValue("new-password"));
+    if (!("refusal" in result)) return completeLogin(result, returnPath);
+    const state = <p>{IS_SET} Your earlier password and recovery code no longer work.</p>;
+    if (result.refusal === "link_required") {
+      // The login by link shows the new code from the browser's backup.
+      return (
+        <ConfirmationView email={email} returnPath={returnPath}>
+          {state}
+        </ConfirmationView>
+      );
     }
+    return (
+      <View title="This account is suspended">
+        {state}
+        <p>Save this new recovery code, and then contact support.</p>
+        <CodeText code={result.recoveryCode} email={email} />
+      </View>
+    );
   }
   return (
     <View title="Use your recovery code">
@@ -136,9 +154,11 @@ export function RequestResetPage({ returnPath }: Props) {
   );
 }
 
-export function ConfirmationView({ email, returnPath }: Props & { email: string }) {
+export function ConfirmationView(props: Props & { email: string; children?: ComponentChildren }) {
+  const { email, returnPath, children } = props;
   return (
     <View title="Confirm that it is you">
+      {children}
       <p>
         This step needs a link that we send to <b>{email}</b>.
       </p>

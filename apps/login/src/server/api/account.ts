@@ -2,125 +2,177 @@ import type { Request } from "express";
 import { z } from "zod";
 
 import { ApiError, type LoginProof } from "../../protocol.js";
-import { type Account, incrementColumn, isLive, refuseSuspended } from "../accounts.js";
-import type { Service } from "../service.js";
+import {
+  type Account,
+  type AccountRow,
+  getLatestCodeSerial,
+  incrementColumn,
+  isLive,
+  refuseSuspended,
+} from "../accounts.js";
+import type { Service, Transaction } from "../service.js";
+import { getSource } from "../source.js";
+import { Store } from "../store.js";
 import { type ApiRouter, loginProofSchema, recipientSchema } from "./router.js";
 
 /** The page deletes the cluster's record itself, so the cleanup waits for it. */
 const DELETION_CLEANUP_DELAY_MS = 20_000;
+/** How long a page can ask whether its deletion was executed. */
+const DELETION_ID_LIFETIME_MS = 30 * 86_400_000;
 
 export function addAccountRoutes(api: ApiRouter, service: Service): void {
-  const { accounts, cluster, links, mailer, recordEvent, sessions } = service;
+  const { cluster, runTransaction } = service;
   const ownerSchema = z.object({ username: z.string().optional() });
 
-  /** A page names the account that it shows, because another tab may have switched the session. */
-  async function requireAccount(request: Request, username: string | undefined): Promise<Account> {
-    return checkOwner((await sessions.find(request))?.account, username);
+  /** Calls `run` with the locked account of the browser's session. */
+  async function runWithSession<T>(
+    request: Request,
+    username: string | undefined,
+    run: (transaction: Transaction, account: Account) => Promise<T>,
+  ): Promise<T> {
+    const owner = checkOwner((await service.sessions.find(request))?.account, username);
+    return runTransaction(getSource(request), async (transaction) => {
+      const row = await transaction.accounts.lockRow("id", owner.id);
+      if (!isLive(row) || row.session_epoch !== owner.session_epoch) {
+        throw new ApiError("login_required");
+      }
+      return run(transaction, row);
+    });
   }
 
-  function checkOwner(account: Account | undefined, username = account?.username): Account {
-    if (!account || account.username !== username) throw new ApiError("login_required");
-    return account;
-  }
-
-  async function requireMailPermit(request: Request, account: Account): Promise<void> {
-    if (!(await links.hasPermit(request, account, "mail"))) throw new ApiError("link_required");
-  }
-
-  /** Returns a `change` ticket where the cluster requires one. */
-  async function authorizeChange(request: Request, account: Account) {
-    if (cluster.isChangeRequired || account.is_link_required) {
-      await requireMailPermit(request, account);
-    }
-    return cluster.issueTicket(account.username, "change");
-  }
-
-  /** Returns the row of a login that the page has just made. A session alone does not suffice. */
-  async function verifyPassword(proof: LoginProof) {
+  /** Calls `run` with the locked row of a login that the page has just made. */
+  async function runWithPassword<T>(
+    request: Request,
+    proof: LoginProof,
+    run: (transaction: Transaction, row: AccountRow) => Promise<T>,
+  ): Promise<T> {
     const { subject } = await cluster.verifier.verify(proof);
-    const row = await accounts.findRow("username", proof.username);
-    if (row?.subject !== subject) throw new ApiError("invalid_credentials");
-    refuseSuspended(row);
-    return row;
+    return runTransaction(getSource(request), async (transaction) => {
+      const row = await transaction.accounts.lockRow("username", proof.username);
+      if (row?.subject !== subject) throw new ApiError("invalid_credentials");
+      refuseSuspended(row);
+      return run(transaction, row);
+    });
+  }
+
+  async function authorizeChange(transaction: Transaction, request: Request, account: Account) {
+    if (cluster.isChangeRequired || account.is_link_required) {
+      await requireMailPermit(transaction, request, account);
+    }
   }
 
   // The page may never report the change, so the service must expect it.
-  api.addRoute("account/change-ticket", ownerSchema, async ({ username }, request) => {
-    const account = await requireAccount(request, username);
-    const ticket = await authorizeChange(request, account);
-    await accounts.update(account.id, { is_change_pending: 1 }, { generation: account.generation });
-    return { ticket };
-  });
+  api.addRoute("account/change-ticket", ownerSchema, ({ username }, request) =>
+    runWithSession(request, username, async (transaction, account) => {
+      await authorizeChange(transaction, request, account);
+      await transaction.accounts.update(account.id, { is_change_pending: 1 });
+      return { ticket: cluster.issueTicket(account.username, "change") };
+    }),
+  );
 
-  api.addRoute("account/code-ticket", ownerSchema, async ({ username }, request) => {
-    const account = await requireAccount(request, username);
-    await requireMailPermit(request, account);
-    const ticket = cluster.issueTicket(account.username, "recovery-code");
-    if (!ticket) throw new ApiError("not_granted");
-    const row = await accounts.update(account.id, { code_serial: incrementColumn("code_serial") });
-    if (!row) throw new ApiError("login_required");
-    mailer.notify(account.email, "code-replaced");
-    await recordEvent(account.id, "recovery_code_requested", request);
-    return { ticket, codeSerial: row.code_serial };
-  });
+  // A write voids all earlier tickets, so codes are created in the order of their serial numbers.
+  api.addRoute("account/code-ticket", ownerSchema, ({ username }, request) =>
+    runWithSession(request, username, async (transaction, account) => {
+      await requireMailPermit(transaction, request, account);
+      const ticket = cluster.issueTicket(account.username, "recovery-code");
+      if (!ticket) throw new ApiError("not_granted");
+      const codeSerial = getLatestCodeSerial(account) + 1;
+      await transaction.accounts.update(account.id, { requested_code_serial: codeSerial });
+      await transaction.outbox.add({ to: account.email, template: "code-requested" });
+      transaction.addEvent(account.id, "recovery_code_requested");
+      return { ticket, codeSerial };
+    }),
+  );
 
-  const confirmSchema = ownerSchema.extend({ codeSerial: z.int32() });
-  api.addRoute("account/confirm-code", confirmSchema, async ({ codeSerial, username }, request) => {
-    const { id } = await requireAccount(request, username);
-    const changes = { saved_code_serial: codeSerial };
-    if (!(await accounts.update(id, changes, { code_serial: codeSerial }))) {
-      throw new ApiError("code_replaced");
-    }
-  });
+  const codeSchema = ownerSchema.extend({ codeSerial: z.int32() });
+  const codeOutcomeSchema = codeSchema.extend({ isCreated: z.boolean() });
+  api.addRoute("account/code-outcome", codeOutcomeSchema, (body, request) =>
+    runWithSession(request, body.username, async ({ accounts }, account) => {
+      const { codeSerial, isCreated } = body;
+      if (codeSerial <= account.code_serial || codeSerial > account.requested_code_serial) return;
+      if (isCreated) await accounts.update(account.id, { code_serial: codeSerial });
+      else if (codeSerial === account.requested_code_serial) {
+        await accounts.update(account.id, { requested_code_serial: codeSerial - 1 });
+      }
+    }),
+  );
+
+  // A code that the user has seen was created, even if its outcome never arrived.
+  api.addRoute("account/confirm-code", codeSchema, ({ codeSerial, username }, request) =>
+    runWithSession(request, username, async ({ accounts }, account) => {
+      if (codeSerial < account.code_serial) throw new ApiError("code_replaced");
+      if (codeSerial > getLatestCodeSerial(account)) throw new ApiError("invalid_request");
+      await accounts.update(account.id, { code_serial: codeSerial, saved_code_serial: codeSerial });
+    }),
+  );
 
   const changeAddressSchema = loginProofSchema.extend({ email: recipientSchema });
-  api.addRoute("account/address", changeAddressSchema, async ({ email, ...proof }, request) => {
-    const account = await verifyPassword(proof);
-    if (!isLive(account)) throw new ApiError("invalid_credentials");
-    if (email === account.email) {
-      throw new ApiError("invalid_address", "Your account already has this address.");
-    }
-    // With the address, a thief of the password would also take away the owner's recovery.
-    await requireMailPermit(request, account);
-    mailer.enqueue(async () => {
+  api.addRoute("account/address", changeAddressSchema, ({ email, ...proof }, request) =>
+    runWithPassword(request, proof, async (transaction, account) => {
+      const { addEvent, links, outbox } = transaction;
+      if (!isLive(account)) throw new ApiError("invalid_credentials");
+      if (email === account.email) {
+        throw new ApiError("invalid_address", "Your account already has this address.");
+      }
+      // With the address, a thief of the password would also take away the owner's recovery.
+      await requireMailPermit(transaction, request, account);
+      await outbox.refuseIfFull();
       // The link goes to a taken address too. Only its reader then learns that it is taken.
-      const link = { email, accountId: account.id, epoch: account.link_epoch };
-      const url = await links.create(
-        { ...link, purpose: "address", returnPath: "/account" },
-        "/account/address",
-      );
-      if (url) await recordEvent(account.id, "address_link_requested", request);
-      return url ? { to: email, template: "address", url } : undefined;
-    });
-  });
+      const id = await outbox.add({
+        to: email,
+        template: "address",
+        retryPath: "/account/address",
+      });
+      await links.createForNewAddress(outbox.deriveLinkToken(id), account, email);
+      addEvent(account.id, "address_link_requested");
+    }),
+  );
 
   // The row goes first. The opposite order could leave an account that nobody can log in to.
-  api.addRoute("account/delete", loginProofSchema, async (proof, request) => {
-    const row = await verifyPassword(proof);
-    if (isLive(row)) {
-      await authorizeChange(request, row);
-      const deleted = await accounts.update(row.id, {
-        email: null,
-        deletion_token: JSON.stringify(proof.token),
-        cleanup_time: Date.now() + DELETION_CLEANUP_DELAY_MS,
-      });
-      if (deleted) {
-        mailer.notify(row.email, "deleted");
-        await recordEvent(row.id, "deleted", request);
+  const deletionSchema = loginProofSchema.extend({ deletionId: z.string().optional() });
+  api.addRoute("account/delete", deletionSchema, ({ deletionId, ...proof }, request) =>
+    runWithPassword(request, proof, async (transaction, row) => {
+      if (isLive(row)) {
+        await authorizeChange(transaction, request, row);
+        await transaction.accounts.update(row.id, {
+          email: null,
+          cleanup_time: Date.now() + DELETION_CLEANUP_DELAY_MS,
+        });
+        await transaction.outbox.add({ to: row.email, template: "deleted" });
+        transaction.addEvent(row.id, "deleted");
       }
-    }
-    return { ticket: cluster.issueTicket(proof.username, "change") };
-  });
+      const deletions = new Store<true>(transaction.database, "deletion");
+      if (deletionId) await deletions.set(deletionId, true, DELETION_ID_LIFETIME_MS);
+      return { ticket: cluster.issueTicket(proof.username, "change") };
+    }),
+  );
+
+  api.addRoute("account/deletion-outcome", z.object({ deletionId: z.string() }), async (body) => ({
+    isDeleted: (await new Store<true>(service.database, "deletion").get(body.deletionId)) === true,
+  }));
 
   // A logout needs no operator.
   const logoutSchema = ownerSchema.extend({ isEverywhere: z.boolean() });
-  api.addRoute("account/logout", logoutSchema, async ({ isEverywhere, username }, request) => {
-    if (isEverywhere) {
-      const { id } = checkOwner((await sessions.findUnconfirmed(request))?.account, username);
-      await accounts.update(id, { session_epoch: incrementColumn("session_epoch") });
-      await recordEvent(id, "sessions_ended", request);
-    }
-    const accountId = await sessions.end(request);
-    if (accountId) await recordEvent(accountId, "logout", request);
-  });
+  api.addRoute("account/logout", logoutSchema, ({ isEverywhere, username }, request) =>
+    runTransaction(getSource(request), async ({ accounts, addEvent, links, sessions }) => {
+      await sessions.lockBrowser(request);
+      if (isEverywhere) {
+        const { id } = checkOwner((await sessions.findUnconfirmed(request))?.account, username);
+        await accounts.update(id, { session_epoch: incrementColumn("session_epoch") });
+        addEvent(id, "sessions_ended");
+      }
+      for (const accountId of await sessions.end(request)) addEvent(accountId, "logout");
+      await links.forgetBrowser(request);
+    }),
+  );
+}
+
+/** A page names the account that it shows, because another tab may have switched the session. */
+function checkOwner(account: Account | undefined, username = account?.username): Account {
+  if (!account || account.username !== username) throw new ApiError("login_required");
+  return account;
+}
+
+async function requireMailPermit({ links }: Transaction, request: Request, account: Account) {
+  if (!(await links.hasPermit(request, account, "mail"))) throw new ApiError("link_required");
 }

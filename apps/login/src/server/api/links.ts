@@ -1,10 +1,9 @@
-import type { Request } from "express";
 import { z } from "zod";
 
-import { type Api, getPagePath, type LinkPurpose, type Tickets } from "../../protocol.js";
-import type { Message } from "../mail.js";
+import type { LinkPurpose, Tickets } from "../../protocol.js";
 import { returnPathSchema } from "../pages.js";
 import type { Service } from "../service.js";
+import { getSource } from "../source.js";
 import { type ApiRouter, linkTokenSchema, recipientSchema } from "./router.js";
 
 /** A link to a new address shows no control of the account, so it justifies no ticket. */
@@ -15,17 +14,19 @@ const TICKET_ACTIONS: Record<LinkPurpose, (keyof Tickets)[]> = {
 };
 
 export function addLinkRoutes(api: ApiRouter, service: Service): void {
-  const { accounts, cluster, links, mailer } = service;
+  const { cluster, links, runTransaction } = service;
 
   const mailSchema = z.object({
     kind: z.enum(["sign-up", "forgot-password", "login"]),
     email: recipientSchema,
     returnPath: returnPathSchema,
   });
-  api.addRoute("mail", mailSchema, (body, request) => {
-    mailer.enqueue(() => composeMessage(service, body, request));
-    return Promise.resolve();
-  });
+  api.addRoute("mail", mailSchema, (body, request) =>
+    runTransaction(getSource(request), async ({ outbox }) => {
+      await outbox.refuseIfFull();
+      await outbox.add({ ...body, source: getSource(request) });
+    }),
+  );
 
   const linkSchema = z.object({ link: linkTokenSchema });
   api.addRoute("link/inspect", linkSchema, async (body, request) => {
@@ -36,35 +37,20 @@ export function addLinkRoutes(api: ApiRouter, service: Service): void {
     return { purpose, email, returnPath, isSignUp, needsRecoveryCode };
   });
 
-  api.addRoute("link/claim", linkSchema, async (body, request) => {
-    const { link, account } = await links.claim(request, body.link);
-    if (link.purpose === "password") await accounts.expectReset(account.username);
-    const tickets: Tickets = {};
-    for (const action of TICKET_ACTIONS[link.purpose]) {
-      tickets[action] = cluster.issueTicket(account.username, action);
-    }
-    return { username: account.username, tickets };
-  });
-}
-
-async function composeMessage(
-  { accounts, links, recordEvent }: Service,
-  { kind, email, returnPath }: Api["mail"][0],
-  request: Request,
-): Promise<Message | undefined> {
-  const { account } = await accounts.lookUp(email);
-  if (!account && kind !== "sign-up") return undefined;
-  let template: Message["template"] = kind;
-  if (kind === "sign-up" && (account?.subject || account?.has_legacy_account)) {
-    template = "already-registered";
-  } else if (kind === "login" && !account?.subject) {
-    template = "forgot-password"; // The cluster may not have a password for it yet.
-  }
-  const purpose = template === "login" ? "login" : "password";
-  const url = await links.create(
-    { purpose, email, accountId: account?.id, epoch: account?.link_epoch ?? 0, returnPath },
-    kind === "login" ? returnPath : getPagePath(kind, returnPath),
+  // The tickets are issued under the account's lock, so they are older than a later claim's write.
+  api.addRoute("link/claim", linkSchema, (body, request) =>
+    runTransaction(getSource(request), async ({ accounts, links }) => {
+      const { link, account } = await links.claim(request, body.link);
+      if (link.purpose === "password") await accounts.expectReset(account.username);
+      const tickets: Tickets = {};
+      for (const action of TICKET_ACTIONS[link.purpose]) {
+        tickets[action] = cluster.issueTicket(account.username, action);
+      }
+      return { username: account.username, subject: account.subject, tickets };
+    }),
   );
-  if (url && account) await recordEvent(account.id, `${purpose}_link_requested`, request);
-  return url ? { to: email, template, url } : undefined;
+
+  api.addRoute("link/outcome", linkSchema, async (body, request) => ({
+    username: await links.findCompletion(request, body.link),
+  }));
 }

@@ -1,21 +1,22 @@
 import type { Request } from "express";
-import { SplitpassError } from "splitpass";
+import { type Claims, SplitpassError } from "splitpass";
 import { z } from "zod";
 
 import { ApiError, FAILURE_REPORTS } from "../../protocol.js";
 import {
   type Account,
   createAddressChanges,
+  getLatestCodeSerial,
   incrementColumn,
   isLive,
   isUnmoved,
-  refuseSuspended,
 } from "../accounts.js";
 import { finishMigration } from "../cleanup.js";
-import type { EventType } from "../events.js";
+import { type EventType, recordEvent } from "../events.js";
 import type { Link } from "../links.js";
 import { logError } from "../log.js";
-import type { Service } from "../service.js";
+import type { Service, Transaction } from "../service.js";
+import { getSource } from "../source.js";
 import { addressSchema, type ApiRouter, linkTokenSchema, loginProofSchema } from "./router.js";
 
 const loginSchema = loginProofSchema.extend({
@@ -24,7 +25,7 @@ const loginSchema = loginProofSchema.extend({
 });
 
 export function addLoginRoutes(api: ApiRouter, service: Service): void {
-  const { accounts, cluster, legacy, links, recordEvent, sessions } = service;
+  const { accounts, cluster, legacy, runTransaction } = service;
 
   api.addRoute("lookup", z.object({ email: addressSchema }), async ({ email }) => {
     const { account, username } = await accounts.lookUp(email);
@@ -39,22 +40,36 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
     return { username, canRecover: !cluster.isChangeRequired };
   });
 
-  /** The response does not wait for the event, so its time does not show that there is an account. */
-  function recordFailure(account: Account | undefined, type: EventType, request: Request): void {
-    if (account) setTimeout(() => void recordEvent(account.id, type, request), 20);
+  function recordFailure(account: Account | undefined, type: EventType, request: Request) {
+    return recordEvent(service, account?.id, type, getSource(request));
   }
 
   const reportSchema = z.object({ email: addressSchema, failure: z.enum(FAILURE_REPORTS) });
   api.addRoute("report", reportSchema, async ({ email, failure }, request) => {
-    recordFailure((await accounts.lookUp(email)).account, `reported_${failure}`, request);
+    await recordFailure((await accounts.lookUp(email)).account, `reported_${failure}`, request);
   });
 
   api.addRoute("challenge", z.object({}), () => cluster.verifier.createChallenge());
 
-  /** Only someone who has the password learns of a suspension. */
-  async function admitAccount(account: Account, request: Request): Promise<void> {
-    if (account.is_suspended) await recordEvent(account.id, "suspended_login", request);
-    refuseSuspended(account);
+  /**
+   * Calls `run` with the locked account of a user who has shown its password. Only such a user learns
+   * of a suspension.
+   */
+  async function admitAccount<T>(
+    request: Request,
+    username: string,
+    run: (transaction: Transaction, account: Account) => Promise<T>,
+  ): Promise<T> {
+    const admission = await runTransaction(getSource(request), async (transaction) => {
+      await transaction.sessions.lockBrowser(request);
+      const row = await transaction.accounts.lockRow("username", username);
+      if (!isLive(row)) throw new ApiError("invalid_credentials");
+      if (!row.is_suspended) return { result: await run(transaction, row) };
+      transaction.addEvent(row.id, "suspended_login");
+      return undefined;
+    });
+    if (!admission) throw new ApiError("suspended");
+    return admission.result;
   }
 
   const legacySchema = z.object({ email: addressSchema, password: z.string() });
@@ -63,41 +78,46 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
     const { account, username } = await accounts.lookUp(email);
     const { deletionKey } = await legacy
       .checkPassword(getLegacyId(account, username), password)
-      .catch((error: unknown) => {
+      .catch(async (error: unknown) => {
         const isWrong = error instanceof SplitpassError && error.code === "invalid_credentials";
-        if (isWrong) recordFailure(account, "wrong_legacy_password", request);
+        if (isWrong) await recordFailure(account, "wrong_legacy_password", request);
         throw error;
       });
-    const ticket = cluster.issueTicket(username, "register");
-    if (!account || !isUnmoved(account) || !ticket) throw new ApiError("invalid_credentials");
-    await admitAccount(account, request);
-    await links.addPermit(request, account, "legacy");
-    return { ticket, deletionKey };
+    return admitAccount(request, username, async ({ links }, current) => {
+      const ticket = cluster.issueTicket(username, "register");
+      if (current.id !== account?.id || !isUnmoved(current) || !ticket) {
+        throw new ApiError("invalid_credentials");
+      }
+      // The ticket sets any password, and gives its holder the recovery code.
+      if (current.is_link_required) throw new ApiError("link_required");
+      await links.addPermit(request, current, "legacy");
+      return { ticket, deletionKey };
+    });
   });
 
   api.addRoute("login", loginSchema, async (body, request, response) => {
     const { token, claims } = await cluster.verifier.verify(body);
-    const row = await accounts.findRow("username", body.username);
-    if (!isLive(row)) throw new ApiError("invalid_credentials");
-    await admitAccount(row, request);
-    const claim = body.link ? await links.claim(request, body.link) : undefined;
-    if (claim && claim.account.id !== row.id) throw new ApiError("invalid_link");
+    const session = await admitAccount(request, body.username, async (transaction, row) => {
+      const { addEvent, links, sessions } = transaction;
+      const claim = body.link ? await links.claim(request, body.link) : undefined;
+      if (claim && claim.account.id !== row.id) throw new ApiError("invalid_link");
 
-    let account = await recordPassword(service, request, row, claims);
-    if (body.link && claim) {
-      account = await applyLink(service, request, account, claim.link);
-      await links.spend(body.link, claim.link);
-    }
-    // An update above may have read the epoch of a concurrent suspension.
-    await admitAccount(account, request);
-    const id = await sessions.start(request, response, account, token);
-    await recordEvent(account.id, "login", request);
+      let account = await recordPassword(transaction, request, row, claims);
+      if (body.link && claim) {
+        account = await applyLink(transaction, request, account, claim.link);
+        await links.spend(request, body.link, account.username);
+      }
+      addEvent(account.id, "login");
+      return sessions.start(request, account, token);
+    });
+    session.writeCookies(response);
+    const { account } = session;
     if (account.has_legacy_account) {
       finishMigration(service, account.id, body.deletionKey).catch((error) =>
         logError("cannot delete a legacy account yet", error),
       );
     }
-    return sessions.summarize({ id, account });
+    return service.sessions.summarize(session);
   });
 }
 
@@ -108,69 +128,68 @@ function getLegacyId(account: Account | undefined, username: string): string {
 
 /** Ends the account's sessions if the login's password is new, whichever client set it. */
 async function recordPassword(
-  service: Service,
+  transaction: Transaction,
   request: Request,
   account: Account,
-  claims: { sub: string; gen: number },
+  claims: Claims,
 ): Promise<Account> {
-  const { accounts, links, mailer, recordEvent } = service;
+  const { accounts, addEvent, links, outbox } = transaction;
   if (claims.gen < account.generation) throw new ApiError("invalid_credentials");
   if (claims.sub === account.subject && claims.gen === account.generation) return account;
 
+  const isResetByTicket = (claims.rst ?? 0) > account.generation;
+  const needsLink = account.is_link_required || (isResetByTicket && account.is_reset_guarded);
   // Anyone can learn a username, and another registrar or an open sign-up could register it.
   const isAuthorized =
-    (claims.sub === account.subject && !account.is_link_required) ||
+    (claims.sub === account.subject && !needsLink) ||
     (await links.hasPermit(request, account, "mail")) ||
-    (isUnmoved(account) && (await links.hasPermit(request, account, "legacy")));
+    (isUnmoved(account) && !needsLink && (await links.hasPermit(request, account, "legacy")));
   if (!isAuthorized) throw new ApiError("link_required");
 
-  const changes = {
+  let updated = await accounts.updateLocked(account, {
     subject: claims.sub,
     generation: claims.gen,
     session_epoch: incrementColumn("session_epoch"),
-    is_change_pending: 0 as const,
-    is_link_required: 0 as const,
-    ...(!account.is_change_pending && { code_serial: incrementColumn("code_serial") }),
+    is_change_pending: 0,
+    is_link_required: 0,
+    ...(!account.is_change_pending && { code_serial: getLatestCodeSerial(account) + 1 }),
     ...(account.has_legacy_account && { cleanup_time: Date.now() + 60_000 }),
-  };
-  const expected = { generation: account.generation, link_epoch: account.link_epoch };
-  const updated = await accounts.update(account.id, changes, expected);
-  if (isLive(updated)) {
-    if (account.subject) mailer.notify(account.email, "password-changed");
-    const type = account.is_change_pending ? "password_changed" : "password_reset";
-    await recordEvent(account.id, account.subject ? type : "registered", request);
-    return updated;
+  });
+  // A link that has set this password is spent, whichever login follows. A password change alone
+  // ends no link, or a thief could keep the owner from resetting it.
+  const activeLink = await links.findActiveLink(request, account);
+  if (activeLink && (activeLink.isOwn || isResetByTicket || !account.subject)) {
+    updated = await endLinks(transaction, request, updated);
   }
-  // A concurrent login has recorded a password, or the browser's permit has ended.
-  const current = await accounts.findById(account.id);
-  if (!current) throw new ApiError("invalid_credentials");
-  return recordPassword(service, request, current, claims);
+  if (account.subject) await outbox.add({ to: account.email, template: "password-changed" });
+  const type = account.is_change_pending ? "password_changed" : "password_reset";
+  addEvent(account.id, account.subject ? type : "registered");
+  return updated;
 }
 
 async function applyLink(
-  service: Service,
+  transaction: Transaction,
   request: Request,
   account: Account,
   link: Link,
 ): Promise<Account> {
-  const { accounts, links, mailer, recordEvent } = service;
-  const isNewAddress = link.purpose === "address";
-  if (isNewAddress && (await accounts.lookUp(link.email)).account) {
-    throw new ApiError("address_taken");
+  const { accounts, addEvent, outbox } = transaction;
+  if (link.purpose !== "address") {
+    const updated = await accounts.updateLocked(account, { is_email_verified: 1 });
+    return link.purpose === "password" ? endLinks(transaction, request, updated) : updated;
   }
-  const changes = {
-    is_email_verified: 1 as const,
-    // A password change alone voids no link, or a thief could keep the owner from resetting it.
-    ...(link.purpose === "password" && { link_epoch: incrementColumn("link_epoch") }),
-    ...(isNewAddress && createAddressChanges(link.email)),
-  };
-  const expected = { link_epoch: link.epoch, generation: account.generation };
-  const updated = await accounts.update(account.id, changes, expected);
-  if (!isLive(updated)) throw new ApiError("invalid_link");
-  if (link.purpose === "password") await links.addPermit(request, updated, "mail");
-  if (isNewAddress) {
-    mailer.notify(account.email, "address-changed");
-    await recordEvent(account.id, "address_changed", request);
-  }
+  if (!(await accounts.vacateAddress(link.email))) throw new ApiError("address_taken");
+  await outbox.add({ to: account.email, template: "address-changed" });
+  addEvent(account.id, "address_changed");
+  const changes = { ...createAddressChanges(link.email), is_email_verified: 1 } as const;
+  return accounts.updateLocked(account, changes);
+}
+
+/** Ends the links and permits of `account`, except for the permit of the request's browser. */
+async function endLinks({ accounts, links }: Transaction, request: Request, account: Account) {
+  const hasPermit = await links.hasPermit(request, account, "mail");
+  const changes = { link_epoch: incrementColumn("link_epoch") };
+  const updated = await accounts.updateLocked(account, changes);
+  if (hasPermit) await links.addPermit(request, updated, "mail");
   return updated;
 }

@@ -1,11 +1,12 @@
 import express, { type Request, type Response, Router } from "express";
-import { rateLimit } from "express-rate-limit";
+import { ipKeyGenerator, rateLimit } from "express-rate-limit";
 import type { Token } from "splitpass";
 import { z } from "zod";
 
 import { type Api, ApiError } from "../../protocol.js";
 import { findAddressProblem, normalizeAddress } from "../accounts.js";
 import { describeRequest } from "../metrics.js";
+import { getSource } from "../source.js";
 
 export const addressSchema = z.string().transform((text) => {
   const address = normalizeAddress(text);
@@ -35,6 +36,7 @@ export function limitSources(limit: number, windowMs: number) {
   return rateLimit({
     limit,
     windowMs,
+    keyGenerator: (request) => ipKeyGenerator(getSource(request)),
     standardHeaders: true,
     legacyHeaders: false,
     handler: (_request, _response, next) => next(new ApiError("rate_limited")),

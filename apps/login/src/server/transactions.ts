@@ -1,0 +1,48 @@
+// Transactions and locks that behave alike in both databases.
+
+import {
+  CompiledQuery,
+  type DatabaseConnection,
+  PostgresIntrospector,
+  sql,
+  SqliteDialect,
+  type SqliteDialectConfig,
+  SqliteDriver,
+} from "kysely";
+
+import type { Database } from "./database.js";
+
+/** Each transaction takes SQLite's write lock before its first read, so it needs no other lock. */
+export class ImmediateSqliteDialect extends SqliteDialect {
+  constructor(private readonly config: SqliteDialectConfig) {
+    super(config);
+  }
+
+  override createDriver(): SqliteDriver {
+    return new ImmediateSqliteDriver(this.config);
+  }
+}
+
+class ImmediateSqliteDriver extends SqliteDriver {
+  override async beginTransaction(connection: DatabaseConnection): Promise<void> {
+    await connection.executeQuery(CompiledQuery.raw("BEGIN IMMEDIATE"));
+  }
+}
+
+export function isPostgresql(database: Database): boolean {
+  return database.introspection instanceof PostgresIntrospector;
+}
+
+/** Calls `run` in a new transaction, unless `database` is one. */
+export function ensureTransaction<T>(
+  database: Database,
+  run: (transaction: Database) => Promise<T>,
+): Promise<T> {
+  return database.isTransaction ? run(database) : database.transaction().execute(run);
+}
+
+/** Excludes all other transactions that lock `name`, until `transaction` ends. */
+export async function acquireLock(transaction: Database, name: string): Promise<void> {
+  if (!isPostgresql(transaction)) return;
+  await sql`SELECT pg_advisory_xact_lock(hashtextextended(${name}, 0))`.execute(transaction);
+}

@@ -1,0 +1,122 @@
+// A confirmed request for a link gets its message, whatever fails afterwards.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, describe, it } from "node:test";
+
+import { sql } from "kysely";
+
+import { MAILS_PER_ADDRESS, MAILS_PER_NEW_ADDRESS } from "../src/server/links.js";
+import {
+  createAddress,
+  type DatabaseName,
+  DATABASES,
+  Deployment,
+  PASSWORD,
+  waitUntil,
+} from "./support/deployment.js";
+import { TcpProxy } from "./support/proxy.js";
+import { UserAgent } from "./support/user-agent.js";
+
+const MINUTE_MS = 60_000;
+
+function defineTests(database: DatabaseName): void {
+  const deployment = new Deployment();
+  let proxy: TcpProxy;
+  before(async () => {
+    await deployment.start({ database, hasBrowser: false });
+    const { mail } = deployment.config;
+    proxy = await new TcpProxy(Number(new URL(mail.url).port)).listen(deployment.sparePort);
+    const url = `smtp://127.0.0.1:${deployment.sparePort}`;
+    await deployment.restartInstances({ mail: { ...mail, url } });
+  });
+  afterEach(() => void (proxy.isRefusing = false));
+  after(() => proxy[Symbol.asyncDispose]().then(() => deployment.stop()));
+
+  const requestMail = (email: string) =>
+    deployment.post("mail", { kind: "sign-up", email, returnPath: "" });
+
+  /** Uses up the quota of a new address while the mail server is down. */
+  async function requestDuringOutage(): Promise<string> {
+    const email = createAddress();
+    Object.assign(proxy, { isRefusing: true, refusalCount: 0 }).resetConnections();
+    for (let count = 0; count < MAILS_PER_ADDRESS; count++) {
+      assert.deepEqual(await requestMail(email), {});
+    }
+    await waitUntil("the attempts have failed", () => proxy.refusalCount >= MAILS_PER_ADDRESS);
+    return email;
+  }
+
+  async function assertLinkWorks(email: string, index: number): Promise<void> {
+    const link = new URL(await deployment.waitForLink(email, index)).hash.slice(1);
+    assert.equal((await deployment.post("link/inspect", { link })).email, email);
+  }
+
+  it("is sent after a crash during an outage of half an hour", async () => {
+    const email = await requestDuringOutage();
+    await deployment.killInstances();
+    proxy.isRefusing = false;
+    await deployment.startInstances(30 * MINUTE_MS);
+    try {
+      for (let index = 0; index < MAILS_PER_ADDRESS; index++) await assertLinkWorks(email, index);
+    } finally {
+      await deployment.restartInstances();
+    }
+  });
+
+  it("does not count against the quota once it is abandoned", async () => {
+    const email = await requestDuringOutage();
+    await deployment.database.updateTable("messages").set({ request_time: 0 }).execute();
+    const query = deployment.database.selectFrom("messages").select("id");
+    await waitUntil("the messages are abandoned", async () => !(await query.executeTakeFirst()));
+    proxy.isRefusing = false;
+    await requestMail(email);
+    await assertLinkWorks(email, 0);
+  });
+
+  it("does not count against the quota once its link is claimed", async () => {
+    const email = createAddress();
+    for (let count = 0; count <= MAILS_PER_ADDRESS; count++) {
+      const link = await deployment.requestLinkToken("sign-up", email);
+      assert.ok((await new UserAgent(deployment).post("link/claim", link)).tickets);
+    }
+  });
+
+  it("is repeated if the mail server's connection has become silent", async () => {
+    for (let count = 0; count < 4; count++)
+      await deployment.requestLink("sign-up", createAddress());
+    await deployment.createUser();
+    for (const connection of proxy.connections) connection.isSilent = true;
+    const email = createAddress();
+    await requestMail(email);
+    await assertLinkWorks(email, 0);
+    proxy.resetConnections();
+  });
+
+  it("is not confirmed unless it is stored", async () => {
+    const renameTable = (from: string, to: string) =>
+      sql`ALTER TABLE ${sql.id(from)} RENAME TO ${sql.id(to)}`.execute(deployment.database);
+    await renameTable("messages", "unavailable");
+    const reply = await requestMail(createAddress());
+    await renameTable("unavailable", "messages");
+    assert.deepEqual(reply, { code: "internal_error" });
+  });
+
+  it("to one new address has a bound for all accounts together", async () => {
+    const email = createAddress();
+    const codes = [];
+    while (codes.length <= MAILS_PER_NEW_ADDRESS) {
+      const { username, agent } = await deployment.createConfirmedLogin();
+      for (let count = 0; count < MAILS_PER_ADDRESS; count++) {
+        const proof = await deployment.prove(username, PASSWORD);
+        codes.push((await agent.post("account/address", { ...proof, email })).code);
+      }
+    }
+    assert.equal(codes.indexOf("rate_limited"), MAILS_PER_NEW_ADDRESS);
+  });
+}
+
+describe("a message", { concurrency: true }, () => {
+  for (const database of DATABASES) {
+    describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database));
+  }
+});
