@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -72,6 +72,24 @@ test("a hash from Firebase works, and its deletion leaves its salt in no file", 
   assert.ok(!hasSalt());
 });
 
+test("a reader of the table blocks neither the thread nor a legacy account's deletion", async () => {
+  const [path, copyPath] = ["reader.csv", "copy"].map((name) => join(directory, name));
+  const { hash, password } = VECTORS[0];
+  writeFileSync(path, `id;hash\nreader;${hash}\n`);
+  importRows(path);
+  options.table.exec(`VACUUM INTO '${copyPath}'`);
+  const { deletionKey } = await legacy.checkPassword("reader", password);
+  const reader = new DatabaseSync(join(directory, "table"));
+  reader.exec("BEGIN; SELECT count(*) FROM moved");
+  const deletion = legacy.deleteAccount("reader", deletionKey);
+  // A deletion that waited on this thread would have failed before the reader ends.
+  reader.close();
+  await deletion;
+  const copy = await LegacyAccounts.open({ ...options, table: new DatabaseSync(copyPath) });
+  await assert.rejects(copy.checkPassword("reader", password), INVALID_CREDENTIALS);
+  rmSync(copyPath);
+});
+
 test("no deleted salt of a large table stays in unused space", async () => {
   // In version 1 of the table, SQLite 3.53 left about a dozen of these salts.
   const path = join(createTemporaryDirectory(), "table");
@@ -99,10 +117,7 @@ test("a user who has moved stays so, with or without the deletion key", async ()
   const [deleted, interrupted] = VECTORS;
   const savedRows = options.table.prepare("SELECT key, parameters FROM pending").all();
   const { deletionKey } = await legacy.checkPassword(deleted.id, deleted.password);
-  const withoutKey = await LegacyAccounts.open({
-    ...options,
-    registrarKey: undefined,
-  });
+  const withoutKey = await LegacyAccounts.open({ ...options, registrarKey: undefined });
   await assert.rejects(withoutKey.deleteAccount(deleted.id, deletionKey), /registrarKey/);
   await legacy.deleteAccount(deleted.id, deletionKey);
   await legacy.deleteAccount(deleted.id, deletionKey);
@@ -153,7 +168,5 @@ test("wrong files and arguments are invalid input", async () => {
     await assert.rejects(LegacyAccounts.open({ ...options, ...change }), expected);
   }
   await assert.rejects(legacy.isPending(7), { code: "invalid_input" });
-  await assert.rejects(legacy.checkPassword("a", "x".repeat(65537)), {
-    code: "invalid_input",
-  });
+  await assert.rejects(legacy.checkPassword("a", "x".repeat(65537)), { code: "invalid_input" });
 });

@@ -119,10 +119,35 @@ describe("import-users", () => {
       createCsv("Id,Email,LockoutEnd\n", "9999-12-31 23:59:59.9999999 +00:00", lockoutEnd, "NULL"),
       createCsv("Id,Email,LockoutEnd\n", "infinity", "2020-01-01 00:00:00+00", ""),
       createCsv("Id,Email,LockoutEndDateUtc\n", "2200-01-01 00:00:00.000", lockoutEnd, ""),
+      createCsv("Id,Email,LockoutEnd\n", "31/12/9999 23:59:59 +00:00", "01.02.2020 10:00", "\\N"),
+      createCsv(
+        "Id,Email,LockoutEnd\n",
+        "12/31/9999 11:59:59 PM +00:00",
+        "13-01-2020",
+        "-infinity",
+      ),
+      createCsv("id,email,disabled\n", "Y", "N", "NULL"),
+      createCsv("id,email,enabled\n", "n", "y", ""),
     ]) {
       const { rows, suspendedIds } = await importUsers(content);
       assert.deepEqual([rows.length, suspendedIds], [3, ["0"]], content);
     }
+  });
+
+  it("rejects a row whose ban it cannot read", async () => {
+    const rows = ["banned,,", ",nein,", ",,2958465", ",,31/12/99", ",,forever"];
+    const csv = rows.map((flags, id) => `${id},${id}@example.com,${flags}\n`).join("");
+    const result = await importUsers(`id,email,disabled,enabled,lockout_end\n${csv}`);
+    assert.deepEqual([result.status, result.rows], [1, []]);
+    assert.match(result.stderr ?? "", /:2: `disabled`.*:3: `enabled`.*:4: `lockout_end`/s);
+  });
+
+  it("gives no id the address of a later row than its first", async () => {
+    const firstRows = "1,a@example.com\n2,\n3,nobody\n4,a@example.com\n";
+    const laterRows = [2, 3, 4].map((id) => `${id},${id}@example.com\n`).join("");
+    const { rows, stderr } = await importUsers(`id,email\n${firstRows}${laterRows}`);
+    assert.deepEqual(rows, ["1 a@example.com 0"]);
+    assert.equal(stderr?.match(/an earlier row with this `id` was rejected/g)?.length, 3);
   });
 
   it("gives no user another's address after an unclosed quotation mark", async () => {

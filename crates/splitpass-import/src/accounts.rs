@@ -106,14 +106,19 @@ impl LegacyAccounts {
     ) -> Result<(), Error> {
         let (table, row_key) =
             (Arc::clone(&self.table), self.key.derive_row_key(id).map_err(ClientError::from)?);
-        run_blocking(move || table.lock().write_entries([&(row_key, Entry::Moved)])).await?;
-        let Some(password) = deletion_key.map(DeletionKey::expose_text) else { return Ok(()) };
+        let erasure = run_blocking(move || table.lock().write_entries([&(row_key, Entry::Moved)]));
+        let erasure = erasure.await;
+        // A repetition of the call may lack the key, so a delayed erasure does not stop the deletion.
+        let password = match (&erasure, deletion_key) {
+            (Ok(()) | Err(Error::ErasureDelayed), Some(key)) => key.expose_text(),
+            _ => return erasure,
+        };
         let username = self.key.derive_username(&row_key);
         let ticket = self.issue_change_ticket(&username)?;
         let options = WriteOptions { ticket: ticket.as_ref(), ..Default::default() };
         match self.client.delete(&username, &password, options).await {
             // Another call has deleted the account.
-            Ok(_) | Err(ClientError::InvalidCredentials | ClientError::Conflict) => Ok(()),
+            Ok(_) | Err(ClientError::InvalidCredentials | ClientError::Conflict) => erasure,
             Err(error) => Err(error.into()),
         }
     }

@@ -15,6 +15,9 @@ pub enum Error {
     /// The table cannot be read or written.
     #[error("cannot use the table: {0}")]
     Table(String),
+    /// A move is recorded, but a file of the table still has the salt. Repeat the call.
+    #[error("cannot use the table: another connection delays the erasure of a salt")]
+    ErasureDelayed,
     /// The import's input cannot be read, or is in no known format.
     #[error("cannot read the input: {0}")]
     Input(String),
@@ -50,6 +53,8 @@ pub enum RowError {
     OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
     #[error("`id` was already imported with another hash, which stays in effect")]
     DifferentHash,
+    #[error("an earlier row with this `id` was rejected, and may be another user's")]
+    RepeatedId,
     #[error("`id` was already imported, and its guess limit prevents a comparison of the hashes")]
     Throttled,
 }

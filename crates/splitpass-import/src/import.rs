@@ -2,7 +2,7 @@
 //!
 //! The cluster decides every case that the table does not, so a crash needs no recovery step.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Read;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -122,8 +122,9 @@ impl LegacyAccounts {
     /// Imports each valid row of `input`, which is CSV with the columns `id` and `hash`, or JSON
     /// with those members. After an error or a crash, repeat the call to resume.
     ///
-    /// Its memory does not depend on the size of `input`. It blocks its thread while it reads
-    /// files, so run it with `block_on` of a multi-threaded runtime.
+    /// On success, the table's file has every row without its write-ahead log. The memory grows only
+    /// with the rejected rows. The call blocks its thread while it reads files,
+    /// so run it with `block_on` of a multi-threaded runtime.
     pub async fn import_rows(
         &self,
         input: impl Read,
@@ -150,7 +151,9 @@ impl LegacyAccounts {
         let reader = HashReader::new(input, importer.options.hashes.clone())?;
         let result = importer.import_all(reader).await;
         let last_commit = importer.start_commit().await;
-        result.and(last_commit).and(importer.finish_commit().await).map(|()| importer.summary)
+        result.and(last_commit).and(importer.finish_commit().await)?;
+        importer.writer.lock().checkpoint_log()?;
+        Ok(importer.summary)
     }
 
     async fn register_with_retries(
@@ -212,10 +215,20 @@ impl LegacyAccounts {
 
 impl<F: FnMut(ImportEvent)> Importer<'_, F> {
     async fn import_all(&mut self, mut reader: HashReader<impl Read>) -> Result<(), Error> {
-        while let Some(HashRow { lines, user }) = reader.read_row()? {
-            match user {
-                Ok((id, hash)) => self.start_row(lines, &id, hash)?,
-                Err(error) => self.count_outcome(lines, Outcome::Rejected(error)),
+        let mut rejected_keys = HashSet::new();
+        while let Some(HashRow { lines, id, hash }) = reader.read_row()? {
+            let key = self.accounts.key.derive_row_key(&id.unwrap_or_default());
+            match hash {
+                Ok(hash) => match key.map_err(ClientError::from)? {
+                    key if rejected_keys.contains(&key) => {
+                        self.count_outcome(lines, Outcome::Rejected(RowError::RepeatedId))
+                    }
+                    key => self.start_row(lines, key, hash)?,
+                },
+                Err(error) => {
+                    rejected_keys.extend(key);
+                    self.count_outcome(lines, Outcome::Rejected(error));
+                }
             }
             while self.tasks.len() >= self.window.get_size() {
                 self.finish_job().await?;
@@ -230,8 +243,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
         Ok(())
     }
 
-    fn start_row(&mut self, lines: [u64; 2], id: &str, hash: LegacyHash) -> Result<(), Error> {
-        let key = self.accounts.key.derive_row_key(id).map_err(ClientError::from)?;
+    fn start_row(&mut self, lines: [u64; 2], key: RowKey, hash: LegacyHash) -> Result<(), Error> {
         let origin =
             Origin { source: self.options.source.cast_signed(), line: lines[0].cast_signed() };
         let entry = self.accounts.table.lock().get_entry(&key)?;

@@ -15,8 +15,9 @@ const LOOKAHEAD_ROW_COUNT: usize = 256;
 
 pub(crate) struct HashRow {
     pub lines: [u64; 2],
-    /// The id and its hash.
-    pub user: Result<(String, LegacyHash), RowError>,
+    /// The id, also of a row whose hash is rejected.
+    pub id: Option<String>,
+    pub hash: Result<LegacyHash, RowError>,
 }
 
 pub(crate) struct HashReader<R> {
@@ -43,24 +44,22 @@ impl<R: Read> HashReader<R> {
             self.queue.push_back(result);
         }
         let Some(mut row) = self.queue.pop_front().transpose()?.flatten() else { return Ok(None) };
-        if let Ok((_, LegacyHash { parameters: Parameters::Argon2 { length, .. }, .. })) = row.user
+        if let Ok(LegacyHash { parameters: Parameters::Argon2 { length, .. }, .. }) = row.hash
             && self.truncated_lengths.contains(&length)
         {
-            row.user = Err(RowError::DigestLength(length));
+            row.hash = Err(RowError::DigestLength(length));
         }
         Ok(Some(row))
     }
 
-    fn parse_row(&mut self, Row { lines, fields }: Row) -> HashRow {
-        let user = fields.map_err(RowError::from).and_then(|mut fields| {
-            let hash = LegacyHash::parse(&fields[1], &fields[2], &self.options)?;
-            Ok((fields.swap_remove(0), hash))
-        });
-        if let Err(RowError::TruncatedDigest(length)) = user
+    fn parse_row(&mut self, Row { lines, id, fields }: Row) -> HashRow {
+        let hash = (fields.map_err(RowError::from))
+            .and_then(|fields| LegacyHash::parse(&fields[1], &fields[2], &self.options));
+        if let Err(RowError::TruncatedDigest(length)) = hash
             && !self.options.digest_lengths.contains(&length)
         {
             self.truncated_lengths.insert(length);
         }
-        HashRow { lines, user }
+        HashRow { lines, id, hash }
     }
 }

@@ -2,6 +2,7 @@
 //! function of a digest. `docs/guide/import.md` specifies it.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
 use splitpass_client_core::RowKey;
@@ -38,6 +39,9 @@ const SCHEMA: &str = "
     END;";
 
 const PRAGMAS: &str = "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;";
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Table(Connection);
 
@@ -146,8 +150,28 @@ impl Table {
         // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
         let query = "PRAGMA wal_checkpoint(TRUNCATE)";
         match has_move && self.0.query_one(query, [], |row| row.get(0))? {
-            true => Err(Error::Table("another connection delays the erasure of a salt".to_owned())),
+            true => Err(Error::ErasureDelayed),
             false => Ok(()),
+        }
+    }
+
+    /// Copies the write-ahead log into the table's file, so that a copy of that file is complete.
+    ///
+    /// SQLite does so by itself only when the last connection closes. The waiting modes would keep a
+    /// running service from writing.
+    pub fn checkpoint_log(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+        loop {
+            let (is_busy, page_count, copied_count): (bool, i64, i64) =
+                self.0.query_one("PRAGMA wal_checkpoint(PASSIVE)", [], |row| row.try_into())?;
+            if !is_busy && copied_count == page_count {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                let reason =
+                    "a reader keeps the new rows in its -wal file; repeat the import later";
+                return Err(Error::Table(reason.to_owned()));
+            }
+            std::thread::sleep(CHECKPOINT_INTERVAL);
         }
     }
 }

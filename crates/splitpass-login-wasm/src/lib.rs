@@ -47,14 +47,16 @@ impl UserReader {
         Ok(Self(RowReader::new(CallbackInput(read), columns)?))
     }
 
-    /// Returns the JSON of `{line, fields}` or of `{line, error}`, and nothing at the end.
+    /// Returns the JSON of `{line, fields}` or of `{line, error, id}`, and nothing at the end.
     #[wasm_bindgen(js_name = readRow)]
     pub fn read_row(&mut self) -> Result<Option<String>, JsError> {
-        Ok(self.0.read_row()?.map(|Row { lines: [first, last], fields }| {
+        Ok(self.0.read_row()?.map(|Row { lines: [first, last], fields, id }| {
             let line = if first == last { first.to_string() } else { format!("{first}-{last}") };
             match fields {
                 Ok(fields) => json!({ "line": line, "fields": fields }).to_string(),
-                Err(error) => json!({ "line": line, "error": error.to_string() }).to_string(),
+                Err(error) => {
+                    json!({ "line": line, "error": error.to_string(), "id": id }).to_string()
+                }
             }
         }))
     }

@@ -27,6 +27,9 @@ pub enum Column {
 /// An absent column is empty.
 pub type Fields = Result<Vec<String>, FormatError>;
 
+/// Each requested column with its text or its error, or why the row has no columns at all.
+pub(crate) type Cells = Result<Vec<(Column, Result<String, FormatError>)>, FormatError>;
+
 impl Column {
     /// Returns the name in the guides.
     pub fn get_name(self) -> &'static str {

@@ -4,17 +4,13 @@ use std::io::{self, BufRead};
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use crate::column::has_hash;
+use crate::column::{Cells, has_hash};
 use crate::source::Source;
-use crate::{Column, Fields, FormatError, MAX_ROW_BYTES, Row};
+use crate::{Column, FormatError, MAX_ROW_BYTES, Row, firebase};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header and the titles or comments above it.
 const MAX_HEADER_RECORD_COUNT: usize = 20;
-/// `firebase auth:export` writes these columns, then at least 20 others, and no header.
-const FIREBASE_NAMES: [&str; 5] = ["localId", "email", "emailVerified", "passwordHash", "salt"];
-const MIN_FIREBASE_FIELD_COUNT: usize = 25;
-const FIREBASE_DISABLED_INDEX: usize = 26;
 /// The base64 of the shortest digest that an import accepts.
 const MIN_HASH_BYTES: usize = 22;
 
@@ -30,6 +26,7 @@ struct Header {
     /// The requested columns, with the index of each that is present.
     columns: Vec<(Column, Option<usize>)>,
     hash_index: Option<usize>,
+    is_firebase: bool,
 }
 
 struct Record {
@@ -62,7 +59,7 @@ impl CsvReader {
                 Some(fields) if self.is_ignored(lines, &fields) => continue,
                 Some(fields) => self.select_fields(fields),
             };
-            return Ok(Some(Row { lines, fields }));
+            return Ok(Some(Row::new(lines, fields)));
         }
         Ok(None)
     }
@@ -85,7 +82,7 @@ impl CsvReader {
                 && words.any(|word| word.contains('@') || word.len() >= MIN_HASH_BYTES))
     }
 
-    fn select_fields(&self, mut fields: Vec<String>) -> Fields {
+    fn select_fields(&self, mut fields: Vec<String>) -> Cells {
         let Header { ref names, ref columns, hash_index, .. } = self.header;
         // Such a field has probably absorbed the following rows. Reading them as rows instead would
         // let a user's own text, such as a name, add a row.
@@ -95,6 +92,9 @@ impl CsvReader {
         };
         if fields.iter().any(has_rows) {
             return Err(FormatError::UnclosedQuote);
+        }
+        if self.header.is_firebase {
+            fields = firebase::align_fields(fields, self.delimiter)?;
         }
         // Scripts often do not quote the commas in `m=65536,t=3,p=4` and `i=1000,l=32`.
         let is_parameter =
@@ -120,7 +120,7 @@ impl CsvReader {
                 false => Ok(text),
             }
         };
-        columns.iter().map(get_text).collect()
+        Ok(columns.iter().map(|it| (it.0, get_text(it))).collect())
     }
 }
 
@@ -128,16 +128,9 @@ impl Header {
     /// Returns `None` if a required column is missing.
     fn parse(Record { lines, fields }: Record, columns: &[Column]) -> io::Result<Option<Self>> {
         let (mut line, mut names) = (lines[0], fields.unwrap_or_default());
-        if line == 1
-            && names.len() >= MIN_FIREBASE_FIELD_COUNT
-            && names[2].trim().to_lowercase().parse::<bool>().is_ok()
-        {
-            let field_count = names.len();
-            (line, names) = (0, FIREBASE_NAMES.map(String::from).into());
-            names.resize(field_count, String::new());
-            if let Some(name) = names.get_mut(FIREBASE_DISABLED_INDEX) {
-                name.push_str(Column::Disabled.get_name());
-            }
+        let is_firebase = line == 1 && firebase::is_row(&names);
+        if is_firebase {
+            (line, names) = (0, firebase::list_names());
         }
         let find_index = |column: Column| column.find_index(names.iter().map(|name| unquote(name)));
         if columns.iter().any(|column| column.is_required() && find_index(*column) == Ok(None)) {
@@ -147,7 +140,7 @@ impl Header {
             .collect::<Result<_, FormatError>>()
             .map_err(|error| io::Error::other(format!("line {line}: {error}")))?;
         let hash_index = find_index(Column::Hash).unwrap_or_default();
-        Ok(Some(Self { line, names, columns, hash_index }))
+        Ok(Some(Self { line, names, columns, hash_index, is_firebase }))
     }
 }
 

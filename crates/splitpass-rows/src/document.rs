@@ -67,7 +67,7 @@ pub(crate) fn read_row(
         true => Err(FormatError::TooLong),
         false => json::parse_fields(&String::from_utf8_lossy(&bytes), columns),
     };
-    Ok(Some(Row { lines: [first_line, source.line], fields }))
+    Ok(Some(Row::new([first_line, source.line], fields)))
 }
 
 /// Fails if another document follows, whose users would otherwise be lost without a message.

@@ -7,8 +7,9 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
+use crate::column::Cells;
 use crate::source::{LINE_ENDS, Source};
-use crate::{Column, Fields, FormatError, MAX_ROW_BYTES, Row, keycloak};
+use crate::{Column, FormatError, MAX_ROW_BYTES, Row, keycloak};
 
 /// An object's members. Unlike a map, it keeps repeated names.
 #[derive(Default)]
@@ -36,7 +37,7 @@ pub(crate) fn read_row(
             text if text.trim().is_empty() => continue,
             text => parse_fields(text, columns),
         };
-        return Ok(Some(Row { lines: [line; 2], fields }));
+        return Ok(Some(Row::new([line; 2], fields)));
     }
     Ok(None)
 }
@@ -52,10 +53,11 @@ pub(crate) fn has_row(start: &[u8], columns: &[Column]) -> io::Result<bool> {
     Ok(false)
 }
 
-pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Fields {
+pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Cells {
     let members: Members =
         serde_json::from_str(text).map_err(|error| FormatError::Json(error.column()))?;
-    columns.iter().map(|column| column.check_text(&members.get_text(*column)?)).collect()
+    let get_text = |column: Column| column.check_text(&members.get_text(column)?);
+    Ok(columns.iter().map(|column| (*column, get_text(*column))).collect())
 }
 
 impl Members {

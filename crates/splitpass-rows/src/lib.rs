@@ -4,6 +4,7 @@
 mod column;
 mod csv;
 mod document;
+mod firebase;
 mod json;
 mod keycloak;
 mod source;
@@ -15,6 +16,7 @@ use std::io::{self, BufReader, Chain, Cursor, Read};
 pub use column::{Column, Fields};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
+use self::column::Cells;
 use self::csv::CsvReader;
 use self::source::Source;
 
@@ -30,6 +32,9 @@ pub struct Row {
     pub lines: [u64; 2],
     /// The requested columns, in their order.
     pub fields: Fields,
+    /// [`Column::Id`], even if another column has an error. Only the first row with an id counts,
+    /// so that readers of different columns never combine two users.
+    pub id: Option<String>,
 }
 
 /// Yields the rows of one input. A bad row does not stop it.
@@ -67,6 +72,8 @@ pub enum FormatError {
     FloatingPointId,
     #[error("`credentials` has no password with a PBKDF2 or Argon2 hash, as Keycloak exports it")]
     Credentials,
+    #[error("the row does not have the columns of `firebase auth:export`; export JSON")]
+    FirebaseColumns,
 }
 
 enum Format {
@@ -76,6 +83,14 @@ enum Format {
     Document,
     /// The array has ended.
     Finished,
+}
+
+impl Row {
+    fn new(lines: [u64; 2], cells: Cells) -> Self {
+        let id = cells.iter().flatten().find(|cell| cell.0 == Column::Id);
+        let id = id.and_then(|cell| cell.1.clone().ok());
+        Self { lines, id, fields: cells.and_then(|it| it.into_iter().map(|it| it.1).collect()) }
+    }
 }
 
 impl<R: Read> RowReader<R> {

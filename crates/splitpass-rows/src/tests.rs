@@ -138,6 +138,42 @@ fn users_of_a_document_are_found_after_a_long_member_and_named_by_line() {
     assert_eq!(read_rows(&text), expected);
 }
 
+/// Returns a row as `firebase auth:export` writes it, which quotes no URL.
+fn format_firebase_row(id: &str, photo_url: &str, disabled: &str, claims: &str) -> String {
+    let (providers, rest) = (",".repeat(16), ",".repeat(25));
+    format!(
+        "{id},a@example.com,true,hash,salt,,{photo_url},{providers}\
+         1600000000000,,+15550100,{disabled},{claims}{rest}\n"
+    )
+}
+
+#[test]
+fn firebase_users_keep_their_ban_whatever_their_own_text() {
+    let forged_tail = format!("x{}1600000000000,,,false", ",".repeat(17));
+    let hidden_tail = format!("{forged_tail},\"");
+    let quoted_claims = r#""{""name"":""J \"Jess\" E"",""admin"":true,""a"":[1,true,2]}""#;
+    for (photo_url, claims) in [
+        ("https://example.com/w_200,h_200/a.jpg", ""),
+        (&forged_tail, ""),
+        (&hidden_tail, r#""{}""#),
+        ("", quoted_claims),
+        ("", r#"{"admin":true,"a":[1,true,2]}"#),
+    ] {
+        let text = [
+            format_firebase_row("1", photo_url, "true", claims),
+            format_firebase_row("2", "", "false", ""),
+            format_firebase_row("3", photo_url, "", claims),
+        ]
+        .concat();
+        let mut reader =
+            RowReader::new(text.as_bytes(), &[Column::Id, Column::Disabled]).expect("opens");
+        for (id, is_disabled) in [("1", true), ("2", false), ("3", false)] {
+            let fields = reader.read_row().expect("reads").expect("a row").fields.expect(&text);
+            assert_eq!((&*fields[0], fields[1] == "true"), (id, is_disabled), "{text}");
+        }
+    }
+}
+
 #[test]
 fn an_endless_input_yields_rows() {
     let input = b"id,hash\n1,x\n".chain(io::repeat(b'\n'));

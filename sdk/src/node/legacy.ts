@@ -2,6 +2,7 @@
 // table and has the same calls; `docs/guide/import.md` specifies the table.
 
 import { randomBytes } from "node:crypto";
+import { setTimeout } from "node:timers/promises";
 
 import { checkText } from "../arguments.js";
 import { BaseClient } from "../client.js";
@@ -14,9 +15,7 @@ import { computeDigest, type HashParameters } from "./legacy-hash.js";
 /** A `Database` of the package `better-sqlite3`, or a `DatabaseSync` of `node:sqlite`. */
 export interface SqliteConnection {
   exec(sql: string): unknown;
-  prepare(sql: string): {
-    get(...values: Uint8Array[]): unknown;
-  };
+  prepare(sql: string): { get(...values: Uint8Array[]): unknown };
 }
 
 export interface LegacyAccountsOptions extends CommonOptions {
@@ -51,6 +50,8 @@ interface LegacyAccount {
 
 /** The same statements work on both. */
 const FORMAT_VERSIONS = [1, 2];
+const BUSY_TIMEOUT_MS = 5000;
+const CHECKPOINT_INTERVAL_MS = 100;
 const MAX_PASSWORD_BYTES = 64 << 10;
 /** No application has this audience, so none accepts the token of a legacy account. */
 const AUDIENCE = "splitpass/legacy";
@@ -64,10 +65,7 @@ class LegacyClient extends BaseClient {
   static create(options: CommonOptions): Promise<LegacyClient> {
     const storage = { get: () => undefined, set: () => undefined };
     return BaseClient.open(environment, { ...options, storage }, (runtime) => {
-      runtime.host.stretch = (bytes) => ({
-        result: Promise.resolve(bytes),
-        cancel() {},
-      });
+      runtime.host.stretch = (bytes) => ({ result: Promise.resolve(bytes), cancel() {} });
       return Object.assign(new LegacyClient(runtime, storage), { core: runtime.core });
     });
   }
@@ -97,7 +95,7 @@ export class LegacyAccounts {
     const accounts = new LegacyAccounts(await LegacyClient.create(options), options);
     accounts.#checkTable();
     options.table.exec(
-      "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA busy_timeout = 5000",
+      `PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`,
     );
     return accounts;
   }
@@ -147,12 +145,36 @@ export class LegacyAccounts {
   /**
    * Ends the legacy password of `id` for good. Call it after the user's first verified login to the
    * new account, and when the user is reset or removed. It can be repeated.
-   * It first calls `eraseSalt`. With a `deletionKey`, it then deletes the legacy account.
+   * It first erases the salt. With a `deletionKey`, it then deletes the legacy account.
    */
   async deleteAccount(id: string, deletionKey?: string): Promise<void> {
     const { rowKey, username } = this.#deriveAccount(id);
-    this.eraseSalt(rowKey);
-    if (deletionKey === undefined) return;
+    this.#recordMove(rowKey);
+    let isErased = this.#truncateLog();
+    try {
+      // A repetition of the call may lack the key, so a delayed erasure does not stop the deletion.
+      if (deletionKey !== undefined) await this.#deleteFromCluster(username, deletionKey);
+    } finally {
+      const deadline = performance.now() + BUSY_TIMEOUT_MS;
+      while (!isErased && performance.now() < deadline) {
+        await setTimeout(CHECKPOINT_INTERVAL_MS);
+        isErased = this.#truncateLog();
+      }
+    }
+    if (!isErased) throw createErasureError();
+  }
+
+  getRowKey(id: string): Uint8Array {
+    return this.#deriveAccount(id).rowKey;
+  }
+
+  /** Records the move in the table. It contacts no operator, and waits for no reader of the table. */
+  eraseSalt(rowKey: Uint8Array): void {
+    this.#recordMove(rowKey);
+    if (!this.#truncateLog()) throw createErasureError();
+  }
+
+  async #deleteFromCluster(username: string, deletionKey: string): Promise<void> {
     const issuer = this.#client.core;
     const ticket =
       this.#registrarKey && issuer.isChangeRequired()
@@ -170,12 +192,7 @@ export class LegacyAccounts {
     }
   }
 
-  getRowKey(id: string): Uint8Array {
-    return this.#deriveAccount(id).rowKey;
-  }
-
-  /** Records the move in the table. It contacts no operator. */
-  eraseSalt(rowKey: Uint8Array): void {
+  #recordMove(rowKey: Uint8Array): void {
     const key = `x'${Buffer.from(rowKey).toString("hex")}'`;
     this.#table.exec("BEGIN IMMEDIATE");
     try {
@@ -185,9 +202,18 @@ export class LegacyAccounts {
       this.#table.exec("ROLLBACK");
       throw error;
     }
-    // Until a checkpoint, the database file has the old page, and the log may have earlier ones.
-    if (this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy) {
-      throw new SplitpassError("unavailable", "another connection delays the erasure of a salt");
+  }
+
+  /**
+   * Returns whether the checkpoint completed. Until one does, the database file has the old page, and
+   * the log may have earlier ones. A wait for readers would block the thread.
+   */
+  #truncateLog(): boolean {
+    this.#table.exec("PRAGMA busy_timeout = 0");
+    try {
+      return !this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy;
+    } finally {
+      this.#table.exec(`PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`);
     }
   }
 
@@ -215,6 +241,10 @@ export class LegacyAccounts {
     const { core } = this.#client;
     return core.deriveLegacyAccount(this.#key, checkText("id", id), digest) as LegacyAccount;
   }
+}
+
+function createErasureError(): SplitpassError {
+  return new SplitpassError("unavailable", "another connection delays the erasure of a salt");
 }
 
 function createInputError(message: string): SplitpassError {

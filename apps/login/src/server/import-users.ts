@@ -3,14 +3,13 @@ import { closeSync, openSync, readSync } from "node:fs";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
+import { FlagError, parseFlags } from "./import-flags.js";
 import { raiseDecoyFraction } from "./legacy.js";
 import { UserReader } from "./parsers.js";
 
 const BATCH_SIZE = 2000;
 /** OpenID Connect allows at most 255 ASCII characters in `sub`. */
 const ID_PATTERN = /^[\x20-\x7e]{1,255}$/;
-/** ASP.NET Identity locks a user out for minutes after wrong passwords. A longer lockout is a ban. */
-const MAX_LOCKOUT_MS = 86_400_000;
 
 interface Row {
   /** A number, or a range such as `2-4`. */
@@ -18,6 +17,8 @@ interface Row {
   /** The columns `id`, `email`, `email_verified`, `disabled`, `enabled` and `lockout_end`. */
   fields?: string[];
   error?: string;
+  /** The id of a row with an error in another column. */
+  id?: string | null;
 }
 
 interface Entry {
@@ -37,7 +38,10 @@ export async function importUsers(config: Config, path: string) {
   const database = await openDatabase(config.database);
   const accounts = new Accounts(database, readSecrets(config.secretsFile).lookupKey);
   const counts = { added: 0, existing: 0, rejected: 0 };
-  const reject = (line: string, reason: string) => {
+  // `splitpass import` may have taken the hash of such an id's first row.
+  const rejectedIds = new Set<string>();
+  const reject = ({ line, id }: { line: string; id: string }, reason: string) => {
+    rejectedIds.add(id);
     counts.rejected++;
     console.error(`${path}:${line}: ${reason}`);
   };
@@ -64,56 +68,53 @@ export async function importUsers(config: Config, path: string) {
       } else if (row && (row.email === entry.email || !row.email || row.subject)) {
         counts.existing++;
       } else if (row) {
-        reject(entry.line, "the id already has another address");
+        reject(entry, "the id already has another address");
       } else {
         // The address is taken, or an account that has left it keeps its first username.
         const { username } = await accounts.lookUp(entry.email);
         const retry = await insertEntries(database, [entry], () => username);
         if (retry.addedIds.size > 0) counts.added++;
-        else reject(entry.line, "another user has this address");
+        else reject(entry, "another user has this address");
       }
+    }
+  }
+
+  /** Returns the entry, or the reason for its rejection. */
+  function parseEntry({ line, fields = [], error }: Row): Entry | string {
+    const [id = "", address = "", ...flags] = fields;
+    const email = normalizeAddress(address);
+    if (error) return error;
+    if (!ID_PATTERN.test(id)) return "the id must have 1 to 255 ASCII characters";
+    if (rejectedIds.has(id))
+      return "an earlier row with this `id` was rejected, and may be another user's";
+    if (!email) return "the column email holds no address";
+    try {
+      return { line, id, pseudonym: accounts.derivePseudonym(id), email, ...parseFlags(flags) };
+    } catch (error) {
+      if (error instanceof FlagError) return error.message;
+      throw error;
     }
   }
 
   try {
-    let entries: Entry[] = [];
-    for (const { line, fields: [id = "", address = "", ...flags] = [], error } of readRows(path)) {
-      const email = normalizeAddress(address);
-      if (error) reject(line, error);
-      else if (!ID_PATTERN.test(id)) reject(line, "the id must have 1 to 255 ASCII characters");
-      else if (!email) reject(line, "the column email holds no address");
-      else
-        entries.push({
-          line,
-          id,
-          pseudonym: accounts.derivePseudonym(id),
-          email,
-          ...parseFlags(flags),
-        });
-      if (entries.length === BATCH_SIZE) {
-        await addBatch(entries);
-        entries = [];
-        if (process.stderr.isTTY) process.stderr.write(`line ${line}\r`);
+    const entries = new Map<string, Entry>();
+    for (const row of readRows(path)) {
+      const id = row.fields?.[0] ?? row.id ?? "";
+      // The result of an id's first row decides about its next one.
+      if (entries.size === BATCH_SIZE || entries.has(id)) {
+        await addBatch([...entries.values()]);
+        entries.clear();
+        if (process.stderr.isTTY) process.stderr.write(`line ${row.line}\r`);
       }
+      const entry = parseEntry(row);
+      if (typeof entry === "string") reject({ line: row.line, id }, entry);
+      else entries.set(id, entry);
     }
-    if (entries.length > 0) await addBatch(entries);
+    if (entries.size > 0) await addBatch([...entries.values()]);
   } finally {
     await database.destroy();
   }
   return counts;
-}
-
-function parseFlags([verified = "", disabled = "", enabled = "", lockoutEnd = ""]: string[]) {
-  const isTrue = (text: string) => /^(1|t|true|yes)$/i.test(text);
-  const isSuspended =
-    isTrue(disabled) ||
-    /^(0|f|false|no)$/i.test(enabled) ||
-    lockoutEnd === "infinity" ||
-    Date.parse(lockoutEnd) > Date.now() + MAX_LOCKOUT_MS;
-  return {
-    is_email_verified: isTrue(verified) ? 1 : 0,
-    is_suspended: isSuspended ? 1 : 0,
-  } as const;
 }
 
 /** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */

@@ -34,7 +34,8 @@ pub(super) const BCRYPT_BASE64: GeneralPurpose =
     GeneralPurpose::new(&alphabet::BCRYPT, LENIENT.with_decode_allow_trailing_bits(true));
 
 /// Django's and Spring Security's labels in front of a hash that names its own algorithm.
-const LABELS: [&str; 4] = ["bcrypt$", "argon2", "{bcrypt}", "{argon2}"];
+const LABELS: [&str; 5] =
+    ["bcrypt$", "argon2", "{bcrypt}", "{argon2}", "{argon2@SpringSecurity_v5_8}"];
 
 impl LegacyHash {
     /// `salt` is the row's own column, which only a hash from Firebase needs.

@@ -31,6 +31,15 @@ fn is_match(hash: &str, password: &[u8]) -> bool {
 }
 
 #[test]
+fn spring_labels_of_argon2_are_ignored() {
+    let hash = format!("$argon2id$v=19$m=16384,t=2,p=1${SALT_AND_DIGEST}");
+    for label in ["{argon2}", "{argon2@SpringSecurity_v5_8}"] {
+        let actual = parse_hash(&format!("{label}{hash}")).expect(label);
+        assert_eq!(actual.parameters, parse_hash(&hash).expect("parses").parameters);
+    }
+}
+
+#[test]
 fn digests_equal_those_of_other_implementations() {
     for Vector { id, password, hash } in list_vectors() {
         assert!(is_match(&hash, password.as_bytes()), "{id}");

@@ -201,6 +201,42 @@ fn bad_rows_are_named_and_all_others_are_imported() {
 }
 
 #[test]
+fn a_rejected_row_keeps_its_id_from_later_rows() {
+    let provider = Provider::start();
+    let output = provider.import_text(&format!("id,hash\nal,md5\nbo,\nal,{HASH}\nbo,{HASH}\n"));
+    let output = output.assert_error("line 4: an earlier row with this `id` was rejected");
+    assert_eq!(output.parse_json(), build_summary([0, 0, 0, 4]));
+}
+
+#[test]
+fn a_copy_of_the_table_has_the_rows_that_were_imported_beside_a_service() {
+    let mut provider = Provider::start();
+    provider.import_text(&build_csv(["al"])).assert_success();
+    let accounts = provider.try_open_accounts().unwrap();
+    assert!(accounts.is_pending("al").unwrap());
+    provider.import_text(&build_csv(["bo"])).assert_success();
+    let copy_path = provider.cluster.build_path("copy");
+    fs::copy(std::mem::replace(&mut provider.table_path, copy_path.clone()), copy_path).unwrap();
+    provider.check_password("bo", PASSWORD, &[]).assert_result("ok");
+}
+
+#[tokio::test]
+async fn a_reader_of_the_table_does_not_prevent_the_deletion_of_a_legacy_account() {
+    let provider = Provider::start();
+    provider.import_text(&build_csv(["al"])).assert_success();
+    let old_table = fs::read(&provider.table_path).unwrap();
+    let accounts = provider.try_open_accounts().unwrap();
+    let deletion_key = accounts.check_password("al", PASSWORD.as_bytes()).await.unwrap();
+    let reader = rusqlite::Connection::open(&provider.table_path).unwrap();
+    reader.execute_batch("BEGIN; SELECT count(*) FROM moved").unwrap();
+    let error = accounts.delete_account("al", Some(&deletion_key)).await.unwrap_err();
+    assert!(error.to_string().contains("delays the erasure"), "{error}");
+    drop((accounts, reader));
+    fs::write(&provider.table_path, old_table).unwrap();
+    provider.check_password("al", PASSWORD, &[]).assert_result("invalid_credentials");
+}
+
+#[test]
 fn an_argon2_digest_that_is_cut_to_a_usual_length_is_rejected() {
     let provider = Provider::start();
     // One cut in four leaves a last symbol that can also end the base64 of 32 bytes.
