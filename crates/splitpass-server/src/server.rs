@@ -4,6 +4,9 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use splitpass_node::admission::{Admission, AdmissionParameters};
 use splitpass_node::{Job, Node, NodeParameters};
 use splitpass_protocol::store::Store;
@@ -156,7 +159,7 @@ impl Server {
             admission: Admission::new(AdmissionParameters {
                 node: (config.operator, config.node),
                 enumeration_key: node.get_keys().get_enumeration_key(),
-                local_key: rand::random(),
+                local_key: UnwrapErr(SysRng).random(),
                 rate_limit: &config.rate_limit,
                 worker_count,
                 overload_timeout: config.limits.get_target_queueing_delay(),

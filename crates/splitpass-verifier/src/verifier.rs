@@ -17,7 +17,7 @@ use crate::store::{ExpiringMap, MemoryStore, Overflow};
 use crate::updates::ClusterUpdater;
 use crate::{
     Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey, ExpiringStore,
-    Nonce, OfflineVerifier, SessionClaims, Token, VerifiedSession, VerifyError,
+    Nonce, OfflineVerifier, SessionClaims, StoreError, Token, VerifiedSession, VerifyError,
 };
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;
@@ -131,7 +131,11 @@ impl Verifier {
         let (nonce, public_key) =
             (build_challenge_nonce(client.get_platform().generate_bytes()), key.get_public_key());
         let stored = StoredChallenge { key, issuer: *id, creation: ClockReading::read(client) };
-        challenges.add(&build_challenge_key(&nonce), &stored.encode(), CHALLENGE_LIFETIME).await?;
+        let challenge_key = build_challenge_key(&nonce);
+        if !challenges.add(&challenge_key, &stored.encode(), CHALLENGE_LIFETIME).await? {
+            let reason = "`add` returned false for a new challenge's key";
+            return Err(StoreError(reason.to_owned()).into());
+        }
         Ok(Challenge { audience: config.audience.clone(), nonce, public_key })
     }
 

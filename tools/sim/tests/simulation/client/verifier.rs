@@ -256,3 +256,26 @@ fn token_with_a_new_key_is_not_called_invalid_while_no_operator_can_name_the_key
     (1..=5).for_each(|operator| fixture.resume(get_name(operator)));
     verify_request(&fixture, &verifier, &request).unwrap();
 }
+
+#[test]
+fn challenge_that_the_store_refuses_is_not_issued() {
+    struct RefusingStore;
+    impl ExpiringStore for RefusingStore {
+        fn add(&self, _: &str, _: &str, _: Duration) -> StoreFuture<bool> {
+            ready(Ok(false)).boxed()
+        }
+
+        fn get(&self, _: &str) -> StoreFuture<Option<String>> {
+            ready(Ok(None)).boxed()
+        }
+
+        fn delete(&self, _: &str) -> StoreFuture<bool> {
+            ready(Ok(false)).boxed()
+        }
+    }
+    let fixture = Fixture::new(1);
+    let config = VerifierConfig { store: Some(Arc::new(RefusingStore)), ..Default::default() };
+    let result =
+        fixture.block_on(Verifier::new(fixture.create_client(), config).create_challenge());
+    assert!(matches!(result, Err(VerifyError::Store(_))), "{result:?}");
+}
