@@ -1,6 +1,6 @@
 # The size of the npm package
 
-A test fails if the archive exceeds 335,000 bytes, and it has 334,600. The first two sections describe today's build. The others describe how release 0.1.0
+A test fails if the archive exceeds 360,000 bytes, and it has 352,600. Bug fixes added the last 18,000. The first two sections describe the build before them. The others describe how release 0.1.0
 got from 373 KB to 197 KB under a limit of 200 KB.
 
 ## With sealing, tickets and import

@@ -202,6 +202,8 @@ class BindingsTest(unittest.TestCase):
     def test_change_ends_the_session_and_reset_keeps_the_subject(self) -> None:
         client, verifier = create_client(), create_verifier()
         code = client.register("alice", PASSWORD).recovery_code or ""
+        client.confirm_saved_code("alice", code)
+        self.assertIsNone(client.login("alice", PASSWORD).recovery_code)
         client.confirm_recovery_code("alice")
         first = verifier.verify(client.login("alice", PASSWORD, verifier.create_challenge()).login, "alice")
         self.assertTrue(verifier.is_current(first.token))

@@ -148,12 +148,18 @@ export abstract class BaseClient {
   }
 
   /**
-   * Removes the device's backup of the recovery code that a call has returned for `username`. Call
-   * it when the user has saved the code. Until then, `login` returns the code too; the first login
-   * after ten minutes does so for the last time.
+   * Removes the device's backup of `recoveryCode`. Call it when the user has saved that code. Until
+   * then, `login` returns the code too; the first login after ten minutes does so for the last time.
+   *
+   * Without `recoveryCode`, it removes the code that was returned last, even in another tab.
    */
-  confirmRecoveryCode(username: string): Promise<void> {
-    return this.#runOperation(username, {}, () => this.#runtime.core.confirmRecoveryCode(username));
+  confirmRecoveryCode(username: string, recoveryCode?: string): Promise<void> {
+    return this.#runOperation(username, {}, () =>
+      this.#runtime.core.confirmRecoveryCode(
+        username,
+        checkOptionalText("recoveryCode", recoveryCode),
+      ),
+    );
   }
 
   /**

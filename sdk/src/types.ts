@@ -53,7 +53,7 @@ export type PasswordCheck = (
 
 /**
  * Holds device keys, updates to `cluster.json` and encrypted backups of new recovery codes.
- * `register` and `reset` write nothing unless `set` succeeds. No other failure stops a call.
+ * A write that must back up a code writes nothing unless `set` succeeds. No other failure stops a call.
  */
 export interface DeviceStorage {
   /** `key` has the form `HEX/NAME.EXTENSION`. */

@@ -15,8 +15,10 @@ import {
   serveDirectory,
 } from "./support/browser.js";
 import {
+  BINARY,
   createTemporaryDirectory,
   PASSWORD,
+  runCommand,
   SDK_DIRECTORY,
   TestCluster,
   TIMEOUT_MS,
@@ -42,6 +44,31 @@ for (const [engineName, launch] of Object.entries(ENGINES))
       assert.equal(await createClient(page, { cluster: cluster.document }), undefined);
       return page;
     }
+
+    test("a page that closes after its login has refreshed the credential", async (context) => {
+      const cluster = await TestCluster.start("--argon2=1024,3,4");
+      const browser = await launch(cluster);
+      context.after(() => Promise.all([browser.close(), cluster.stop()]));
+      cluster.runClient(["register", "alice"], PASSWORD);
+      for (const step of ["prepare", "activate"]) {
+        runCommand(BINARY, [
+          "operator",
+          "--dir",
+          join(cluster.directory, "operator-1"),
+          "rotate",
+          step,
+        ]);
+      }
+      const page = await browser.openPage(await serveDirectory(DIST_DIRECTORY));
+      assert.equal(await createClient(page, { cluster: cluster.document }), undefined);
+      await page.evaluate(async (password) => {
+        await globalThis.client.login("alice", password);
+        // As after a navigation, no further request leaves.
+        globalThis.fetch = () => new Promise(() => {});
+      }, PASSWORD);
+      const change = cluster.runClient(["passwd", "alice"], `${PASSWORD}\n${PASSWORD}`);
+      assert.equal(change.version, 3);
+    });
 
     test("an account of the CLI, the browser or Node.js logs in from all three", async () => {
       const page = await openClientPage();

@@ -68,6 +68,50 @@ test("a code is returned again until it is confirmed, and no write precedes its 
   assert.equal((await reset(client)).version, 2);
 });
 
+test("the confirmation of a used code keeps the backup of its successor", async () => {
+  const { recoveryCode: usedCode } = await client.register("ursula", PASSWORD);
+  const { recoveryCode } = await client.reset("ursula", usedCode, PASSWORD);
+  await client.confirmRecoveryCode("ursula", usedCode);
+  assert.equal((await client.login("ursula", PASSWORD)).recoveryCode, recoveryCode);
+  await client.confirmRecoveryCode("ursula", recoveryCode);
+  assert.equal((await client.login("ursula", PASSWORD)).recoveryCode, undefined);
+});
+
+test("an aborted login does not end the retention of a code", async (context) => {
+  let controller;
+  const device = await createClient({ onReply: () => controller?.abort() });
+  const { recoveryCode } = await device.register("vera", PASSWORD);
+  const getTime = Date.now;
+  context.mock.method(Date, "now", () => getTime() + 660_000);
+  controller = new AbortController();
+  await assert.rejects(device.login("vera", PASSWORD, { signal: controller.signal }), {
+    name: "AbortError",
+  });
+  // An aborted operation continues for at most 2 s.
+  await sleep(2100);
+  assert.equal((await device.login("vera", PASSWORD)).recoveryCode, recoveryCode);
+});
+
+test("an aborted login starts no refresh", async (context) => {
+  const cluster = await TestCluster.start("--argon2=minimal");
+  context.after(() => cluster.stop());
+  cluster.runClient(["register", "alice"], PASSWORD);
+  const directory = join(cluster.directory, "operator-1");
+  for (const step of ["prepare", "activate"]) {
+    runCommand(BINARY, ["operator", "--dir", directory, "rotate", step]);
+  }
+  const controller = new AbortController();
+  const device = await createClient({
+    cluster: cluster.document,
+    onReply: () => controller.abort(),
+  });
+  await assert.rejects(device.login("alice", PASSWORD, { signal: controller.signal }), {
+    name: "AbortError",
+  });
+  await sleep(2100);
+  assert.equal((await device.changePassword("alice", PASSWORD, NEW_PASSWORD)).version, 2);
+});
+
 test("three operators approve a reset", async () => {
   await client.register("bob", PASSWORD);
   const { resetKey, recoveryCode } = client.requestReset("bob");
@@ -132,13 +176,14 @@ test("invalid arguments are refused before any request", async () => {
     await expectCode("invalid_input", client.login(username, PASSWORD), /username/);
   }
   await expectCode("invalid_input", client.login("alice", PASSWORD, { challenge: {} }), /nonce/);
+  await expectCode("invalid_input", client.reset("alice", "123", PASSWORD), /recovery code/);
+  assert.deepEqual(replies, []);
+  // The client asks for a newer `cluster.json`, which may list the audience.
   await expectCode(
     "invalid_input",
     client.login("alice", PASSWORD, { audience: "x" }),
     /audience "x"/,
   );
-  await expectCode("invalid_input", client.reset("alice", "123", PASSWORD), /recovery code/);
-  assert.deepEqual(replies, []);
 });
 
 test("invalid options are refused by name", async () => {

@@ -82,8 +82,9 @@ test(
     ]);
     const callAfterErasure = async (method, hasOwnStorage) => {
       await page.goto(url);
-      await page.evaluate((hasOwnStorage) => {
+      await page.evaluate(async (hasOwnStorage) => {
         localStorage.clear();
+        await new Promise((resolve) => (indexedDB.deleteDatabase("splitpass").onsuccess = resolve));
         if (hasOwnStorage) globalThis.options = { storage: new Map() };
       }, hasOwnStorage);
       const options = { cluster: cluster.document, relay: relay.url, transport: "relay" };

@@ -1,54 +1,75 @@
 //! Keeps a new recovery code on the device from before its write until the user has it.
 //!
 //! The code is encrypted under the new credential's export key, so only a login with the new
-//! password opens it. Every write has its own item, so concurrent clients need no lock.
+//! password opens it. Every write has its own item, so concurrent clients need no lock. A
+//! credential has a backup only if the account has that code at the credential's version.
 //!
 //! | Item | Contents |
 //! |---|---|
 //! | `BACKUP_ID.code` | The request's digest and the encrypted code. The export key derives the ID. |
+//! | `CODE_ID.copies` | The [`Copies`] of one code. The code derives the ID. |
 //! | `REQUEST_DIGEST.sent` | The device has sent this request, so a refusal may be due to that write. |
-//! | `ACCOUNT_ID.returned` | The [`Returned`] backup |
+//! | `ACCOUNT_ID.returned` | The [`Returned`] code |
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
-use splitpass_crypto::{Digest, SymmetricKey, compute_digest};
-use splitpass_protocol::encoding::{decode, encode};
+use splitpass_crypto::{Digest, SigningKey, SymmetricKey, compute_digest};
 use splitpass_protocol::{AccountId, Timestamp};
 
-use super::{
-    Client, ClientError, InputError, PlatformRng, RecoveryCode, Storage, StorageError, Username,
-};
+use super::items::{Items, log_failure};
+use super::login::Proof;
+use super::{Client, ClientError, InputError, PlatformRng, RecoveryCode, StorageError, Username};
 
 /// A login this long after a code was first returned removes its backup, even if it is unconfirmed.
 const RETENTION: Duration = Duration::from_secs(600);
 
+/// One account's backups.
+#[derive(Clone)]
+pub(super) struct Backups {
+    client: Client,
+    items: Items,
+    account: AccountId,
+    /// As it was before the operation's first request. So its code is not later than any that the
+    /// operation finds to be the account's.
+    returned: Option<Returned>,
+}
+
 /// The new recovery code of one write.
 pub(super) struct CodeBackup {
-    items: Items,
-    /// Equal for a request and its repetitions.
-    request_digest: Digest,
-    code: RecoveryCode,
+    backups: Backups,
+    code: SavedCode,
     /// The backup for the credential that was dealt last.
     saved_id: Mutex<Option<Digest>>,
+    /// Whether this write has created the item `.sent`.
+    is_first_sender: Mutex<bool>,
 }
 
 /// Moves an unconfirmed code's backup to the credential of a change or a refresh.
 pub(super) struct BackupTransfer {
-    items: Items,
-    new_export_key: SymmetricKey,
-    /// The backup that has been copied.
-    old_id: Mutex<Option<Digest>>,
+    backups: Backups,
+    /// A refresh has no user to whom it could show a code.
+    is_refresh: bool,
+    copied: Mutex<Option<CopiedBackup>>,
 }
 
-/// One account's items.
-struct Items {
-    client: Client,
-    storage: Arc<dyn Storage>,
-    account: AccountId,
+#[derive(Clone)]
+struct CopiedBackup {
+    saved: SavedCode,
+    original_id: Digest,
+    copy_id: Digest,
+    /// The device key of the original's credential.
+    device_key: Option<SigningKey>,
+}
+
+/// The contents of a backup.
+#[derive(Clone)]
+struct SavedCode {
+    code: RecoveryCode,
+    /// Equal for a request and its repetitions.
+    request_digest: Digest,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -57,66 +78,64 @@ struct EncryptedCode {
     ciphertext: Vec<u8>,
 }
 
-/// The backup whose code an operation has returned to the application, and when it first did.
+/// The items that the confirmation of one code removes.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Returned {
-    backup_id: Digest,
+struct Copies {
     request_digest: Digest,
+    backup_ids: Vec<Digest>,
+}
+
+/// The code that an operation has last returned to the application, and when it first did.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Returned {
+    code_id: Digest,
     time: Timestamp,
 }
 
 impl Client {
-    /// Removes the device's backup of the recovery code that an operation has returned for
-    /// `username`. Call it when the user has saved that code.
+    /// Removes the device's backup of `code`, and of no other. Call it when the user has saved `code`.
     ///
     /// Until then, a login on this device and a repetition of the request return the code again.
     /// The first login after ten minutes does so for the last time.
-    pub async fn confirm_recovery_code(&self, username: &str) -> Result<(), ClientError> {
+    pub async fn confirm_saved_code(
+        &self,
+        username: &str,
+        code: &RecoveryCode,
+    ) -> Result<(), ClientError> {
         let account = Username::parse(username)?.derive_account(self.get_cluster().get_id());
-        if let Some(items) = Items::open(self, account)
-            && let Some(returned) = items.load_returned().await
-        {
-            items.remove_backup(&returned).await;
+        if let Some(backups) = Backups::new(self, account) {
+            backups.remove_code(&derive_code_id(code)).await;
         }
         Ok(())
     }
 
-    /// Returns the unconfirmed recovery code that belongs to the credential with `export_key`.
-    pub(super) async fn find_unconfirmed_code(
-        &self,
-        account: AccountId,
-        export_key: &SymmetricKey,
-    ) -> Option<RecoveryCode> {
-        let items = Items::open(self, account)?;
-        let backup_id = derive_backup_id(export_key);
-        let (backup, returned) = join(items.load_code(export_key), items.load_returned()).await;
-        let now = self.shared.platform.get_wall_time();
-        if let Some((_, request_digest)) = &backup
-            && returned.as_ref().is_none_or(|returned| returned.backup_id != backup_id)
+    /// As [`Self::confirm_saved_code`], for the code that an operation on this device has last
+    /// returned for `username`. If programs share the storage, the user may have seen another one.
+    pub async fn confirm_recovery_code(&self, username: &str) -> Result<(), ClientError> {
+        let account = Username::parse(username)?.derive_account(self.get_cluster().get_id());
+        if let Some(backups) = Backups::open(self, account).await
+            && let Some(returned) = backups.returned
         {
-            items.mark_returned(backup_id, *request_digest).await;
-        } else if let Some(returned) = returned
-            && (now >= returned.time + RETENTION || now + RETENTION <= returned.time)
-        {
-            items.remove_backup(&returned).await;
+            backups.remove_code(&returned.code_id).await;
         }
-        backup.map(|(code, _)| code)
+        Ok(())
     }
 }
 
 impl CodeBackup {
     /// Returns `None` if `client` has no storage. `request` is equal for a write and its repetitions.
-    pub fn new(
+    pub async fn open(
         client: &Client,
         account: AccountId,
         request: &[u8],
         code: &RecoveryCode,
     ) -> Option<Self> {
+        let request_digest = compute_digest("splitpass/1/request", &[request]);
         Some(Self {
-            items: Items::open(client, account)?,
-            request_digest: compute_digest("splitpass/1/request", &[request]),
-            code: code.clone(),
+            backups: Backups::open(client, account).await?,
+            code: SavedCode { code: code.clone(), request_digest },
             saved_id: Mutex::default(),
+            is_first_sender: Mutex::default(),
         })
     }
 
@@ -125,20 +144,21 @@ impl CodeBackup {
     /// A failed write's item stays, because an operator can still commit that write until its
     /// authorization expires. If none does, the item's key exists nowhere.
     pub async fn save(&self, export_key: &SymmetricKey) -> Result<(), InputError> {
-        let Self { items, request_digest, code, .. } = self;
+        let Self { backups, code, .. } = self;
         let backup_id = derive_backup_id(export_key);
         // On a slow disk, saving again could outlast every new authorization.
         if *self.saved_id.lock() == Some(backup_id) {
             return Ok(());
         }
-        let results = join(
-            items.save_code(export_key, code, *request_digest),
-            items.save(request_digest, "sent", &()),
-        );
-        match results.await {
+        if !self.is_sent().await {
+            *self.is_first_sender.lock() = true;
+        }
+        let marking = backups.items.save(&code.request_digest, "sent", &());
+        match join(backups.save_code(export_key, code), marking).await {
             (Ok(()), Ok(())) => *self.saved_id.lock() = Some(backup_id),
             (Err(error), _) | (_, Err(error)) => {
-                items.storage.show_unsaved_code(code, error).map_err(InputError::Storage)?;
+                let storage = &backups.items.storage;
+                storage.show_unsaved_code(&code.code, error).map_err(InputError::Storage)?;
             }
         }
         Ok(())
@@ -148,139 +168,204 @@ impl CodeBackup {
     pub async fn mark_returned(&self) {
         let saved_id = *self.saved_id.lock();
         if let Some(backup_id) = saved_id {
-            self.items.mark_returned(backup_id, self.request_digest).await;
+            self.backups.mark_returned(backup_id, &self.code).await;
         }
     }
 
-    /// Returns whether this device has sent the same request before.
-    pub async fn is_sent(&self) -> bool {
-        self.items.load::<()>(&self.request_digest, "sent").await.is_some()
+    /// After a refusal of this write, returns whether the device has sent another copy of its request.
+    pub async fn has_other_copy(&self, has_concurrent_write: bool) -> bool {
+        if *self.is_first_sender.lock() && !has_concurrent_write {
+            self.backups.remove(&self.code.request_digest, "sent").await;
+            return false;
+        }
+        self.is_sent().await
     }
 
     /// Returns the code of this request's copy that set the credential with `export_key`.
     pub async fn find_code(&self, export_key: &SymmetricKey) -> Option<RecoveryCode> {
-        let (code, digest) =
-            self.items.load_code(export_key).await.filter(|it| it.1 == self.request_digest)?;
-        self.items.mark_returned(derive_backup_id(export_key), digest).await;
-        Some(code)
+        let saved = self.backups.load_code(export_key).await;
+        let saved = saved.filter(|it| it.request_digest == self.code.request_digest)?;
+        self.backups.mark_returned(derive_backup_id(export_key), &saved).await;
+        Some(saved.code)
+    }
+
+    async fn is_sent(&self) -> bool {
+        self.backups.load::<()>(&self.code.request_digest, "sent").await.is_some()
     }
 }
 
 impl BackupTransfer {
-    pub fn new(client: &Client, account: AccountId, new_export_key: SymmetricKey) -> Option<Self> {
-        Some(Self {
-            items: Items::open(client, account)?,
-            new_export_key,
-            old_id: Mutex::default(),
-        })
+    pub fn new(client: &Client, account: AccountId, is_refresh: bool) -> Option<Self> {
+        Some(Self { backups: Backups::new(client, account)?, is_refresh, copied: Mutex::default() })
     }
 
-    /// Copies the backup of the credential that the write will replace, if there is one.
-    pub async fn copy_backup(&self, old_export_key: &SymmetricKey) {
-        let Self { items, new_export_key, old_id } = self;
-        let backup_id = Some(derive_backup_id(old_export_key));
-        if *old_id.lock() != backup_id
-            && let Some((code, request_digest)) = items.load_code(old_export_key).await
-            && log_failure(items.save_code(new_export_key, &code, request_digest).await).is_some()
+    /// Gives the credential of `new_export_key` the backup of the one in `proof`, which it will
+    /// replace, or none. Must succeed before the write is sent.
+    pub async fn copy_backup(
+        &self,
+        proof: &Proof,
+        new_export_key: &SymmetricKey,
+    ) -> Result<(), StorageError> {
+        let (backups, earlier) = (&self.backups, self.copied.lock().clone());
+        let (old_export_key, device_key) = (proof.get_export_key(), proof.unwrap_device_key());
+        let (original_id, copy_id) =
+            (derive_backup_id(&old_export_key), derive_backup_id(new_export_key));
+        if earlier.as_ref().is_some_and(|it| (it.original_id, it.copy_id) == (original_id, copy_id))
         {
-            *old_id.lock() = backup_id;
+            return Ok(());
         }
+        let has_copy = earlier.is_some();
+        let copied = match backups.load_code(&old_export_key).await {
+            Some(saved) => Some(CopiedBackup { saved, original_id, copy_id, device_key }),
+            // Of the writes that may have won, only a refresh keeps the device key, and so the code.
+            None => earlier.map(|it| CopiedBackup { copy_id, ..it }).filter(|it| {
+                let keys = it.device_key.as_ref().zip(device_key.as_ref());
+                keys.is_some_and(|(old, new)| old.expose_seed() == new.expose_seed())
+            }),
+        };
+        match &copied {
+            Some(CopiedBackup { saved, .. }) => {
+                match backups.save_code(new_export_key, saved).await {
+                    Err(error) if !self.is_refresh && !has_copy => {
+                        backups.items.storage.show_unsaved_code(&saved.code, error)?;
+                    }
+                    result => result?,
+                }
+            }
+            None if has_copy => backups.items.remove(&copy_id, "code").await?,
+            None => {}
+        }
+        *self.copied.lock() = copied;
+        Ok(())
     }
 
-    /// Removes the original after the commit, or the copy if the user has confirmed the code meanwhile.
+    /// Removes the original after the commit, and the copy if the user has confirmed the code meanwhile.
     pub async fn finish(&self) {
-        let Self { items, new_export_key, old_id } = self;
-        let Some(old_id) = *old_id.lock() else { return };
-        let backup_id = derive_backup_id(new_export_key);
-        let returned = items.load_returned().await;
-        // A login with the new password also removes the original, but marks the copy as returned.
-        if returned.is_none() && items.load::<EncryptedCode>(&old_id, "code").await.is_none() {
-            return items.remove(&backup_id, "code").await;
+        let copied = self.copied.lock().take();
+        let Some(CopiedBackup { saved, original_id, copy_id, .. }) = copied else { return };
+        let (backups, code_id) = (&self.backups, derive_code_id(&saved.code));
+        if matches!(backups.items.load::<EncryptedCode>(&original_id, "code").await, Ok(None))
+            || matches!(backups.items.load::<Copies>(&code_id, "copies").await, Ok(None))
+        {
+            backups.remove(&copy_id, "code").await;
+            backups.remove_code(&code_id).await;
         }
-        if let Some(returned) = returned.filter(|it| it.backup_id == old_id) {
-            items.save_returned(&Returned { backup_id, ..returned }).await;
-        }
-        items.remove(&old_id, "code").await;
+        backups.remove(&original_id, "code").await;
     }
 }
 
-impl Items {
-    fn open(client: &Client, account: AccountId) -> Option<Self> {
-        Some(Self { storage: client.storage.clone()?, client: client.clone(), account })
+impl Backups {
+    /// Returns `None` if `client` has no storage. Call it before the operation's first request.
+    pub async fn open(client: &Client, account: AccountId) -> Option<Self> {
+        let mut backups = Self::new(client, account)?;
+        backups.returned = backups.load_returned().await;
+        Some(backups)
     }
 
-    fn save_code(
+    /// Returns the unconfirmed code of the credential with `export_key`. The login must return it
+    /// without a further wait, because it may be the last one to do so.
+    pub async fn take_unconfirmed_code(self, export_key: &SymmetricKey) -> Option<RecoveryCode> {
+        let saved = self.load_code(export_key).await?;
+        let (client, code_id) = (self.client.clone(), derive_code_id(&saved.code));
+        if !client.get_platform().admit_result() {
+            return None;
+        }
+        self.mark_returned(derive_backup_id(export_key), &saved).await;
+        let now = client.get_platform().get_wall_time();
+        if let Some(Returned { time, .. }) = self.returned.filter(|it| it.code_id == code_id)
+            && now.abs_diff(time) >= RETENTION
+        {
+            // A caller that drops the login while it waits for the storage would lose the code.
+            client.spawn(async move { self.remove_code(&code_id).await });
+        }
+        Some(saved.code)
+    }
+
+    fn new(client: &Client, account: AccountId) -> Option<Self> {
+        Some(Self { items: Items::open(client)?, client: client.clone(), account, returned: None })
+    }
+
+    async fn save_code(
         &self,
         export_key: &SymmetricKey,
-        code: &RecoveryCode,
-        request_digest: Digest,
-    ) -> impl Future<Output = Result<(), StorageError>> + use<> {
-        let (key, text) = (derive_encryption_key(export_key), code.expose_text());
-        let rng = &mut PlatformRng(&*self.client.shared.platform);
-        let ciphertext = key.encrypt(&request_digest.0, text.as_bytes(), rng);
-        let encrypted = EncryptedCode { request_digest, ciphertext };
-        self.save(&derive_backup_id(export_key), "code", &encrypted)
+        saved @ SavedCode { code, request_digest }: &SavedCode,
+    ) -> Result<(), StorageError> {
+        let ciphertext = derive_encryption_key(export_key).encrypt(
+            &request_digest.0,
+            code.expose_text().as_bytes(),
+            &mut PlatformRng(self.client.get_platform()),
+        );
+        let encrypted = EncryptedCode { request_digest: *request_digest, ciphertext };
+        let backup_id = derive_backup_id(export_key);
+        let saving = self.items.save(&backup_id, "code", &encrypted);
+        let (code_result, copies_result) = join(saving, self.add_copy(backup_id, saved)).await;
+        code_result.and(copies_result)
     }
 
-    /// Returns the code that is saved under `export_key`, and the digest of its request.
-    async fn load_code(&self, export_key: &SymmetricKey) -> Option<(RecoveryCode, Digest)> {
+    async fn load_code(&self, export_key: &SymmetricKey) -> Option<SavedCode> {
         let EncryptedCode { request_digest, ciphertext } =
             self.load(&derive_backup_id(export_key), "code").await?;
         let text = derive_encryption_key(export_key).decrypt(&request_digest.0, &ciphertext);
         let code = RecoveryCode::parse(std::str::from_utf8(&text.ok()?).ok()?).ok()?;
-        Some((code, request_digest))
+        Some(SavedCode { code, request_digest })
+    }
+
+    async fn add_copy(&self, backup_id: Digest, saved: &SavedCode) -> Result<(), StorageError> {
+        let (code_id, request_digest) = (derive_code_id(&saved.code), saved.request_digest);
+        let copies = self.load(&code_id, "copies").await;
+        let mut copies = copies.unwrap_or(Copies { request_digest, backup_ids: Vec::new() });
+        if copies.backup_ids.contains(&backup_id) {
+            return Ok(());
+        }
+        copies.backup_ids.push(backup_id);
+        self.items.save(&code_id, "copies", &copies).await
     }
 
     async fn load_returned(&self) -> Option<Returned> {
         self.load(&Digest(self.account.0), "returned").await
     }
 
-    /// Starts the retention period of `backup_id`, and removes the backup that it supersedes.
-    async fn mark_returned(&self, backup_id: Digest, request_digest: Digest) {
-        match self.load_returned().await {
-            Some(earlier) if earlier.backup_id == backup_id => return,
-            Some(earlier) => {
-                self.remove(&earlier.backup_id, "code").await;
-                if earlier.request_digest != request_digest {
-                    self.remove(&earlier.request_digest, "sent").await;
-                }
-            }
+    /// Starts the retention period of the account's code, and removes the code that it replaced.
+    async fn mark_returned(&self, backup_id: Digest, saved: &SavedCode) {
+        // Earlier releases kept no list, and two concurrent transfers can lose an entry.
+        log_failure(self.add_copy(backup_id, saved).await);
+        let code_id = derive_code_id(&saved.code);
+        match self.returned {
+            Some(earlier) if earlier.code_id == code_id => return,
+            Some(earlier) => self.remove_copies(&earlier.code_id, Some(saved.request_digest)).await,
             None => {}
         }
-        let time = self.client.shared.platform.get_wall_time();
-        self.save_returned(&Returned { backup_id, request_digest, time }).await;
+        let returned = Returned { code_id, time: self.client.get_platform().get_wall_time() };
+        log_failure(self.items.save(&Digest(self.account.0), "returned", &returned).await);
     }
 
-    async fn save_returned(&self, returned: &Returned) {
-        log_failure(self.save(&Digest(self.account.0), "returned", returned).await);
+    async fn remove_code(&self, code_id: &Digest) {
+        self.remove_copies(code_id, None).await;
+        if self.load_returned().await.is_some_and(|it| it.code_id == *code_id) {
+            self.remove(&Digest(self.account.0), "returned").await;
+        }
     }
 
-    async fn remove_backup(&self, returned: &Returned) {
-        self.remove(&returned.backup_id, "code").await;
-        self.remove(&returned.request_digest, "sent").await;
-        self.remove(&Digest(self.account.0), "returned").await;
+    /// The item `.sent` stays if it is also that of `kept_request_digest`.
+    async fn remove_copies(&self, code_id: &Digest, kept_request_digest: Option<Digest>) {
+        let Some(Copies { request_digest, backup_ids }) = self.load(code_id, "copies").await else {
+            return;
+        };
+        for backup_id in &backup_ids {
+            self.remove(backup_id, "code").await;
+        }
+        if kept_request_digest != Some(request_digest) {
+            self.remove(&request_digest, "sent").await;
+        }
+        self.remove(code_id, "copies").await;
     }
 
     async fn load<T: BorshDeserialize>(&self, name: &Digest, extension: &str) -> Option<T> {
-        let result = self.storage.load_item(&self.build_key(name, extension)).await;
-        decode(&log_failure(result)??).ok()
-    }
-
-    fn save<T: BorshSerialize>(
-        &self,
-        name: &Digest,
-        extension: &str,
-        value: &T,
-    ) -> impl Future<Output = Result<(), StorageError>> + use<T> {
-        self.storage.save_item(&self.build_key(name, extension), encode(value))
+        log_failure(self.items.load(name, extension).await)?
     }
 
     async fn remove(&self, name: &Digest, extension: &str) {
-        log_failure(self.storage.remove_item(&self.build_key(name, extension)).await);
-    }
-
-    fn build_key(&self, name: &Digest, extension: &str) -> String {
-        format!("{}/{name}.{extension}", self.client.get_cluster().get_id())
+        log_failure(self.items.remove(name, extension).await);
     }
 }
 
@@ -288,11 +373,10 @@ fn derive_backup_id(export_key: &SymmetricKey) -> Digest {
     export_key.compute_mac("splitpass/1/code-backup-id", &[])
 }
 
-fn derive_encryption_key(export_key: &SymmetricKey) -> SymmetricKey {
-    export_key.derive("splitpass/1/code-backup", &[])
+fn derive_code_id(code: &RecoveryCode) -> Digest {
+    compute_digest("splitpass/1/code-id", &[code.expose_text().as_bytes()])
 }
 
-/// Only the save before a write is essential. No other storage failure fails an operation.
-fn log_failure<T>(result: Result<T, StorageError>) -> Option<T> {
-    result.inspect_err(|error| tracing::warn!(%error, "the client's storage failed")).ok()
+fn derive_encryption_key(export_key: &SymmetricKey) -> SymmetricKey {
+    export_key.derive("splitpass/1/code-backup", &[])
 }

@@ -138,7 +138,7 @@ pub enum InputError {
     /// `cluster.json` has no static key for the audience.
     #[error("cluster.json lists no application with the audience {0:?}")]
     UnknownAudience(String),
-    /// The new recovery code could not be saved, so its write was not sent.
+    /// A recovery code that the user may not have could not be saved, so the write was not sent.
     #[error("nothing was written, because `storage` cannot save the new recovery code: {0}")]
     Storage(StorageError),
     /// A key or an Argon2 profile is unusable.

@@ -9,12 +9,14 @@ mod credential;
 #[doc(hidden)]
 pub mod delivery;
 mod device;
+mod device_keys;
 mod documents;
 mod driver;
 mod error;
 mod error_code;
 mod exchange;
 mod input;
+mod items;
 mod login;
 mod migration_key;
 mod operation;
@@ -39,8 +41,10 @@ use std::time::Duration;
 pub use carriers::{Carrier, CarrierError, Carriers};
 pub use credential::{Registration, build_credential, build_registration};
 pub use device::DeviceState;
+pub use device_keys::DeviceKeys;
 pub use error::{ClientError, InputError};
 pub use error_code::{ErrorCode, ErrorSubcode};
+use futures::future::join;
 pub use input::{MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, Username};
 pub use migration_key::{DeletionKey, MigrationKey, RowKey};
 pub use options::{LoginOptions, RegisterOptions, WriteOptions};
@@ -61,7 +65,9 @@ use splitpass_protocol::{AccountId, Nonce, OPERATOR_COUNT, OperatorIndex, THRESH
 pub use storage::{Storage, StorageError};
 pub use ticket::{Ticket, TicketSource};
 
+use self::code_backup::Backups;
 use self::delivery::Route;
+use self::device::Device;
 use self::exchange::{Event, Exchange};
 use self::operation::Operation;
 use self::session_login::create_session;
@@ -91,8 +97,8 @@ pub struct ClientConfig {
     /// The longest that one operation waits for operators. Default: 10 s.
     ///
     /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
-    /// An operation is extended at most three times. The acknowledgement of a write that replaces
-    /// a password is awaited for at least 4 s.
+    /// An operation is extended at most three times. A write that replaces a password waits up to
+    /// 4 s longer for its acknowledgement.
     pub timeout: Duration,
     /// Whether a login's first Argon2id run postpones `timeout` by its duration. Default: `false`.
     ///
@@ -155,7 +161,7 @@ pub struct Session {
     /// The key that the application also derives.
     pub session_key: SymmetricKey,
     /// The code of this device's registration or reset, if the user may not have it yet. Show it,
-    /// and then call [`Client::confirm_recovery_code`].
+    /// and then call [`Client::confirm_saved_code`].
     pub recovery_code: Option<RecoveryCode>,
 }
 
@@ -316,7 +322,7 @@ impl Client {
 
     /// Registers a free username. Unless sign-up is open, it needs a `register` ticket.
     ///
-    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn register(
         &self,
         username: &str,
@@ -327,9 +333,16 @@ impl Client {
         let password = self.parse_new_password(password, &username).await?;
         let authority = Authority::for_registration(ticket);
         let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
+        let operation = &mut self.create_operation(&username);
         let result = self
-            .set_password_and_code(&username, &password, WriteKind::Register, authority, state)
+            .set_password_and_code(
+                operation,
+                &username,
+                &password,
+                WriteKind::Register,
+                authority,
+                &mut device,
+            )
             .await;
         device.save().await;
         result
@@ -342,7 +355,8 @@ impl Client {
         registration: Registration,
         RegisterOptions { ticket, device }: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        self.commit_registration(registration, Authority::for_registration(ticket), device).await
+        let authority = Authority::for_registration(ticket);
+        self.commit_registration(registration, authority, &mut Device::new(device)).await
     }
 
     /// Logs in. On a device that has logged in before, a botnet cannot lock the owner out.
@@ -358,17 +372,22 @@ impl Client {
             return Err(TicketError::WrongAction.into());
         }
         let cluster = self.get_cluster();
-        let mut device = self.open_device(&username, device).await;
+        let account = username.derive_account(cluster.get_id());
+        let (mut device, backups) =
+            join(self.open_device(&username, device), Backups::open(self, account)).await;
         let state = device.get_state();
         state.recovery_code = recovery_code.cloned().or(state.recovery_code.take());
-        let mut operation = Operation::new(self, username.derive_account(cluster.get_id()));
+        let mut operation = Operation::new(self, account);
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
-        let result = create_session(&mut operation, &oprf_input, request, state, ticket).await;
+        let result =
+            create_session(&mut operation, &oprf_input, request, &mut device, ticket).await;
         device.save().await;
         let (proof, claims, session_key) = result?;
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
-        let recovery_code =
-            self.find_unconfirmed_code(operation.account, &proof.get_export_key()).await;
+        let recovery_code = match backups {
+            Some(backups) => backups.take_unconfirmed_code(&proof.get_export_key()).await,
+            None => None,
+        };
         if self.config.refresh_at_login {
             self.spawn_refresh(
                 &operation,
@@ -396,9 +415,10 @@ impl Client {
         let new_password = self.prepare_password(&username, &password);
         let authority = Authority::Password(&oprf_input, ticket);
         let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
-        let result =
-            self.set_password(new_password, WriteKind::Change, authority, None, state).await;
+        let operation = &mut self.create_operation(&username);
+        let result = self
+            .set_password(operation, new_password, WriteKind::Change, authority, None, &mut device)
+            .await;
         device.save().await;
         result
     }
@@ -406,7 +426,7 @@ impl Client {
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
     /// whose key three operators' administrators have approved.
     ///
-    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn reset(
         &self,
         username: &str,
@@ -419,9 +439,16 @@ impl Client {
         let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
         let authority = Authority::RecoveryKey(&key, ticket);
         let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
+        let operation = &mut self.create_operation(&username);
         let result = self
-            .set_password_and_code(&username, &password, WriteKind::Reset, authority, state)
+            .set_password_and_code(
+                operation,
+                &username,
+                &password,
+                WriteKind::Reset,
+                authority,
+                &mut device,
+            )
             .await;
         device.save().await;
         result
@@ -438,8 +465,9 @@ impl Client {
         let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
         let authority = Authority::Password(&oprf_input, ticket);
         let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
-        let result = self.write_tombstone(&username, WriteValue::Delete, authority, state).await;
+        let operation = &mut self.create_operation(&username);
+        let result =
+            self.write_tombstone(operation, WriteValue::Delete, authority, &mut device).await;
         device.save().await;
         result
     }
@@ -477,6 +505,10 @@ impl Client {
     /// Returns whether the background work includes the refresh of a credential.
     pub fn is_refreshing(&self) -> bool {
         self.shared.is_refreshing()
+    }
+
+    fn create_operation(&self, username: &Username) -> Operation {
+        Operation::new(self, username.derive_account(self.get_cluster().get_id()))
     }
 
     fn spawn(&self, task: impl platform::Task) {

@@ -56,6 +56,8 @@ pub(super) struct Operation {
     pub priority_token: Option<PriorityToken>,
     /// Whether [`Self::select_key_source`] may return a provisional document.
     pub accepts_seconded_keys: bool,
+    /// How far [`Self::extend_for_commit`] has moved `deadline`.
+    commit_extension: Duration,
     /// How often [`Self::extend_deadline`] has moved `deadline`.
     extension_count: usize,
     epoch_selector: EpochSelector,
@@ -87,6 +89,7 @@ impl Operation {
             sync: false,
             opening_subset: None,
             accepts_seconded_keys: false,
+            commit_extension: Duration::ZERO,
             extension_count: 0,
             epoch_selector: EpochSelector::default(),
             is_clock_refused: false,
@@ -94,6 +97,12 @@ impl Operation {
             priority_token: None,
             reports: Default::default(),
         }
+    }
+
+    /// Returns the next operation of the same call, which has the rest of its timeout.
+    pub fn create_successor(&self) -> Self {
+        let deadline = self.deadline.saturating_sub(self.commit_extension);
+        Self { deadline, ..Self::new(&self.client, self.account) }
     }
 
     pub fn get_platform(&self) -> &dyn Platform {
@@ -111,6 +120,22 @@ impl Operation {
             self.deadline = deadline;
             self.extension_count += 1;
         }
+    }
+
+    /// Postpones the deadline so that `remaining` is left, but by at most that much in total.
+    pub fn extend_for_commit(&mut self, remaining: Duration) {
+        let shortfall = (self.get_monotonic_time() + remaining).saturating_sub(self.deadline);
+        let extension = shortfall.min(remaining.saturating_sub(self.commit_extension));
+        self.deadline += extension;
+        self.commit_extension += extension;
+    }
+
+    /// Awaits `future`, which waits for no operator, and postpones the deadline by its duration.
+    pub async fn exclude_from_timeout<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let start_time = self.get_monotonic_time();
+        let output = future.await;
+        self.deadline = self.deadline.saturating_add(self.get_monotonic_time() - start_time);
+        output
     }
 
     /// Returns the operators that the client may contact.

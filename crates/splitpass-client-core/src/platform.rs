@@ -69,6 +69,12 @@ pub trait Platform: ThreadSafe + 'static {
         true
     }
 
+    /// Returns whether the caller will receive the result of the login that is being polled, which
+    /// then cannot be cancelled. If not, the login returns no recovery code and starts no refresh.
+    fn admit_result(&self) -> bool {
+        true
+    }
+
     /// Reports an operator's sealed reply, or with `error` a failed request, after `duration`.
     fn report_reply(&self, _operator: OperatorIndex, _duration: Duration, _error: Option<&str>) {}
 

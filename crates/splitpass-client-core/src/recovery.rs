@@ -1,5 +1,7 @@
 //! The writes that set a recovery code, and those that only a ticket permits.
 
+use std::time::Duration;
+
 use splitpass_crypto::ExchangeKey;
 use splitpass_protocol::Nonce;
 use splitpass_protocol::account::{WriteKind, WriteValue};
@@ -7,20 +9,24 @@ use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::Purpose;
 use splitpass_protocol::session::LEASE_DURATION;
-use splitpass_protocol::statement::Statement;
 use splitpass_protocol::ticket::TicketError;
 
 use super::code_backup::CodeBackup;
+use super::device::Device;
 use super::login::{Handshake, prove_password};
 use super::operation::Operation;
 use super::write::Authority;
 use super::{
-    Client, ClientError, DeviceState, InputError, Password, PlatformRng, RecoveryCode, Username,
-    WriteOptions, WriteReceipt,
+    Client, ClientError, InputError, Password, PlatformRng, RecoveryCode, Username, WriteOptions,
+    WriteReceipt,
 };
 
-/// How many more tickets a reset or an erasure takes from a [`crate::TicketSource`].
-const MAX_TICKET_RETRY_COUNT: usize = 3;
+/// The wait before each further ticket that a reset or an erasure takes from a [`crate::TicketSource`].
+///
+/// A writer's clock can void the tickets of the next second, and a provider's clock may be slow. The
+/// sum is below the 8 s for which a voided ticket holds back other writes.
+const TICKET_RETRY_DELAYS: [Duration; 3] =
+    [Duration::ZERO, Duration::from_millis(1250), Duration::from_millis(2500)];
 
 impl Client {
     /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone.
@@ -50,7 +56,7 @@ impl Client {
     /// Replaces the recovery code and the device key, with the password and a `recovery-code`
     /// ticket. Sessions continue.
     ///
-    /// A repetition returns the same code until [`Self::confirm_recovery_code`] is called.
+    /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn replace_recovery_code(
         &self,
         username: &str,
@@ -61,15 +67,10 @@ impl Client {
         let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
         let authority = Authority::Password(&oprf_input, Some(ticket.ok_or(TicketError::Missing)?));
         let mut device = self.open_device(&username, device).await;
-        let state = Some(device.get_state());
+        let (operation, kind) =
+            (&mut self.create_operation(&username), WriteKind::ReplaceRecoveryCode);
         let result = self
-            .set_password_and_code(
-                &username,
-                &password,
-                WriteKind::ReplaceRecoveryCode,
-                authority,
-                state,
-            )
+            .set_password_and_code(operation, &username, &password, kind, authority, &mut device)
             .await;
         device.save().await;
         result
@@ -78,7 +79,7 @@ impl Client {
     /// Resets the account to `new_password`, or erases it without one.
     ///
     /// A voided ticket makes operators refuse the writes that would void the next one for some
-    /// seconds, so the retry starts at once.
+    /// seconds, so a later ticket wins. All tickets share one timeout.
     async fn write_by_ticket(
         &self,
         username: &Username,
@@ -86,26 +87,33 @@ impl Client {
         WriteOptions { device, ticket }: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let mut ticket = ticket.ok_or(TicketError::Missing)?.clone();
-        let mut sources = std::iter::repeat_n(ticket.source.take(), MAX_TICKET_RETRY_COUNT);
-        let mut device = self.open_device(username, device).await;
+        let (source, mut delays) = (ticket.source.take(), TICKET_RETRY_DELAYS.into_iter());
+        let device = &mut self.open_device(username, device).await;
+        let operation = &mut self.create_operation(username);
         loop {
-            let (authority, state) = (Authority::Ticket(&ticket), Some(device.get_state()));
+            let authority = Authority::Ticket(&ticket);
             let result = match new_password {
                 Some(password) => {
                     let kind = WriteKind::ProviderReset;
-                    self.set_password_and_code(username, password, kind, authority, state).await
+                    self.set_password_and_code(
+                        operation, username, password, kind, authority, device,
+                    )
+                    .await
                 }
-                None => self.write_tombstone(username, WriteValue::Erase, authority, state).await,
+                None => self.write_tombstone(operation, WriteValue::Erase, authority, device).await,
             };
+            device.save().await;
             let is_voided = matches!(
                 result,
                 Err(ClientError::Conflict | ClientError::InvalidTicket(TicketError::Superseded))
             );
-            let Some(source) = sources.next().flatten().filter(|_| is_voided) else {
-                device.save().await;
-                return result;
-            };
-            ticket = source.fetch_ticket().await.map_err(InputError::TicketSource)?;
+            *operation = operation.create_successor();
+            let now = operation.get_monotonic_time();
+            let delay = delays.next().filter(|it| is_voided && now + *it < operation.deadline);
+            let Some((source, delay)) = source.as_ref().zip(delay) else { return result };
+            self.shared.platform.sleep(delay).await;
+            let next_ticket = operation.exclude_from_timeout(source.fetch_ticket()).await;
+            ticket = next_ticket.map_err(InputError::TicketSource)?;
         }
     }
 
@@ -113,13 +121,14 @@ impl Client {
     /// If an earlier or concurrent copy of the request has committed, returns that copy's code.
     pub(super) async fn set_password_and_code(
         &self,
+        operation: &mut Operation,
         username: &Username,
         password: &Password,
         kind: WriteKind,
         authority: Authority<'_>,
-        mut device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<WriteReceipt, ClientError> {
-        let account = username.derive_account(self.get_cluster().get_id());
+        let account = operation.account;
         let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
         let request = match authority {
             Authority::RecoveryKey(key, _) => encode(&(account, Some(key.get_public_key()))),
@@ -127,12 +136,11 @@ impl Client {
             // A repetition may have another ticket.
             _ => encode(&(account, kind)),
         };
-        let backup = CodeBackup::new(self, account, &request, &code);
+        let backup = CodeBackup::open(self, account, &request, &code).await;
         let mut new_password = self.prepare_password(username, password);
         new_password.backup = backup.as_ref();
-        let result = self
-            .set_password(new_password, kind, authority, Some(code), device.as_deref_mut())
-            .await;
+        let result =
+            self.set_password(operation, new_password, kind, authority, Some(code), device).await;
 
         let Some(backup) = backup else { return result };
         match result {
@@ -147,8 +155,10 @@ impl Client {
                 | ClientError::InvalidGrant
                 | ClientError::InvalidTicket(TicketError::Superseded)),
             ) => {
-                let receipt = self.find_earlier_write(&backup, username, password, device).await?;
-                let receipt = receipt.ok_or(error)?;
+                *operation = operation.create_successor();
+                let lookup =
+                    self.find_earlier_write(operation, &backup, username, password, device);
+                let receipt = lookup.await?.ok_or(error)?;
                 // A login shows the commit at once, but leases on the old password may remain.
                 if receipt.version > 1 && !kind.keeps_password() {
                     self.shared.platform.sleep(LEASE_DURATION).await;
@@ -162,34 +172,34 @@ impl Client {
     /// Logs in to learn whether the account's credential is from this device's copy of the request.
     async fn find_earlier_write(
         &self,
+        operation: &mut Operation,
         backup: &CodeBackup,
         username: &Username,
         password: &Password,
-        device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         // Each attempt to register a taken username would otherwise cost its owner a guess.
-        if !backup.is_sent().await {
+        if !backup.has_other_copy(device.load_concurrent_keys().await).await {
             return Ok(None);
         }
         let platform = &*self.shared.platform;
-        let mut operation =
-            Operation::new(self, username.derive_account(self.get_cluster().get_id()));
         let oprf_input = password.build_oprf_input(operation.cluster.get_id(), username);
-        let handshake = Handshake::start(&operation, &oprf_input)?;
+        let handshake = Handshake::start(operation, &oprf_input)?;
         // The session's private key is discarded, so its token has no proof.
         let purpose = Purpose::Session {
             audience: Settings::DEFAULT_AUDIENCE.to_owned(),
             nonce: Nonce(platform.generate_bytes()),
             client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
         };
-        let proof = match prove_password(&mut operation, handshake, purpose, device, None).await {
-            Err(ClientError::InvalidCredentials) => return Ok(None),
+        let proof = match prove_password(operation, handshake, purpose, device, None).await {
+            // The device has the key of each write that it has sent, which would have admitted it.
+            Err(ClientError::InvalidCredentials | ClientError::Throttled { .. }) => {
+                return Ok(None);
+            }
             result => result?,
         };
-        let Statement::Session(claims) = &proof.certified.statement else {
-            return Err(ClientError::build_wrong_statement_error());
-        };
-        let code = backup.find_code(&proof.get_export_key()).await;
-        Ok(code.map(|code| WriteReceipt { version: claims.version, recovery_code: Some(code) }))
+        let (version, code) =
+            (proof.get_version(), backup.find_code(&proof.get_export_key()).await);
+        Ok(code.map(|code| WriteReceipt { version, recovery_code: Some(code) }))
     }
 }

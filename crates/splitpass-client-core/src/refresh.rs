@@ -6,10 +6,11 @@ use splitpass_protocol::statement::SessionClaims;
 use splitpass_protocol::ticket::Action;
 
 use super::cluster_update::wait_for_cluster_update;
+use super::device::Device;
 use super::login::Proof;
 use super::operation::Operation;
 use super::write::{Authority, NewPassword};
-use super::{Client, DeviceState, Password, Ticket, Username};
+use super::{Client, Password, Ticket, Username};
 
 impl Client {
     /// Refreshes the credential in the background, if the operators' `cluster.json` outdates it.
@@ -36,6 +37,7 @@ impl Client {
         if (operation.list_updated_operators().count() >= THRESHOLD || is_refresh_due(self))
             && claims.attempt.is_selected_for_refresh(proof.refresh_interval)
             && let Some(device_key) = proof.unwrap_device_key()
+            && self.get_platform().admit_result()
             && let Some(guard) = self.shared.begin_refresh(operation.account)
         {
             let (mut operation, handshake) = (operation.clone(), proof.handshake.clone());
@@ -45,13 +47,22 @@ impl Client {
                 if !is_refresh_due(&client) {
                     return Ok(None);
                 }
-                let mut device = DeviceState::default();
-                device.set_device_key(Some(device_key.clone()));
+                let mut device = Device::default();
+                device.get_state().device_key = Some(device_key.clone());
                 let (username, password) = (&username, &password);
                 let new_password = NewPassword { username, password, device_key, backup: None };
                 let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
-                let (kind, device) = (WriteKind::Refresh, Some(&mut device));
-                client.set_password(new_password, kind, authority, None, device).await.map(Some)
+                let (kind, operation) =
+                    (WriteKind::Refresh, &mut Operation::new(&client, operation.account));
+                let result = client.set_password(
+                    operation,
+                    new_password,
+                    kind,
+                    authority,
+                    None,
+                    &mut device,
+                );
+                result.await.map(Some)
             };
             self.spawn(async move {
                 if let Err(error) = refresh.await {

@@ -7,9 +7,10 @@ use splitpass_protocol::session::derive_session_key;
 use splitpass_protocol::statement::{SessionClaims, Statement};
 
 use super::cluster_update::wait_for_cluster_update;
+use super::device::Device;
 use super::login::{Handshake, Proof, prove_password};
 use super::operation::Operation;
-use super::{ClientError, DeviceState, InputError, SessionRequest, Ticket};
+use super::{ClientError, InputError, SessionRequest, Ticket};
 
 /// Proves the password in `oprf_input` for `request`. Also returns the claims and the session key.
 ///
@@ -19,7 +20,7 @@ pub(super) async fn create_session(
     operation: &mut Operation,
     oprf_input: &[u8],
     request: &SessionRequest,
-    device: &mut DeviceState,
+    device: &mut Device<'_>,
     ticket: Option<&Ticket>,
 ) -> Result<(Proof, SessionClaims, SymmetricKey), ClientError> {
     if let Err(InputError::UnknownAudience(_)) = request.select_application_key(&operation.cluster)
@@ -36,7 +37,7 @@ pub(super) async fn create_session(
         let nonce =
             request.nonce.unwrap_or_else(|| Nonce(operation.get_platform().generate_bytes()));
         let purpose = Purpose::Session { audience: request.audience.clone(), nonce, client_key };
-        let proof = prove_password(operation, handshake, purpose, Some(device), ticket).await?;
+        let proof = prove_password(operation, handshake, purpose, device, ticket).await?;
         if request.application_key.is_none() {
             wait_for_cluster_update(operation).await?;
         }

@@ -17,19 +17,20 @@ use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp
 use super::cluster_update::{wait_for_cluster_update, wait_for_profile_confirmation};
 use super::code_backup::{BackupTransfer, CodeBackup};
 use super::credential::DealingParameters;
+use super::device::Device;
 use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
 use super::operation::{Failure, Operation};
 use super::quorum::{SignatureCollector, TicketRefusals, collect_votes};
 use super::{
-    Client, ClientError, DeviceState, Password, RecoveryCode, Registration, Ticket, Username,
+    Client, ClientError, InputError, Password, RecoveryCode, Registration, Ticket, Username,
     WriteReceipt,
 };
 
 /// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
 const MIN_COMMIT_TIMEOUT: Duration = LEASE_DURATION.saturating_add(Duration::from_secs(1));
-/// How many tries of one value get [`MIN_COMMIT_TIMEOUT`], so that aborts cannot prolong a write forever.
+/// How many tries of one value may extend the timeout. Together they add at most [`MIN_COMMIT_TIMEOUT`].
 const MAX_EXTENDED_COMMIT_COUNT: usize = 3;
 
 /// Why operators should authorize a write.
@@ -58,7 +59,7 @@ pub(super) struct Write<'a> {
     /// Is saved under the new credential's export key before the value is sent.
     pub backup: Option<(&'a CodeBackup, SymmetricKey)>,
     /// Present if the value replaces the credential and keeps the recovery code.
-    pub transfer: Option<&'a BackupTransfer>,
+    pub transfer: Option<(&'a BackupTransfer, &'a SymmetricKey)>,
 }
 
 /// The password to set, with the device key of its credential.
@@ -80,25 +81,27 @@ impl Client {
     /// `cluster.json`, deals again: a share that is sealed to a destroyed key would be lost.
     pub(super) async fn set_password(
         &self,
+        operation: &mut Operation,
         NewPassword { username, password, device_key, backup }: NewPassword<'_>,
         kind: WriteKind,
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
-        mut device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         // An unchanged password stays, whatever its length.
         let new_password = Some(password).filter(|_| !kind.keeps_password());
-        let mut operation = None;
+        let (account, mut is_first_dealing) = (operation.account, true);
+        let transfer = BackupTransfer::new(self, account, kind == WriteKind::Refresh)
+            .filter(|_| recovery_code.is_none());
         loop {
             let cluster = self.get_cluster();
-            let account = username.derive_account(cluster.get_id());
-            let ((credential, export_key), ()) = try_join(
-                self.deal_credential(&cluster, username, password, &device_key),
-                self.check_raised_minimum(account, new_password.filter(|_| operation.is_none())),
-            )
-            .await?;
-            let transfer = BackupTransfer::new(self, account, export_key.clone())
-                .filter(|_| recovery_code.is_none());
+            let dealing = self.deal_credential(&cluster, username, password, &device_key);
+            let check = self.check_raised_minimum(
+                operation.create_successor(),
+                new_password.filter(|_| is_first_dealing),
+            );
+            let ((credential, export_key), ()) =
+                try_join(operation.exclude_from_timeout(dealing), check).await?;
             let write = Write {
                 value: build_value(kind, credential, recovery_code.as_ref(), &account),
                 parameters: Some(DealingParameters::new(&cluster)),
@@ -106,17 +109,14 @@ impl Client {
                 new_password,
                 device_key: Some(device_key.clone()),
                 recovery_code: recovery_code.clone(),
-                backup: backup.map(|backup| (backup, export_key)),
-                transfer: transfer.as_ref(),
+                backup: backup.map(|backup| (backup, export_key.clone())),
+                transfer: transfer.as_ref().map(|transfer| (transfer, &export_key)),
             };
-            let operation = operation.get_or_insert_with(|| {
-                let operation = Operation::new(self, account);
-                if self.is_legacy {
-                    operation.channels.lock().borrow_from_pool(&operation);
-                }
-                operation
-            });
-            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+            operation.adopt_cluster();
+            if std::mem::take(&mut is_first_dealing) && self.is_legacy {
+                operation.channels.lock().borrow_from_pool(operation);
+            }
+            if let Some(receipt) = write.run(operation, device).await? {
                 if let Some(transfer) = &transfer {
                     transfer.finish().await;
                 }
@@ -130,7 +130,7 @@ impl Client {
         &self,
         registration: Registration,
         authority: Authority<'_>,
-        mut device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let Registration { account, value, recovery_code, device_key, username, password } =
             registration;
@@ -147,12 +147,12 @@ impl Client {
         };
         let operation = &mut Operation::new(self, account);
         loop {
-            if let Some(receipt) = write.run(operation, device.as_deref_mut()).await? {
+            if let Some(receipt) = write.run(operation, device).await? {
                 return Ok(receipt);
             }
             let cluster = self.get_cluster();
-            let (credential, _) =
-                self.deal_credential(&cluster, &username, &password, &device_key).await?;
+            let dealing = self.deal_credential(&cluster, &username, &password, &device_key);
+            let (credential, _) = operation.exclude_from_timeout(dealing).await?;
             write.value = WriteValue::Register { credential, recovery_key };
             write.parameters = Some(DealingParameters::new(&cluster));
         }
@@ -161,10 +161,10 @@ impl Client {
     /// Commits a deletion or an erasure.
     pub(super) async fn write_tombstone(
         &self,
-        username: &Username,
+        operation: &mut Operation,
         build_value: fn([u8; 16]) -> WriteValue,
         authority: Authority<'_>,
-        device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let write = Write {
             value: build_value(self.shared.platform.generate_bytes()),
@@ -176,23 +176,22 @@ impl Client {
             backup: None,
             transfer: None,
         };
-        let account = username.derive_account(self.get_cluster().get_id());
-        let receipt = write.run(&mut Operation::new(self, account), device).await?;
+        let receipt = write.run(operation, device).await?;
         Ok(receipt.expect("a tombstone has no credential to outdate"))
     }
 
-    /// Applies a `min_password_length` above the client's own before any request names `account`.
+    /// Applies a `min_password_length` above the client's own before any request names the account.
     /// An authorization without a write would show operators that the password was too short.
     ///
     /// The pinned value may have been lowered, so this asks for updates, whatever the length.
     async fn check_raised_minimum(
         &self,
-        account: AccountId,
+        operation: Operation,
         new_password: Option<&Password>,
     ) -> Result<(), ClientError> {
         let is_raised = self.get_password_policy() != self.config.password_policy;
         let Some(password) = new_password.filter(|_| is_raised) else { return Ok(()) };
-        let mut exchange = Exchange::new(Operation::new(self, account));
+        let mut exchange = Exchange::new(operation);
         collect_votes(&mut exchange, &Request::GetStatus, |_| Some(((), Epochs::default())))
             .await
             .ok_or_else(|| exchange.build_unavailable_error())?;
@@ -209,7 +208,7 @@ impl Write<'_> {
     pub async fn run(
         &self,
         operation: &mut Operation,
-        mut device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         // An import's connections are open, and each check would cost five requests per row.
         if self.value.get_credential().is_some() && !operation.client.is_legacy {
@@ -217,7 +216,7 @@ impl Write<'_> {
         }
         let mut commit_count = 0;
         loop {
-            let authorization = self.authorize(operation, device.as_deref_mut()).await?;
+            let authorization = self.authorize(operation, device).await?;
             if operation.client.is_legacy
                 && matches!(self.value, WriteValue::Register { .. })
                 && authorization.statement.instance.version > 1
@@ -240,14 +239,15 @@ impl Write<'_> {
             if let Some((backup, export_key)) = &self.backup {
                 backup.save(export_key).await?;
             }
-            commit_count += 1;
-            if commit_count <= MAX_EXTENDED_COMMIT_COUNT
-                && authorization.statement.instance.version > 1
-            {
-                let now = operation.get_platform().get_monotonic_time();
-                operation.deadline = operation.deadline.max(now + MIN_COMMIT_TIMEOUT);
+            let version = authorization.statement.instance.version;
+            if let Some(key) = &self.device_key {
+                device.save_candidate_key(version, key).await;
             }
-            let receipt = self.commit(operation, authorization, device.as_deref_mut()).await?;
+            commit_count += 1;
+            if commit_count <= MAX_EXTENDED_COMMIT_COUNT && version > 1 {
+                operation.extend_for_commit(MIN_COMMIT_TIMEOUT);
+            }
+            let receipt = self.commit(operation, authorization, device).await?;
             if receipt.is_some() {
                 return Ok(receipt);
             }
@@ -260,13 +260,10 @@ impl Write<'_> {
         &self,
         operation: &mut Operation,
         authorization: Certified<Authorization>,
-        mut device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         if !operation.get_platform().admit_write() {
             return std::future::pending().await;
-        }
-        if let Some(device) = device.as_deref_mut() {
-            device.pending_device_key.clone_from(&self.device_key);
         }
         let version = authorization.statement.instance.version;
         let value = self.value.clone();
@@ -285,9 +282,7 @@ impl Write<'_> {
 
         match (result?, &self.value) {
             (WriteOutcome::Committed, _) => {
-                if let Some(device) = device {
-                    device.set_device_key(self.device_key.clone());
-                }
+                device.record_commit(version, self.device_key.clone());
                 Ok(Some(WriteReceipt { version, recovery_code: self.recovery_code.clone() }))
             }
             (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
@@ -301,7 +296,7 @@ impl Write<'_> {
     async fn authorize(
         &self,
         operation: &mut Operation,
-        device: Option<&mut DeviceState>,
+        device: &mut Device<'_>,
     ) -> Result<Certified<Authorization>, ClientError> {
         let intent = self.value.compute_intent();
         let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
@@ -385,14 +380,14 @@ async fn authorize_by_login(
     operation: &mut Operation,
     handshake: Handshake,
     intent: WriteIntent,
-    device: Option<&mut DeviceState>,
+    device: &mut Device<'_>,
     ticket: Option<&Ticket>,
-    transfer: Option<&BackupTransfer>,
+    transfer: Option<(&BackupTransfer, &SymmetricKey)>,
 ) -> Result<Certified<Authorization>, ClientError> {
     let proof =
         prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await?;
-    if let Some(transfer) = transfer {
-        transfer.copy_backup(&proof.get_export_key()).await;
+    if let Some((transfer, new_export_key)) = transfer {
+        transfer.copy_backup(&proof, new_export_key).await.map_err(InputError::Storage)?;
     }
     match proof.certified {
         Certified { statement: Statement::Write(statement), signatures } => {

@@ -30,11 +30,11 @@ use std::sync::Arc;
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
-    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceState, ErrorCode,
-    ErrorSubcode, InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password,
-    PasswordCheck, PasswordPolicy, Platform, PlatformFuture, RecoveryCode, RegisterOptions,
-    RequestError, Session, SessionRequest, Storage, StorageError, ThreadSafe, Ticket, TicketSource,
-    Username, WriteOptions, WriteReceipt,
+    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceKeys, DeviceState,
+    ErrorCode, ErrorSubcode, InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES,
+    Password, PasswordCheck, PasswordPolicy, Platform, PlatformFuture, RecoveryCode,
+    RegisterOptions, RequestError, Session, SessionRequest, Storage, StorageError, ThreadSafe,
+    Ticket, TicketSource, Username, WriteOptions, WriteReceipt,
 };
 pub use splitpass_crypto::{
     Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,

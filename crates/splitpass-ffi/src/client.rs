@@ -45,14 +45,14 @@ pub struct Session {
     pub login: String,
     /// The key that the back end also derives.
     pub session_key: Vec<u8>,
-    /// A code that the user may not have yet. Show it, and then call `confirm_recovery_code`.
+    /// A code that the user may not have yet. Show it, and then call `confirm_saved_code`.
     pub recovery_code: Option<String>,
 }
 
 /// An acknowledged write.
 #[derive(uniffi::Record)]
 pub struct WriteResult {
-    /// The new code, if the write made one. Show it, and then call `confirm_recovery_code`.
+    /// The new code, if the write made one. Show it, and then call `confirm_saved_code`.
     pub recovery_code: Option<String>,
 }
 
@@ -210,7 +210,16 @@ impl Client {
         })
     }
 
-    /// Removes the device's copy of the recovery code, which the user now has.
+    /// Removes the device's copy of `recovery_code`, which the user now has.
+    pub fn confirm_saved_code(
+        &self,
+        username: &str,
+        recovery_code: String,
+    ) -> Result<(), SplitpassError> {
+        self.runtime.block_on(self.client.confirm_saved_code(username, &parse_code(recovery_code)?))
+    }
+
+    /// As `confirm_saved_code`, for the code that was returned last, even to another program.
     pub fn confirm_recovery_code(&self, username: &str) -> Result<(), SplitpassError> {
         self.runtime.block_on(self.client.confirm_recovery_code(username))
     }

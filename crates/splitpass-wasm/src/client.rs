@@ -19,6 +19,9 @@ use crate::operation::Operation;
 use crate::platform::{Host, WebPlatform, WebTicketSource};
 use crate::values::{Error, build_object, export_json, export_key, export_recovery_code};
 
+/// How often a page's login checks whether its refresh has ended.
+const REFRESH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// A client of one cluster.
 #[wasm_bindgen]
 pub struct Core {
@@ -163,7 +166,7 @@ impl Core {
         ticket: Option<String>,
     ) -> Result<Operation, Error> {
         let ticket = parse_ticket(ticket)?;
-        let client = self.client.clone();
+        let (client, is_page) = (self.client.clone(), self.config.is_single_user);
         let (password, code) = (Zeroizing::new(password), Zeroizing::new(recovery_code));
         let request = SessionRequest {
             audience: audience.unwrap_or(SessionRequest::default().audience),
@@ -186,6 +189,10 @@ impl Core {
                     },
                 )
                 .await?;
+            // A page navigates after a login, which ends a refresh, unless it has a code to show.
+            while is_page && session.recovery_code.is_none() && client.is_refreshing() {
+                client.get_platform().sleep(REFRESH_POLL_INTERVAL).await;
+            }
             let operators = session.get_operators().map(|index| JsValue::from(u8::from(index)));
             Ok(build_object(&[
                 ("sessionKey", export_key(&session.session_key)),
@@ -264,12 +271,15 @@ impl Core {
         })
     }
 
-    /// Starts [`Client::confirm_recovery_code`].
+    /// Starts [`Client::confirm_saved_code`], or without `code` [`Client::confirm_recovery_code`].
     #[wasm_bindgen(js_name = confirmRecoveryCode)]
-    pub fn confirm_recovery_code(&self, username: String) -> Operation {
-        let client = self.client.clone();
+    pub fn confirm_recovery_code(&self, username: String, code: Option<String>) -> Operation {
+        let (client, code) = (self.client.clone(), Zeroizing::new(code));
         Operation::start(&self.platform, async move {
-            client.confirm_recovery_code(&username).await?;
+            match code.as_deref().map(RecoveryCode::parse).transpose()? {
+                Some(code) => client.confirm_saved_code(&username, &code).await?,
+                None => client.confirm_recovery_code(&username).await?,
+            }
             Ok(JsValue::UNDEFINED)
         })
     }

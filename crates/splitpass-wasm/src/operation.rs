@@ -28,11 +28,11 @@ pub struct Operation {
     cancellation: Rc<Cancellation>,
 }
 
-/// Ensures that an operation is either cancelled or sends its write, never both.
+/// Ensures that an operation is either cancelled or has its effects, never both.
 pub struct Cancellation {
     /// `None` once the operation is cancelled.
     sender: RefCell<Option<oneshot::Sender<()>>>,
-    has_sent_write: Cell<bool>,
+    is_prevented: Cell<bool>,
 }
 
 #[wasm_bindgen]
@@ -43,9 +43,9 @@ impl Operation {
         self.outcome.clone()
     }
 
-    /// Returns `false`, and has no effect, if the operation has already sent its write.
+    /// Returns `false`, and has no effect, after [`Cancellation::prevent`].
     pub fn cancel(&self) -> bool {
-        let is_cancellable = !self.cancellation.has_sent_write.get();
+        let is_cancellable = !self.cancellation.is_prevented.get();
         self.cancellation.sender.borrow_mut().take_if(|_| is_cancellable);
         is_cancellable
     }
@@ -59,7 +59,7 @@ impl Operation {
     ) -> Self {
         let (sender, receiver) = oneshot::channel();
         let sender = RefCell::new(Some(sender));
-        let cancellation = Rc::new(Cancellation { sender, has_sent_write: Cell::new(false) });
+        let cancellation = Rc::new(Cancellation { sender, is_prevented: Cell::new(false) });
         let operation = operation.map(|result| match result {
             Ok(value) => build_object(&[("value", value)]),
             Err(error) => build_object(&[("error", error.into())]),
@@ -71,10 +71,11 @@ impl Operation {
 }
 
 impl Cancellation {
-    /// Returns whether the operation may send its write, after which it cannot be cancelled.
-    pub fn admit_write(&self) -> bool {
-        self.has_sent_write.set(self.sender.borrow().is_some());
-        self.has_sent_write.get()
+    /// Makes the operation uncancellable, before a write or the removal of a code's backup. Returns
+    /// `false` if it is already cancelled.
+    pub fn prevent(&self) -> bool {
+        self.is_prevented.set(self.sender.borrow().is_some());
+        self.is_prevented.get()
     }
 }
 

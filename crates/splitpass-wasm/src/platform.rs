@@ -130,7 +130,11 @@ impl Platform for WebPlatform {
     }
 
     fn admit_write(&self) -> bool {
-        self.current_operation.borrow().as_ref().is_none_or(|operation| operation.admit_write())
+        self.current_operation.borrow().as_ref().is_none_or(|cancellation| cancellation.prevent())
+    }
+
+    fn admit_result(&self) -> bool {
+        self.admit_write()
     }
 
     fn report_reply(&self, operator: OperatorIndex, duration: Duration, error: Option<&str>) {

@@ -73,7 +73,10 @@ fn main() -> ExitCode {
         eprintln!("error: cannot disable core dumps: {error}");
         return ExitCode::FAILURE;
     }
-    process::check_output(run_command(Arguments::parse().command))
+    match Arguments::try_parse() {
+        Ok(arguments) => process::check_output(run_command(arguments.command)),
+        Err(error) => client_commands::print_usage_error(&error).unwrap_or_else(|| error.exit()),
+    }
 }
 
 fn run_command(command: Command) -> ExitCode {

@@ -4,6 +4,7 @@ use std::fmt::Arguments;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -67,4 +68,25 @@ pub fn end_service(result: anyhow::Result<()>) -> ! {
     unsafe {
         libc::_exit(result.is_err().into())
     }
+}
+
+static IS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// The loader calls this before Rust's runtime replaces a closed standard output with `/dev/null`.
+#[allow(unsafe_code)]
+#[used]
+#[cfg_attr(target_vendor = "apple", unsafe(link_section = "__DATA,__mod_init_func"))]
+#[cfg_attr(not(target_vendor = "apple"), unsafe(link_section = ".init_array"))]
+static DETECT_CLOSED_OUTPUT: extern "C" fn() = {
+    extern "C" fn detect_closed_output() {
+        // SAFETY: `F_GETFD` takes no pointer, and fails for a closed descriptor.
+        let flags = unsafe { libc::fcntl(libc::STDOUT_FILENO, libc::F_GETFD) };
+        IS_OUTPUT_CLOSED.store(flags == -1, Ordering::Relaxed);
+    }
+    detect_closed_output
+};
+
+/// Returns whether the process was started without a standard output.
+pub fn is_output_closed() -> bool {
+    IS_OUTPUT_CLOSED.load(Ordering::Relaxed)
 }

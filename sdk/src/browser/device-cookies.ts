@@ -12,30 +12,25 @@ export function mirrorInCookies(local: Required<DeviceStorage>): Required<Device
     async get(key) {
       const value = await local.get(key);
       if (value) return value;
+      // A failure must not pass for an absent item, which the client would overwrite.
       const copy = await sendRequest(key, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-      return copy?.length ? copy : undefined;
+      return copy.length ? copy : undefined;
     },
     set(key, value) {
       // `keepalive` lets the request outlast the page, so the login need not wait for it.
-      void sendRequest(key, { method: "PUT", body: Uint8Array.from(value), keepalive: true });
+      sendRequest(key, { method: "PUT", body: Uint8Array.from(value), keepalive: true }).catch(
+        (error) => console.warn("splitpass: Safari will erase the device key after a week:", error),
+      );
       return local.set(key, value);
     },
   };
 }
 
-async function sendRequest(key: string, options: RequestInit): Promise<Uint8Array | undefined> {
-  try {
-    const response = await fetch(`/.well-known/splitpass/${key}`, {
-      ...options,
-      redirect: "error",
-    });
-    // A server without the handler may answer every path with its page.
-    if (!response.ok || response.headers.get("content-type") !== "application/octet-stream") {
-      throw new Error("the page's server does not run handleDeviceCookies");
-    }
-    return new Uint8Array(await response.arrayBuffer());
-  } catch (error) {
-    console.warn("splitpass: Safari will erase the device key after a week:", error);
-    return undefined;
+async function sendRequest(key: string, options: RequestInit): Promise<Uint8Array> {
+  const response = await fetch(`/.well-known/splitpass/${key}`, { ...options, redirect: "error" });
+  // A server without the handler may answer every path with its page.
+  if (!response.ok || response.headers.get("content-type") !== "application/octet-stream") {
+    throw new Error("the page's server does not run handleDeviceCookies");
   }
+  return new Uint8Array(await response.arrayBuffer());
 }

@@ -30,6 +30,7 @@ use self::handshake::{Candidate, MIN_TIME_AFTER_SEARCH, SearchResult};
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
 use super::delivery::timers::LINGER_DURATION;
 use super::delivery::{Mode, Scheduler};
+use super::device::Device;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::{SignatureCollector, TicketRefusals};
@@ -92,31 +93,32 @@ pub(super) async fn prove_password(
     operation: &mut Operation,
     mut handshake: Handshake,
     purpose: Purpose,
-    device: Option<&mut DeviceState>,
+    device: &mut Device<'_>,
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
-    operation.priority_token = device.as_ref().and_then(|device| device.priority_token.clone());
+    let state = device.get_state();
+    operation.priority_token.clone_from(&state.priority_token);
     let is_repetition = handshake.is_repetition;
     let mut seed_guard =
         BlindSeedGuard(Arc::clone(&operation.client.shared), handshake.blind_seed.take());
-    let mut login = Login::new(operation.clone(), handshake, purpose, device.as_deref(), ticket);
+    let mut login = Login::new(operation.clone(), handshake, purpose, state, ticket);
     let result = login.run().await;
     operation.clone_from(&login.exchange.operation);
     if matches!(result, Ok(_) | Err(ClientError::InvalidCredentials)) {
         seed_guard.1 = None;
     }
-    match (&result, device) {
-        (Ok(proof), Some(device)) => {
-            device.failed_on_partial_answers = false;
+    match &result {
+        Ok(proof) => {
+            state.failed_on_partial_answers = false;
             if let Some(token) = login.find_priority_token() {
-                device.priority_token = Some(token.clone());
+                state.priority_token = Some(token.clone());
             }
             if let Some(device_key) = proof.unwrap_device_key() {
-                device.set_device_key(Some(device_key));
+                device.record_current_key(proof.get_version(), Some(device_key));
             }
         }
-        (Err(ClientError::InvalidCredentials), Some(device)) => {
-            device.failed_on_partial_answers = !login.state.has_all_answers();
+        Err(ClientError::InvalidCredentials) => {
+            state.failed_on_partial_answers = !login.state.has_all_answers();
         }
         _ => {}
     }
@@ -129,6 +131,14 @@ pub(super) async fn prove_password(
 }
 
 impl Proof {
+    /// Returns the account version whose password was proved.
+    pub fn get_version(&self) -> u64 {
+        match &self.certified.statement {
+            Statement::Session(claims) => claims.version,
+            Statement::Write(authorization) => authorization.instance.version.saturating_sub(1),
+        }
+    }
+
     pub fn get_export_key(&self) -> SymmetricKey {
         self.envelope.get_export_key()
     }
@@ -145,7 +155,7 @@ impl Login {
         operation: Operation,
         handshake: Handshake,
         purpose: Purpose,
-        device: Option<&DeviceState>,
+        device: &DeviceState,
         ticket: Option<&Ticket>,
     ) -> Self {
         let blinded_element = handshake.get_ke1().get_blinded_element();
@@ -154,14 +164,10 @@ impl Login {
         if let Some(ticket) = ticket.take_if(|ticket| ticket.get_action() == TicketAction::Admit) {
             owner_keys.push((ticket.get_holder_key().clone(), OwnerKeyKind::Ticket(ticket)));
         }
-        if let Some(device) = device {
-            if let Some(code) = &device.recovery_code {
-                owner_keys.push((code.derive_key(&operation.account), OwnerKeyKind::Recovery));
-            }
-            for key in [&device.pending_device_key, &device.device_key].into_iter().flatten() {
-                owner_keys.push((key.clone(), OwnerKeyKind::Device));
-            }
+        if let Some(code) = &device.recovery_code {
+            owner_keys.push((code.derive_key(&operation.account), OwnerKeyKind::Recovery));
         }
+        owner_keys.extend(device.list_keys().into_iter().map(|key| (key, OwnerKeyKind::Device)));
         let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
         let context = Context {
             timestamp: operation.estimate_time(),
@@ -171,7 +177,7 @@ impl Login {
         Self {
             state: State {
                 owner_keys: public_keys,
-                requires_all_answers: device.is_some_and(|device| device.failed_on_partial_answers),
+                requires_all_answers: device.failed_on_partial_answers,
                 ..State::new(operation.get_operators(), context)
             },
             handshake,

@@ -94,14 +94,21 @@ pub fn run(command: ClientCommand) -> ExitCode {
     };
     let exit_code = runtime.block_on(async {
         let outcome = command.execute(&client, &state, &output).await;
-        let has_code = outcome.as_ref().is_ok_and(Report::has_recovery_code);
+        let code = outcome.as_ref().ok().and_then(Report::get_recovery_code);
         let exit_code = output.print_result(outcome);
-        if has_code
-            && exit_code == ExitCode::SUCCESS
-            && let Some(username) = command.get_code_recipient()
-            && let Err(error) = client.confirm_recovery_code(username).await
-        {
-            output::print_warning(&error.to_string());
+        if let Some(code) = &code {
+            // A login's background work can remove the backup, and has not started yet.
+            if exit_code != ExitCode::SUCCESS || output::is_output_discarded() {
+                return exit_code;
+            }
+            match command.get_code_recipient() {
+                Some(username) => {
+                    if let Err(error) = client.confirm_saved_code(username, code).await {
+                        output::print_warning(&error.to_string());
+                    }
+                }
+                None => client.wait_until_idle().await,
+            }
         }
         let is_idle = tokio::time::timeout(EXIT_DELAY, client.wait_until_idle()).await.is_ok();
         if !is_idle && client.is_refreshing() {
@@ -113,6 +120,19 @@ pub fn run(command: ClientCommand) -> ExitCode {
     // A pending DNS lookup must not delay the exit.
     runtime.shutdown_background();
     exit_code
+}
+
+/// Prints `error` as a result if the arguments name a client command and `--json`.
+pub fn print_usage_error(error: &clap::Error) -> Option<ExitCode> {
+    let mut arguments = std::env::args_os().skip(1).take_while(|argument| argument != "--");
+    let is_client_command =
+        <ClientCommand as clap::Subcommand>::has_subcommand(arguments.next()?.to_str()?);
+    (error.use_stderr() && is_client_command && arguments.any(|argument| argument == "--json"))
+        .then(|| {
+            let message = error.to_string();
+            let message = message.trim_start_matches("error: ").trim_end();
+            Output::new(true).print_result(Err(anyhow::anyhow!("{message}")))
+        })
 }
 
 impl ClientCommand {

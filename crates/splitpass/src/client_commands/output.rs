@@ -3,11 +3,12 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use splitpass_client::{ClientError, RecoveryCode};
 use splitpass_verifier::VerifyError;
@@ -56,6 +57,7 @@ impl Output {
 
     /// Prints `code` once, after [`Self::begin_write`].
     pub fn print_code_before_write(&self, code: &RecoveryCode) -> anyhow::Result<()> {
+        ensure!(!is_output_discarded(), "standard output is /dev/null");
         if self.printed_code.set(code.clone()).is_err() {
             return Ok(());
         }
@@ -73,7 +75,7 @@ impl Output {
             Ok(report) => ("ok", report),
             Err(error) => describe_error(&error),
         };
-        let has_code = report.has_recovery_code();
+        let has_code = report.get_recovery_code().is_some();
         let printed = self.print_report(result, report);
         if let Err(error) =
             printed.and_then(|()| if has_code { flush_output_file() } else { Ok(()) })
@@ -119,24 +121,36 @@ pub(super) fn print_warning(text: &str) {
     let _ = writeln!(std::io::stderr(), "warning: {text}");
 }
 
+/// Returns whether standard output is `/dev/null`.
+pub(super) fn is_output_discarded() -> bool {
+    let metadata = (open_output().and_then(|file| file.metadata()), std::fs::metadata("/dev/null"));
+    matches!(metadata, (Ok(output), Ok(null))
+        if output.file_type().is_char_device() && output.rdev() == null.rdev())
+}
+
+/// Unlike `Stdout`, the file reports `EBADF` for a descriptor that is not open for writing.
+fn open_output() -> std::io::Result<File> {
+    Ok(std::io::stdout().as_fd().try_clone_to_owned()?.into())
+}
+
 fn print_text(text: &str) -> anyhow::Result<()> {
-    let mut stdout = std::io::stdout().lock();
-    (stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()))
+    ensure!(!crate::process::is_output_closed(), "standard output is closed");
+    (open_output().and_then(|mut file| file.write_all(text.as_bytes())))
         .context("cannot write to standard output")
 }
 
 /// Makes standard output durable if it is a file, which may then hold the only copy of a code.
 fn flush_output_file() -> anyhow::Result<()> {
     let flush = || {
-        let file = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+        let file = open_output()?;
         if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
     };
     flush().context("cannot flush standard output to its disk")
 }
 
 impl Report {
-    pub fn has_recovery_code(&self) -> bool {
-        self.fields.get("recovery_code").is_some()
+    pub fn get_recovery_code(&self) -> Option<RecoveryCode> {
+        RecoveryCode::parse(self.fields.get("recovery_code")?.as_str()?).ok()
     }
 
     pub fn add_recovery_code(&mut self, label: &str, code: &RecoveryCode) {

@@ -293,12 +293,30 @@ fn line_endings_a_byte_order_mark_and_a_corrupt_device_file_change_no_result() {
 
     let cluster_id = cluster.read_cluster().get_id().to_string();
     let files = std::fs::read_dir(std::path::Path::new(&state_directory).join(cluster_id)).unwrap();
-    let device_path = files.exactly_one().unwrap().unwrap().path();
-    let permissions = device_path.metadata().unwrap().permissions();
-    assert_eq!(std::os::unix::fs::PermissionsExt::mode(&permissions) & 0o777, 0o600);
-    std::fs::write(&device_path, [9]).unwrap();
+    let paths = files.map(|entry| entry.unwrap().path()).sorted().collect_vec();
+    let extensions = paths.iter().map(|path| path.extension().unwrap()).collect_vec();
+    assert_eq!(extensions, ["device", "keys0", "keys1"]);
+    for path in &paths {
+        let permissions = path.metadata().unwrap().permissions();
+        assert_eq!(std::os::unix::fs::PermissionsExt::mode(&permissions) & 0o777, 0o600);
+        std::fs::write(path, [9]).unwrap();
+    }
     let output = run("login", "cafe\u{301} \"'\\\u{1f642} ").assert_result("ok");
     assert!(output.stderr.contains("unknown format version 9"), "{output:?}");
+}
+
+#[test]
+fn argument_that_does_not_parse_gives_json() {
+    let cluster = TestCluster::create(ClusterOptions::default());
+    for (arguments, expected) in [
+        (&["login", "alice", "--nonce", "00", "--json"][..], "--nonce"),
+        (&["register", "--json"], "USERNAME"),
+        (&["login", "--json", "-alice"], "-a"),
+    ] {
+        let output = run_command(&mut cluster.build_command(arguments), "");
+        let message = output.assert_result("invalid_input").get_string("message");
+        assert!(message.contains(expected), "{message}");
+    }
 }
 
 #[test]

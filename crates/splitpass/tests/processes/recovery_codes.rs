@@ -113,3 +113,25 @@ fn code_precedes_the_write_without_a_usable_home_directory() {
     run("login");
     assert_code_works(&cluster, "alice", &get_code(output));
 }
+
+#[test]
+fn closed_or_discarded_output_loses_no_code() {
+    let cluster = TestCluster::start();
+    for (username, redirection, expected_status) in
+        [("alice", ">&-", 2), ("carol", ">/dev/null", 0), ("bob", "1</dev/null", 2)]
+    {
+        let inner = cluster.build_command(&["register", username, "--password-stdin"]);
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &format!(r#"exec "$@" {redirection}"#), "sh"]);
+        command.arg(inner.get_program()).args(inner.get_args());
+        command.envs(inner.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.args(["--timeout", "60", "--state-dir", &cluster.build_path("device")]);
+        assert_eq!(
+            run_command(&mut command, PASSWORD).code,
+            Some(expected_status),
+            "{redirection}"
+        );
+        let code = get_code(run_on_device(&cluster, ["register", username], &[PASSWORD]));
+        assert_code_works(&cluster, username, &code);
+    }
+}

@@ -1,9 +1,16 @@
 //! With the default options, a client keeps its device keys in its storage.
 
-use futures::future::join;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::{Either, join, join_all, select};
+use rand::RngExt;
+use splitpass_client_core::{PlatformFuture, Storage, StorageError, WriteOptions, WriteReceipt};
+use splitpass_node::{PeerRequest, paxos};
+use splitpass_sim::Scheduler;
 
 use super::*;
-use crate::support::MemoryStorage;
+use crate::support::{MemoryStorage, drop_peer_requests};
 
 fn create_device(fixture: &Fixture) -> Client {
     fixture.create_client().with_storage(Some(Arc::new(MemoryStorage::default())))
@@ -46,7 +53,9 @@ fn a_slow_login_does_not_undo_the_device_key_of_a_concurrent_write() {
     let request = SessionRequest::default();
     let login = owner.login(USERNAME, PASSWORD, &request, Default::default());
     fixture.block_on(join(login, write)).0.unwrap();
-    assert_eq!(Vec::from_iter(storage.items.lock().values()), [&*new_state.encode()]);
+    let mut items = storage.items.lock();
+    items.retain(|key, _| key.ends_with(".device"));
+    assert_eq!(Vec::from_iter(items.values()), [&*new_state.encode()]);
 }
 
 #[test]
@@ -55,4 +64,222 @@ fn update_cluster_fails_without_three_replies() {
     fixture.delay_requests(|operator, _| if operator > 2 { NEVER } else { Duration::ZERO });
     let result = fixture.block_on(fixture.client.update_cluster());
     assert!(matches!(result, Err(ClientError::Unavailable(_))));
+}
+
+fn is_write(request: &Request) -> bool {
+    matches!(request, Request::Write(_))
+}
+
+async fn change_password(client: &Client, new_password: &str) -> Result<WriteReceipt, ClientError> {
+    client.change_password(USERNAME, PASSWORD, new_password, Default::default()).await
+}
+
+fn assert_owner_is_admitted(fixture: &Fixture, owner: &Client, device: Option<&mut DeviceState>) {
+    throttle_account(fixture);
+    fixture.log_in_with(owner, NEW_PASSWORD, device).0.unwrap();
+}
+
+#[test]
+fn killed_write_keeps_its_device_key() {
+    let fixture = Fixture::new(4);
+    let owner = create_device(&fixture);
+    // The lease of this login delays the acknowledgement.
+    fixture.log_in_with(&owner, PASSWORD, None).0.unwrap();
+    let change = change_password(&owner, NEW_PASSWORD).boxed();
+    let result = fixture.block_on(select(change, fixture.scheduler.sleep(SECOND)));
+    assert!(matches!(result, Either::Right(_)));
+    drop(result);
+    assert_owner_is_admitted(&fixture, &owner, None);
+}
+
+#[test]
+fn key_of_a_late_commit_outlasts_a_login_and_another_write() {
+    for is_stored in [true, false] {
+        let fixture = Fixture::new(5);
+        let config = |it: &mut ClientConfig| it.timeout = SECOND;
+        let storage = Arc::new(MemoryStorage::default());
+        let owner = fixture.configure_client(config).with_storage(Some(storage));
+        let mut device = (!is_stored).then(DeviceState::default);
+        // Only operator 1 accepts the first write, and no other ballot begins.
+        let is_proposed = AtomicBool::new(false);
+        drop_peer_requests(&fixture, move |_, receiver, request| match request {
+            PeerRequest::Write(paxos::PeerRequest::Accept { .. }) => {
+                is_proposed.store(true, Ordering::Relaxed);
+                receiver != get_name(1)
+            }
+            PeerRequest::Write(_) => is_proposed.load(Ordering::Relaxed),
+            _ => false,
+        });
+        for new_password in [NEW_PASSWORD, "never committed"] {
+            let options = WriteOptions { device: device.as_mut(), ticket: None };
+            let result =
+                fixture.block_on(owner.change_password(USERNAME, PASSWORD, new_password, options));
+            assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+            fixture.log_in_with(&owner, PASSWORD, device.as_mut()).0.unwrap();
+            device = device.map(|it| DeviceState::decode(&it.encode()).unwrap());
+        }
+        // Every quorum now includes operator 1.
+        drop_peer_requests(&fixture, |sender, receiver, request| {
+            matches!(request, PeerRequest::Write(_)) && sender.max(receiver) > get_name(3)
+        });
+        fixture.advance_time(TIMEOUT);
+        fixture.log_in(NEW_PASSWORD).0.expect("the first write has committed");
+        assert_owner_is_admitted(&fixture, &owner, device.as_mut());
+    }
+}
+
+#[test]
+fn rejected_login_does_not_undo_the_device_key_of_a_concurrent_change() {
+    let fixture = Fixture::new(6);
+    let owner = create_device(&fixture);
+    fixture.log_in_with(&owner, PASSWORD, None).0.unwrap();
+    fixture.pause(get_name(5));
+    let login = async {
+        fixture.sleep(2 * SECOND).await;
+        owner.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await
+    };
+    let (receipt, session) = fixture.block_on(join(change_password(&owner, NEW_PASSWORD), login));
+    assert_eq!(
+        (receipt.unwrap().version, session.unwrap_err()),
+        (2, ClientError::InvalidCredentials)
+    );
+    fixture.resume(get_name(5));
+    assert_owner_is_admitted(&fixture, &owner, None);
+}
+
+#[test]
+fn change_that_is_submitted_twice_keeps_the_committed_key() {
+    for seed in 0..4 {
+        let fixture = Fixture::new(seed);
+        let owner = create_device(&fixture);
+        let submit = || change_password(&owner, NEW_PASSWORD);
+        let (first, second) = fixture.block_on(join(submit(), submit()));
+        assert_ne!(first.is_ok(), second.is_ok());
+        assert_owner_is_admitted(&fixture, &owner, None);
+    }
+}
+
+#[test]
+fn throttled_login_finds_the_first_of_many_candidate_keys() {
+    let fixture = Fixture::new(7);
+    let owner = create_device(&fixture);
+    let code = fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
+    let code = code.unwrap().recovery_code.unwrap();
+    // Each reset is killed once it is sent. The first one arrives after all the others.
+    for index in 0..9 {
+        let delay = if index == 0 { 2 * SECOND } else { NEVER };
+        fixture.delay_requests(move |_, request| delay_if(is_write(request), delay));
+        let reset = owner.reset("bob", &code, NEW_PASSWORD, Default::default()).boxed();
+        let is_sent = || !fixture.list_receivers(is_write).is_empty();
+        drop(fixture.block_on(select(reset, pin!(fixture.wait_until(SECOND, is_sent)))));
+    }
+    fixture.advance_time(TIMEOUT);
+    let request = SessionRequest::default();
+    let log_in = |client: &Client, password| {
+        fixture.block_on(client.login("bob", password, &request, Default::default()))
+    };
+    while log_in(&fixture.client, "wrong").unwrap_err() == ClientError::InvalidCredentials {}
+    assert_eq!(log_in(&owner, NEW_PASSWORD).unwrap().certified.statement.version, 2);
+}
+
+/// One process's access to a shared storage. Each call takes effect after a random delay.
+struct SlowStorage {
+    inner: Arc<MemoryStorage>,
+    scheduler: Arc<Scheduler>,
+    max_delay: Duration,
+}
+
+impl SlowStorage {
+    fn delay_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&MemoryStorage) -> PlatformFuture<T> + Send + 'static,
+    ) -> PlatformFuture<T> {
+        let delay =
+            self.max_delay.mul_f64(self.scheduler.sample(|rng| rng.random::<f64>()).powi(3));
+        let inner = Arc::clone(&self.inner);
+        self.scheduler.sleep(delay).then(move |()| call(&inner)).boxed()
+    }
+}
+
+impl Storage for SlowStorage {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        let key = key.to_owned();
+        self.delay_call(move |inner| inner.load_item(&key))
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        let key = key.to_owned();
+        self.delay_call(move |inner| inner.save_item(&key, value))
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        let key = key.to_owned();
+        self.delay_call(move |inner| inner.remove_item(&key))
+    }
+}
+
+/// Two changes and two logins overlap in separate clients, and each may be killed.
+#[test]
+fn storage_has_the_current_key_after_overlapping_and_killed_operations() {
+    for seed in 0..150 {
+        let fixture = Fixture::new(seed);
+        let inner = Arc::new(MemoryStorage::default());
+        let first_client = fixture.create_client().with_storage(Some(inner.clone()));
+        fixture.log_in_with(&first_client, PASSWORD, None).0.unwrap();
+        let draw_duration = |limits_ms: &[u64]| {
+            Duration::from_millis(fixture.scheduler.sample(|rng| {
+                let limit_ms = limits_ms[rng.random_range(0..limits_ms.len())];
+                rng.random_range(0..=limit_ms)
+            }))
+        };
+        let run_operation = async |index: usize| {
+            let (inner, scheduler) = (Arc::clone(&inner), Arc::clone(&fixture.scheduler));
+            let storage = SlowStorage { inner, scheduler, max_delay: draw_duration(&[20, 800]) };
+            let client = fixture.create_client().with_storage(Some(Arc::new(storage)));
+            fixture.sleep(draw_duration(&[0, 0, 200, 4000])).await;
+            let operation = async {
+                if index < 2 {
+                    return drop(change_password(&client, PASSWORD).await);
+                }
+                let (password, request) = ([PASSWORD, "wrong"][index % 2], Default::default());
+                drop(client.login(USERNAME, password, &request, Default::default()).await);
+            };
+            select(pin!(operation), fixture.scheduler.sleep(draw_duration(&[3000, 60_000]))).await;
+        };
+        fixture.block_on(join_all((0..4).map(run_operation)));
+        fixture.advance_time(TIMEOUT);
+
+        let mut witness = DeviceState::default();
+        fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut witness)).0.unwrap();
+        let key = witness.device_key.unwrap();
+        let has_key = |item: &Vec<u8>| item.windows(32).any(|bytes| bytes == key.expose_seed());
+        assert!(inner.items.lock().values().any(has_key), "seed {seed}");
+    }
+}
+
+#[test]
+fn rejected_login_keeps_a_device_key_that_it_could_not_read() {
+    struct UnreadableStorage(Arc<MemoryStorage>);
+    impl Storage for UnreadableStorage {
+        fn load_item(&self, _: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+            std::future::ready(Err(StorageError("unreadable".to_owned()))).boxed()
+        }
+
+        fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+            self.0.save_item(key, value)
+        }
+
+        fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+            self.0.remove_item(key)
+        }
+    }
+    let (fixture, storage) = (Fixture::new(8), Arc::new(MemoryStorage::default()));
+    let owner = fixture.create_client().with_storage(Some(storage.clone()));
+    fixture.log_in_with(&owner, PASSWORD, None).0.unwrap();
+    let items = storage.items.lock().clone();
+    fixture.pause(get_name(5));
+    let client = owner.with_storage(Some(Arc::new(UnreadableStorage(storage.clone()))));
+    let result = fixture.log_in_with(&client, "a typo", None).0;
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert_eq!(*storage.items.lock(), items);
 }

@@ -1,7 +1,12 @@
 //! A registration or reset commits only if its device can still give the user the recovery code.
 
 use futures::future::{join, select};
-use splitpass_client_core::{InputError, RecoveryCode, StorageError, WriteReceipt};
+use splitpass_client_core::{
+    InputError, RecoveryCode, StorageError, Ticket, Username, WriteOptions, WriteReceipt,
+};
+use splitpass_crypto::SigningKey;
+use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::ticket::Action;
 
 use super::*;
 use crate::support::MemoryStorage;
@@ -12,7 +17,9 @@ fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
 }
 
 fn has_only_device_keys(storage: &MemoryStorage) -> bool {
-    storage.items.lock().keys().all(|key| key.ends_with(".device"))
+    let is_device_item =
+        |key: &String| [".device", ".keys0", ".keys1"].iter().any(|it| key.ends_with(it));
+    storage.items.lock().keys().all(is_device_item)
 }
 
 /// Resets `username` with `old_code`, or registers it without one.
@@ -96,6 +103,7 @@ fn backup_is_encrypted_and_ends_with_confirmation_or_retention() {
         } else {
             fixture.advance_time(SECOND * 600);
             assert_eq!(get_code_at_login(&fixture, &client), code);
+            fixture.block_on(client.wait_until_idle());
         }
         assert!(has_only_device_keys(&storage));
         assert_eq!(get_code_at_login(&fixture, &client), None);
@@ -188,4 +196,159 @@ fn backup_outlasts_a_login_between_the_commit_and_the_acknowledgement_of_a_chang
     assert!(receipt.is_ok() && session.is_ok());
     fixture.block_on(client.wait_until_idle());
     assert_eq!(get_code_at_login(&fixture, &client), code);
+}
+
+/// Returns the code that a login returns after a change by the registering device, whose write is
+/// held back until `run_other_write` has ended on another device.
+fn get_code_after_a_race(
+    fixture: &Fixture,
+    run_other_write: impl Future<Output = ()>,
+) -> Option<RecoveryCode> {
+    let (client, _) = create_device(fixture);
+    fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+    let is_change = |request: &Request| matches!(request, Request::Write(write) if matches!(write.value, WriteValue::Change(_)));
+    fixture.delay_requests(move |_, request| delay_if(is_change(request), SECOND));
+    let other_write = async {
+        assert!(fixture.wait_until(SECOND, || !fixture.list_receivers(is_change).is_empty()).await);
+        run_other_write.await;
+    };
+    let change = client.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    assert_eq!(fixture.block_on(join(change, other_write)).0.unwrap().version, 3);
+    get_code_at_login(fixture, &client)
+}
+
+#[test]
+fn change_that_loses_to_a_new_code_does_not_keep_the_replaced_one() {
+    let (registrar, mut config) = (SigningKey::from_seed(&[7; 32]), SimulationConfig::default());
+    config.settings.put_registrar(registrar.get_public_key(), &[Action::RecoveryCode]);
+    let fixture = Fixture::with_config(8, config);
+    let replace_code = async {
+        let (username, now) =
+            (Username::parse("bob").unwrap(), fixture.client.get_platform().get_wall_time());
+        let (cluster, action) = (fixture.get_cluster(), Action::RecoveryCode);
+        let ticket = fixture.scheduler.sample(|rng| {
+            Ticket::issue(&cluster, &username, action, &registrar, now, 60 * SECOND, rng).unwrap()
+        });
+        let options = WriteOptions { ticket: Some(&ticket), device: None };
+        fixture.client.replace_recovery_code("bob", PASSWORD, options).await.unwrap();
+    };
+    assert_eq!(get_code_after_a_race(&fixture, replace_code), None);
+}
+
+#[test]
+fn confirmation_removes_the_copy_of_a_killed_change() {
+    let fixture = Fixture::new(9);
+    let (client, storage) = create_device(&fixture);
+    fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+    get_code_at_login(&fixture, &client).unwrap();
+    let change = client.change_password("bob", PASSWORD, PASSWORD, Default::default()).boxed();
+    drop(fixture.block_on(select(change, fixture.scheduler.sleep(SECOND))));
+    fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
+    assert!(has_only_device_keys(&storage));
+}
+
+#[test]
+fn no_change_is_sent_if_an_unconfirmed_code_cannot_be_copied() {
+    let fixture = Fixture::new(10);
+    let (client, storage) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    let full_storage =
+        MemoryStorage { items: Mutex::new(storage.items.lock().clone()), is_full: true };
+    let client = client.with_storage(Some(Arc::new(full_storage)));
+    let result =
+        fixture.block_on(client.change_password("bob", PASSWORD, PASSWORD, Default::default()));
+    assert_eq!(result, Err(InputError::Storage(StorageError("full".to_owned())).into()));
+    assert_eq!(get_code_at_login(&fixture, &client), code);
+}
+
+#[test]
+fn backup_of_an_earlier_release_is_returned_and_confirmed() {
+    let fixture = Fixture::new(11);
+    let (client, storage) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    storage.items.lock().retain(|key, value| {
+        if key.ends_with(".returned") {
+            // Two digests and a time.
+            value.resize(1 + 32 + 32 + 8, 0);
+        }
+        [".code", ".sent", ".returned", ".device"].iter().any(|extension| key.ends_with(extension))
+    });
+    assert_eq!(get_code_at_login(&fixture, &client), code);
+    fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
+    assert!(has_only_device_keys(&storage));
+}
+
+#[test]
+fn repeated_registration_of_a_throttled_account_is_a_conflict() {
+    let fixture = Fixture::new(12);
+    let ((client, _), request) = (create_device(&fixture), SessionRequest::default());
+    fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+    let guess = || fixture.block_on(client.login("bob", "wrong", &request, Default::default()));
+    while guess().unwrap_err() == ClientError::InvalidCredentials {}
+    let result = fixture.block_on(write(&client, "bob", None, NEW_PASSWORD));
+    assert_eq!(result, Err(ClientError::UsernameTaken));
+}
+
+#[test]
+fn loser_of_a_race_between_devices_costs_the_winner_no_guess() {
+    let fixture = Fixture::new(13);
+    let ((first, _), (second, _)) = (create_device(&fixture), create_device(&fixture));
+    let writes =
+        join(write(&first, "bob", None, PASSWORD), write(&second, "bob", None, NEW_PASSWORD));
+    let (first_result, second_result) = fixture.block_on(writes);
+    assert_ne!(first_result.is_ok(), second_result.is_ok());
+    assert!(fixture.list_starts().is_empty());
+}
+
+#[test]
+fn follow_up_login_shares_the_timeout_of_its_write() {
+    let fixture = Fixture::new(14);
+    let (client, _) = create_device(&fixture);
+    fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+    fixture.delay_requests(|_, request| match request {
+        Request::Start(_) => NEVER,
+        _ => SECOND / 2,
+    });
+    let (result, duration) = fixture.measure(write(&client, "bob", None, PASSWORD));
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    assert!(duration <= TIMEOUT + ROUND_TRIP, "{duration:?}");
+}
+
+#[test]
+fn change_that_loses_to_a_refresh_keeps_the_code() {
+    let fixture = Fixture::new(15);
+    let refresh = async {
+        fixture.rotate_keys();
+        fixture.client.update_cluster().await.unwrap();
+        fixture
+            .client
+            .login("bob", PASSWORD, &Default::default(), Default::default())
+            .await
+            .unwrap();
+    };
+    assert!(get_code_after_a_race(&fixture, refresh).is_some());
+}
+
+#[test]
+fn confirmation_of_a_used_code_keeps_the_backup_of_its_successor() {
+    let fixture = Fixture::new(16);
+    let (client, storage) = create_device(&fixture);
+    let run = |code| fixture.block_on(write(&client, "bob", code, PASSWORD)).unwrap().recovery_code;
+    let used_code = run(None).unwrap();
+    let code = run(Some(&used_code)).unwrap();
+    fixture.block_on(client.confirm_saved_code("bob", &used_code)).unwrap();
+    assert_eq!(get_code_at_login(&fixture, &client).as_ref(), Some(&code));
+    fixture.block_on(client.confirm_saved_code("bob", &code)).unwrap();
+    assert!(has_only_device_keys(&storage));
+}
+
+#[test]
+#[should_panic(expected = "the unconfirmed code is lost")]
+fn known_issue_backup_outlasts_a_change_on_another_device() {
+    let fixture = Fixture::new(17);
+    let (client, _) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    let change = fixture.client.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    assert_eq!(get_code_at_login(&fixture, &client), code, "the unconfirmed code is lost");
 }

@@ -145,7 +145,7 @@ fn write_that_is_always_aborted_ends() {
     let (result, duration) =
         fixture.measure(fixture.client.delete(USERNAME, PASSWORD, Default::default()));
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
-    assert!(duration < 2 * TIMEOUT, "{duration:?}");
+    assert!(duration <= TIMEOUT + 4 * SECOND + ROUND_TRIP, "{duration:?}");
 }
 
 #[test]
@@ -274,4 +274,14 @@ fn refusal_of_a_distant_operator_counts_beside_a_liar_that_accepts() {
     );
     let result = fixture.block_on(fixture.client.register(USERNAME, PASSWORD, Default::default()));
     assert_eq!(result, Err(ClientError::UsernameTaken));
+}
+
+#[test]
+fn aborts_prolong_a_short_timeout_by_at_most_four_seconds() {
+    let fixture = Fixture::new(14);
+    fixture.delay_requests(|_, request| delay_if(is_write(request), 7 * SECOND / 2));
+    let client = fixture.configure_client(|config| config.timeout = SECOND);
+    let (result, duration) = fixture.measure(client.delete(USERNAME, PASSWORD, Default::default()));
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    assert!(duration <= 5 * SECOND + ROUND_TRIP, "{duration:?}");
 }

@@ -1,0 +1,26 @@
+# A client that ended during a write lost its device key
+
+**Found by** a language model that checked a record of clients' requests, and another that tested the clients (history/01, clients/02).
+
+**How it showed.** `passwd` or `reset` was killed after it had sent its write. On a throttled account the owner could then neither log in
+nor get the new recovery code.
+
+**Cause.** The new key was only in memory until the call returned. The device's state was one record, which each operation overwrote at its
+end.
+
+**Fix.** The device keeps a set of keys, each with its account version (`device_keys.rs`). A write adds its key before it is sent. Only
+proof of the credential at that version or a later one removes it, and a throttled login tries each key. A storage has no lock, so the set
+has two copies, which an operation saves one at a time until both have its changes. A lower version never hides a proved key, because
+versions repeat after `accept-data-loss`.
+
+**Cost.** Two more items for each account, and three more saves before a write is sent and after it. A login reads both items twice, in a
+browser from IndexedDB. None of that was measured. `.device` keeps its format. A Rust caller's own `DeviceState` encodes as version 3 while
+it has an undecided key.
+
+**Test.** `killed_write_keeps_its_device_key`, `throttled_login_finds_the_first_of_many_candidate_keys`, and the property test
+`storage_has_the_current_key_after_overlapping_and_killed_operations`. The reproductions no longer show the bug.
+
+**What remains or failed.** The set holds ten keys, so a write that commits after nine later undecided ones loses its key. Two copies
+survive one outdated save at a time. Two other processes that both stall inside a save, for all of a third one's saves, can still drop its
+key if it is then killed. No fixed number of items rules that out. A file lock was rejected on paper: Node.js and applications' own storages
+have none.
