@@ -7,7 +7,7 @@ import { after, before, test } from "node:test";
 import axe from "axe-core";
 
 import { launchBrowser, openPage, submitForm } from "./support/browser.js";
-import { NEW_PASSWORD, PASSWORD, startWebDemo } from "./support/processes.js";
+import { NEW_PASSWORD, PASSWORD, startWebDemo, waitUntil } from "./support/processes.js";
 
 const LOGGED_IN = "You are logged in.";
 const INCORRECT = "The username or password is incorrect.";
@@ -249,6 +249,161 @@ test("the page shows no false state offline or without a quorum", async () => {
   await controlOperators(page, "Start", [1, 2, 3], 5);
   assert.equal(await submitForm(page, "Try again"), LOGGED_IN);
   assert.deepEqual(page.errors, []);
+});
+
+/** Holds back the next response to `pattern`. Returns a promise of the function that delivers it. */
+async function holdResponse(page, pattern) {
+  let resolve;
+  const held = new Promise((callback) => (resolve = callback));
+  const handle = async (route) => {
+    const response = await route.fetch();
+    resolve(async () => {
+      await route.fulfill({ response });
+      await page.locator("form[aria-busy]").first().waitFor({ state: "detached" });
+    });
+  };
+  await page.route(pattern, handle, { times: 1 });
+  return { held };
+}
+
+async function openTab(page) {
+  const tab = await page.context().newPage();
+  await tab.goto(demo.url);
+  return tab;
+}
+
+function click(page, name) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+function getCode(page) {
+  return page.locator("#recovery-code").textContent();
+}
+
+async function getSession(page) {
+  return (await page.request.get(`${demo.url}/api/session`)).json();
+}
+
+async function resetPassword(page, Username, code) {
+  await page.getByRole("link", { name: "Forgot your password?" }).click();
+  const fields = { Username, "Recovery code": code, "New password": NEW_PASSWORD };
+  return submitForm(page, "Reset password", fields);
+}
+
+test("a tab that returns after a reset does not show the used code", async () => {
+  const first = await signUp("tara");
+  const [code, second] = [await getCode(first), await openTab(first)];
+  await first.goto(`${demo.url}/icon.svg`);
+  await submitForm(second, "Log out");
+  assert.match(await resetPassword(second, "tara", code), /^Your password is reset/);
+  await first.goto(demo.url);
+  await first.locator("#account-name:not(:empty)").waitFor();
+  assert.equal(await getCode(first), "");
+});
+
+test("a reset with an unknown outcome shows no code", async () => {
+  const code = await getCode(await signUp("uma"));
+  const page = await openPage(browser, demo.url);
+  // The client saves the code's backup between the authorization and the write.
+  await page.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (...args) {
+      globalThis.fetch = () => Promise.reject(new TypeError("offline"));
+      return put.apply(this, args);
+    };
+  });
+  assert.match(await resetPassword(page, "uma", code), /^The operators did not confirm/);
+  assert.equal(await getCode(page), "");
+});
+
+test("a logout during a request ends the session in every tab", async () => {
+  for (const [username, isSameTab] of [
+    ["vic", true],
+    ["walt", false],
+  ]) {
+    const page = await signUp(username);
+    const other = isSameTab ? page : await openTab(page);
+    const { held } = await holdResponse(page, "**/api/note");
+    await click(page, "Save");
+    const deliver = await held;
+    await click(other, "Log out");
+    await page.getByRole("heading", { name: "Log in" }).waitFor({ timeout: 20_000 });
+    await deliver();
+    assert.equal(await getSession(page), null);
+    assert.ok(await page.locator("#account").isHidden());
+  }
+});
+
+test("a change that ends after a logout starts no session", async () => {
+  const page = await signUp("xena");
+  const [other, { held }] = [await openTab(page), await holdResponse(page, "**/api/challenge")];
+  await page.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  const submission = submitForm(page, "Change password", fields);
+  const deliver = await held;
+  assert.equal(await submitForm(other, "Log out"), "You are logged out.");
+  await deliver();
+  assert.match(await submission, /^Your password is changed/);
+  assert.equal(await getSession(page), null);
+  assert.equal(await getCode(page), "");
+});
+
+test("a login that the code cannot admit points to the reset", async () => {
+  const page = await signUp("yuri");
+  const code = await getCode(page);
+  await submitForm(page, "Log out");
+  let guessCount = 0;
+  while ((await logIn(page, "yuri", `wrong password ${guessCount++}`)) === INCORRECT);
+  const message = await submitForm(page, "Log in", { Password: PASSWORD, "Recovery code": code });
+  assert.match(message, /^Too many wrong guesses.*reset your password/);
+  assert.match(await resetPassword(page, "yuri", code), /^Your password is reset/);
+});
+
+test("no tab shows a code after its confirmation", async () => {
+  const first = await signUp("zoe");
+  const second = await openTab(first);
+  await second.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  await submitForm(second, "Change password", fields);
+  assert.match(await submitForm(second, "I have saved it"), /no longer holds/);
+  await first.reload();
+  await first.locator("#account-name:not(:empty)").waitFor();
+  assert.equal(await getCode(first), "");
+});
+
+test("text that is typed during a save stays", async () => {
+  const page = await signUp("abel");
+  const [note, { held }] = [page.locator("#note"), await holdResponse(page, "**/api/note")];
+  const submission = submitForm(page, "Save", { "Private note": "first" });
+  const deliver = await held;
+  await note.fill("first and more");
+  await deliver();
+  assert.equal(await note.inputValue(), "first and more");
+  assert.match(await submission, /not saved yet/);
+});
+
+test("overlapping logins in two tabs leave the cookie and the key of one", async () => {
+  const first = await signUp("beth");
+  await submitForm(first, "Log out");
+  const second = await openTab(first);
+  // The first tab has its cookie, but saves its key only after the second tab could have logged in.
+  await first.evaluate(() => {
+    const importKey = crypto.subtle.importKey.bind(crypto.subtle);
+    crypto.subtle.importKey = async (...args) => {
+      await new Promise((resolve) => (globalThis.resume = resolve));
+      return importKey(...args);
+    };
+  });
+  const firstLogin = logIn(first, "beth", PASSWORD);
+  await first.waitForFunction(() => globalThis.resume);
+  const secondLogin = logIn(second, "beth", PASSWORD);
+  const isWaiting = () => second.evaluate(async () => (await navigator.locks.query()).pending[0]);
+  await waitUntil("the second login ends or waits for a lock", async () => {
+    return (await isWaiting()) || second.locator("#account").isVisible();
+  });
+  await first.evaluate(() => globalThis.resume());
+  await Promise.all([firstLogin, secondLogin]);
+  assert.match(await submitForm(second, "Save"), /^Saved/);
 });
 
 test("a username and a note that contain HTML stay text", async () => {

@@ -1,5 +1,8 @@
 // Requests to the application's back end, and the session key that authenticates some of them.
 
+/** A logout waits for a login that is being presented. The back end's own timeout is 10 s. */
+const LOGIN_TIMEOUT_MS = 15_000;
+
 /** A failure whose message is meant for the user. `status` is absent if no response arrived. */
 export class ApiError extends Error {
   constructor(message, status) {
@@ -24,16 +27,38 @@ export async function callApi(method, path, { json, ...init } = {}) {
   );
 }
 
-/** Keeps the key across reloads, in a form that scripts can use but not read. */
-export async function saveSessionKey(bytes) {
-  const algorithm = { name: "HMAC", hash: "SHA-256" };
-  const key = await crypto.subtle.importKey("raw", bytes, algorithm, false, ["sign"]);
-  bytes.fill(0);
-  await useKeyStore((store) => store.put(key, "session"));
+/** Returns how often any tab has logged out. */
+export async function getLogoutCount() {
+  return (await useKeyStore((store) => store.get("logout-count"))) ?? 0;
 }
 
-export function deleteSessionKey() {
-  return useKeyStore((store) => store.delete("session"));
+/**
+ * Presents a login, and returns its session, or `null` if a logout has raised `logoutCount`. All
+ * tabs share the cookie and the key, so a lock keeps both from one login.
+ */
+export function startSession(json, sessionKey, logoutCount) {
+  return navigator.locks.request("session", async () => {
+    if ((await getLogoutCount()) !== logoutCount) return null;
+    const signal = AbortSignal.timeout(LOGIN_TIMEOUT_MS);
+    const session = await callApi("POST", "/api/login", { json, signal });
+    // The key outlasts a reload, in a form that scripts can use but not read.
+    const algorithm = { name: "HMAC", hash: "SHA-256" };
+    const key = await crypto.subtle.importKey("raw", sessionKey, algorithm, false, ["sign"]);
+    sessionKey.fill(0);
+    await useKeyStore((store) => store.put(key, "session"));
+    return session;
+  });
+}
+
+/** Ends the session, and keeps every form that was submitted earlier from starting another. */
+export function endSession() {
+  return navigator.locks.request("session", async () => {
+    // Only the back end can end the session, because scripts cannot remove its cookie.
+    await callApi("DELETE", "/api/session");
+    const logoutCount = (await getLogoutCount()) + 1;
+    await useKeyStore((store) => store.put(logoutCount, "logout-count"));
+    await useKeyStore((store) => store.delete("session"));
+  });
 }
 
 /**

@@ -1,13 +1,33 @@
 // With a bundler: import { Client, SplitpassError } from "splitpass";
 import { Client, SplitpassError } from "/splitpass/browser/index.js";
-import { ApiError, callApi, callAuthenticatedApi, deleteSessionKey, saveSessionKey } from "/api.js";
+import {
+  ApiError,
+  callApi,
+  callAuthenticatedApi,
+  endSession,
+  getLogoutCount,
+  startSession,
+} from "/api.js";
 
 let client;
 /** The session that this tab shows: `null` if there is none, `undefined` if that is unknown. */
 let account;
-let isBusy = false;
-/** Tells the other tabs the new subject after a login, and `null` after a logout. */
+/** Counts the logouts and the other tabs' logins, which outdate the requests in progress. */
+let sessionEpoch = 0;
+/** The form whose action is running. */
+let busyForm;
+/** Tells the other tabs the `subject` after a login, `null` after a logout, and a `savedCode`. */
 const tabs = new BroadcastChannel("session");
+
+/** The outcome of a request for a session that has since ended. The page ignores it. */
+class OutdatedResult extends Error {}
+
+async function ignoreIfOutdated(request) {
+  const epoch = sessionEpoch;
+  await Promise.allSettled([request]);
+  if (epoch !== sessionEpoch) throw new OutdatedResult();
+  return request;
+}
 
 async function loadSession() {
   try {
@@ -17,17 +37,19 @@ async function loadSession() {
       onReply: (reply) => notifySidePanel("reply", reply),
     });
     const unsaved = JSON.parse(sessionStorage.getItem("unsaved-code"));
-    showAccount(await callApi("GET", "/api/session"));
-    if (account && unsaved?.subject === account.subject) {
+    showAccount(await ignoreIfOutdated(callApi("GET", "/api/session")));
+    // A reset ends the session, so the code of this session's login is still the account's.
+    if (account && unsaved?.loginId === account.loginId) {
       showRecoveryCode(account.username, unsaved.recoveryCode);
     }
   } catch (error) {
-    showAccount(error.status === 401 ? null : undefined);
+    if (!(error instanceof OutdatedResult)) showAccount(error.status === 401 ? null : undefined);
     throw error;
   }
 }
 
-async function logIn(username, password, options) {
+/** Returns `false`, and starts no session, if the user has logged out since the submission. */
+async function logIn({ username, logoutCount }, password, options) {
   const startTime = performance.now();
   notifySidePanel("start");
   const challenge = await callApi("POST", "/api/challenge");
@@ -37,26 +59,31 @@ async function logIn(username, password, options) {
     ...options,
   });
   const { token, proof, sessionKey, operators, recoveryCode } = login;
-  const session = await callApi("POST", "/api/login", { json: { username, token, proof } });
+  const session = await startSession({ username, token, proof }, sessionKey, logoutCount);
+  if (!session) return false;
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });
-  await saveSessionKey(sessionKey);
+  sessionEpoch++;
   showAccount(session);
-  tabs.postMessage(session.subject);
-  if (recoveryCode) showRecoveryCode(username, recoveryCode);
+  tabs.postMessage({ subject: session.subject });
+  showRecoveryCode(username, recoveryCode);
+  return true;
 }
 
-/** The write has taken effect even if the login fails, so both outcomes show its `message` and code. */
-async function logInAfterWrite(username, password, { recoveryCode }, message) {
-  try {
-    await logIn(username, password);
-    return message;
-  } catch {
-    history.replaceState(null, "", "/");
-    showAccount(null);
-    throw new ApiError(`${message} Log in with the new password`);
-  } finally {
-    if (recoveryCode) showRecoveryCode(username, recoveryCode);
+/** The write has taken effect even if the login fails, so every outcome shows its `message`. */
+async function logInAfterWrite(fields, { recoveryCode }, message) {
+  const isLoggedIn = await logIn(fields, fields.newPassword).catch(() => false);
+  // After a logout, the next user may be at the screen. The owner's next login returns the code.
+  if ((await getLogoutCount()) === fields.logoutCount) {
+    if (!isLoggedIn) {
+      history.replaceState(null, "", "/");
+      showAccount(null);
+    }
+    if (recoveryCode && getElement("recovery").hidden) {
+      showRecoveryCode(fields.username, recoveryCode);
+    }
   }
+  if (!isLoggedIn) throw new ApiError(`${message} Log in with the new password`);
+  return message;
 }
 
 /** Each form's action. It returns the message for its success. */
@@ -65,51 +92,50 @@ const actions = {
     await loadSession();
     return account ? "You are logged in." : "You are logged out.";
   },
-  async "log-in-form"({ username, password, recoveryCode }) {
-    await logIn(username, password, { recoveryCode: recoveryCode || undefined });
+  async "log-in-form"(fields) {
+    const options = { recoveryCode: fields.recoveryCode || undefined };
+    if (!(await logIn(fields, fields.password, options))) throw new OutdatedResult();
     return "You are logged in.";
   },
-  async "sign-up-form"({ username, newPassword }) {
-    const receipt = await client.register(username, newPassword);
-    return logInAfterWrite(username, newPassword, receipt, "Your account is created.");
+  async "sign-up-form"(fields) {
+    const receipt = await client.register(fields.username, fields.newPassword);
+    return logInAfterWrite(fields, receipt, "Your account is created.");
   },
-  async "reset-form"({ username, recoveryCode, newPassword }) {
-    const receipt = await client.reset(username, recoveryCode, newPassword);
-    return logInAfterWrite(
-      username,
-      newPassword,
-      receipt,
-      "Your password is reset. The previous recovery code no longer works.",
-    );
+  async "reset-form"(fields) {
+    const receipt = await client.reset(fields.username, fields.recoveryCode, fields.newPassword);
+    const message = "Your password is reset. The previous recovery code no longer works.";
+    return logInAfterWrite(fields, receipt, message);
   },
-  async "change-form"({ username, password, newPassword }) {
+  async "change-form"(fields) {
+    const { username, password, newPassword } = fields;
     const receipt = await client.changePassword(username, password, newPassword);
-    return logInAfterWrite(
-      username,
-      newPassword,
-      receipt,
-      "Your password is changed. All other sessions have ended.",
-    );
+    const message = "Your password is changed. All other sessions have ended.";
+    return logInAfterWrite(fields, receipt, message);
   },
   async "note-form"({ note }) {
-    showAccount(await callAuthenticatedApi("PUT", "/api/note", account.subject, note));
+    if (!account) throw new OutdatedResult();
+    await ignoreIfOutdated(callAuthenticatedApi("PUT", "/api/note", account.subject, note));
+    account.note = note;
+    if (getElement("note").value !== note) return "Saved. Your later edits are not saved yet.";
     return "Saved. The application verified the request's MAC.";
   },
   async "log-out-form"() {
-    // Only the back end can end the session, because scripts cannot remove its cookie.
-    await callApi("DELETE", "/api/session").catch((error) => {
+    await endSession().catch((error) => {
+      if (!(error instanceof ApiError)) throw error;
       throw new ApiError(`you are still logged in, because ${error.message}`);
     });
+    sessionEpoch++;
     showAccount(null);
-    tabs.postMessage(null);
-    await deleteSessionKey();
+    tabs.postMessage({ subject: null });
     return "You are logged out.";
   },
   "retry-log-out-form": () => actions["log-out-form"](),
   async "recovery-form"({ username }) {
-    await client.confirmRecoveryCode(username);
-    showRecoveryCode();
-    return "This browser no longer holds your recovery code.";
+    const savedCode = getElement("recovery-code").textContent;
+    await client.confirmRecoveryCode(username, savedCode);
+    hideSavedCode(savedCode);
+    tabs.postMessage({ savedCode });
+    return "This browser no longer holds that recovery code.";
   },
 };
 
@@ -123,10 +149,14 @@ function describeError(error, form) {
       if (form.id === "sign-up-form") return "Sign-up is closed.";
       return `The username or ${form.id === "reset-form" ? "recovery code" : "password"} is incorrect.`;
     case "throttled":
-      return `Too many wrong guesses. Try again in ${Math.ceil(error.retryAfterSeconds / 60)} min.`;
+      return (
+        `Too many wrong guesses. Try again in ${Math.ceil(error.retryAfterSeconds / 60)} min` +
+        (form.elements.recoveryCode?.value ? ", or reset your password with the code." : ".")
+      );
     case "unavailable":
       return "Fewer than three operators answered. Try again later.";
     case "outcome_unknown":
+      // This code works only if the write takes effect. The repetition returns the valid one.
       if (error.recoveryCode) return "The operators did not confirm. Submit this form again.";
       return "The operators did not confirm the new password. It may still take effect, so try it.";
     default:
@@ -135,42 +165,49 @@ function describeError(error, form) {
 }
 
 async function submitForm(form) {
-  if (isBusy) return;
-  isBusy = true;
+  const isLogout = form.id.endsWith("log-out-form");
+  if (busyForm && (form === busyForm || !isLogout)) {
+    if (form !== busyForm) showMessages({ error: "Another request is still running. Try again." });
+    return;
+  }
+  busyForm = form;
   form.ariaBusy = "true";
   showMessages({});
   notifySidePanel("start");
   const fields = Object.fromEntries(new FormData(form));
   // Without a session, the next form may come from another user.
-  if (account === null) showRecoveryCode();
+  if (account === null && form.id !== "recovery-form") showRecoveryCode();
   try {
+    if (!isLogout) fields.logoutCount = await getLogoutCount();
     showMessages({ status: await actions[form.id](fields) });
   } catch (error) {
+    if (error instanceof OutdatedResult) return;
     if (error.status === 401) showAccount(null);
     // Another tab has replaced the session. A failure to load it shows the retry form.
     if (error.status === 409) await loadSession().catch(() => {});
-    if (error.recoveryCode) showRecoveryCode(fields.username, error.recoveryCode);
     if (error.code === "throttled" && form.id === "log-in-form") {
       getElement("log-in-recovery").hidden = false;
     }
     showMessages({ error: describeError(error, form) });
   } finally {
-    isBusy = false;
+    if (busyForm === form) busyForm = undefined;
     form.ariaBusy = null;
   }
 }
 
 function showAccount(session) {
-  const isSameUser = session && session.subject === account?.subject;
+  const isSameLogin = session && session.loginId === account?.loginId;
+  const hasUnsavedNote =
+    session && session.subject === account?.subject && getElement("note").value !== account.note;
   account = session;
-  if (!isSameUser) showRecoveryCode();
+  if (!isSameLogin) showRecoveryCode();
   getElement("log-in-recovery").hidden = true;
   const secretInputs = document.querySelectorAll("[type=password], [name=recoveryCode]");
   for (const input of secretInputs) input.value = "";
   getElement("account-name").textContent = getElement("change-username").value =
     session?.username ?? "";
   getElement("account-subject").textContent = session?.subject ?? "";
-  getElement("note").value = session?.note ?? "";
+  if (!hasUnsavedNote) getElement("note").value = session?.note ?? "";
   document.querySelector("details").open = false;
   if (session) history.replaceState(null, "", "/");
   showSection();
@@ -190,9 +227,16 @@ function showRecoveryCode(username = "", recoveryCode = "") {
   getElement("recovery").hidden = !recoveryCode;
   // This tab shows the code again after a reload, until the user has saved it or the session ends.
   if (account && recoveryCode) {
-    const { subject } = account;
-    sessionStorage.setItem("unsaved-code", JSON.stringify({ subject, recoveryCode }));
+    const { loginId } = account;
+    sessionStorage.setItem("unsaved-code", JSON.stringify({ loginId, recoveryCode }));
   } else if (account !== undefined) {
+    sessionStorage.removeItem("unsaved-code");
+  }
+}
+
+function hideSavedCode(savedCode) {
+  if (getElement("recovery-code").textContent === savedCode) showRecoveryCode();
+  if (sessionStorage.getItem("unsaved-code")?.includes(savedCode)) {
     sessionStorage.removeItem("unsaved-code");
   }
 }
@@ -200,6 +244,10 @@ function showRecoveryCode(username = "", recoveryCode = "") {
 function showMessages({ status = "", error = "" }) {
   getElement("status").textContent = status;
   getElement("error").textContent = error;
+}
+
+function showLoadError(error) {
+  if (!(error instanceof OutdatedResult)) showMessages({ error: describeError(error) });
 }
 
 function notifySidePanel(type, detail) {
@@ -221,11 +269,16 @@ for (const type of ["focusin", "input"]) {
     if (target.type === "password") client.preconnect(target.form.elements.username.value);
   });
 }
-tabs.onmessage = async ({ data: subject }) => {
-  if (account !== undefined && subject === (account?.subject ?? null)) return;
-  showMessages({});
-  showAccount(null);
-  if (subject) await loadSession().catch((error) => showMessages({ error: describeError(error) }));
+tabs.onmessage = async ({ data: { subject, savedCode } }) => {
+  if (savedCode) return hideSavedCode(savedCode);
+  sessionEpoch++;
+  // The other tab's login may have followed a reset.
+  showRecoveryCode();
+  if (account === undefined || subject !== (account?.subject ?? null)) {
+    showMessages({});
+    showAccount(null);
+  }
+  if (subject) await loadSession().catch(showLoadError);
 };
 // A page in the back-forward cache gets no message.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
@@ -234,4 +287,4 @@ addEventListener("hashchange", () => {
   showSection();
 });
 
-await loadSession().catch((error) => showMessages({ error: describeError(error) }));
+await loadSession().catch(showLoadError);

@@ -137,5 +137,6 @@ fn get_session_id(cookies: &CookieJar) -> Option<String> {
 fn describe_session(application: &Application, session: &Session) -> Json<Value> {
     let subject = session.login.get_subject();
     let note = application.notes.lock().get(&subject).cloned().unwrap_or_default();
-    Json(json!({ "username": session.username.as_str(), "subject": subject, "note": note }))
+    let (username, login_id) = (session.username.as_str(), session.login.claims.attempt);
+    Json(json!({ "username": username, "subject": subject, "loginId": login_id, "note": note }))
 }
