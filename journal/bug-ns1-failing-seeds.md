@@ -15,6 +15,7 @@ only with the code that it failed on, so each cause has a directed test, which f
 | 31003978 | A relay's `UnknownKey` made the unsealed request for `cluster.json` replace the sealed one, which alone counts as a report. | An unsealed request replaces no sealed one. | `unsealed_request_for_the_document_…` |
 | 31003978, 31020290 | The client had adopted the new keys, and still waited out a backoff of up to 1 s. | An adoption ends the backoff. | `adopted_update_ends_the_backoff` |
 | 31001745 | A rotation has several updates, and the client asked each operator for its document only once a second. | An adoption permits the next request at once. | `update_that_follows_an_adopted_one_…` |
+| 31015955 | A reset lost its version to a thief's change. The thief then made more than eight changes, so nodes no longer knew the outcome, and the client repeated the write until its timeout. | After three `Undecided` replies a reset is authorized again. That succeeds only if the first did not commit. If it fails, the outcome stays unknown. | `reset_that_lost_to_a_change_…`, `committed_reset_whose_outcome_…` |
 
 **Cost.** If one of the first three operators stops between the two rounds, on an account with at least L/4 entries, the login takes up to
 100 ms longer. A malicious operator can make a browser connect to it directly, as it already could by silence.

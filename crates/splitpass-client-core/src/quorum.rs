@@ -102,6 +102,16 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
 ) -> Option<V> {
+    collect_votes_until(exchange, request, read_vote, &[]).await
+}
+
+/// As [`collect_votes`], and also gives up once `final_refusals` leave no three operators.
+pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
+    exchange: &mut Exchange,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
+    final_refusals: &[Refusal],
+) -> Option<V> {
     let request = encode(request);
     let mut votes = [None; OPERATOR_COUNT];
     let mut event = Event::Retry;
@@ -121,7 +131,7 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
             Event::Reply(_) => {}
             Event::Stall => {
                 let refusing = exchange.list_failed(|failure| {
-                    failure.is_permanent() || *failure == Failure::Refused(Refusal::InvalidProof)
+                    failure.is_permanent() || matches!(failure, Failure::Refused(it) if *it == Refusal::InvalidProof || final_refusals.contains(it))
                 });
                 if !exchange.operation.has_quorum_without(refusing) {
                     break;

@@ -22,7 +22,7 @@ use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, prove_password};
 use super::operation::{Failure, Operation};
-use super::quorum::{SignatureCollector, TicketRefusals, collect_votes};
+use super::quorum::{SignatureCollector, TicketRefusals, collect_votes, collect_votes_until};
 use super::{
     Client, ClientError, InputError, Password, RecoveryCode, Registration, Ticket, Username,
     WriteReceipt,
@@ -266,15 +266,32 @@ impl Write<'_> {
             return std::future::pending().await;
         }
         let version = authorization.statement.instance.version;
-        let value = self.value.clone();
+        let (kind, value) = (authorization.statement.intent.kind, self.value.clone());
         let request = Request::Write(Box::new(WriteRequest { authorization, value }));
         let mut exchange = Exchange::new(operation.clone());
-        let result = collect_votes(&mut exchange, &request, |response| match response {
+        let read_vote = |response: &Response| match response {
             Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
             _ => None,
-        })
-        .await
-        .ok_or_else(|| ClientError::OutcomeUnknown {
+        };
+        // Nodes forget an outcome after eight further writes, which a thief can make. These kinds void
+        // their own evidence, so an authorization for a later version shows that they did not commit.
+        let voids_evidence = kind == WriteKind::Reset || kind.is_by_provider();
+        let final_refusals = if voids_evidence { &[Refusal::Undecided][..] } else { &[] };
+        let mut outcome =
+            collect_votes_until(&mut exchange, &request, read_vote, final_refusals).await;
+        if outcome.is_none()
+            && voids_evidence
+            && !exchange.list_refused(Refusal::Undecided).is_empty()
+            && exchange.get_time() < operation.deadline
+        {
+            outcome = match self.authorize(operation, device).await {
+                Ok(next) if next.statement.instance.version > version => {
+                    Some(WriteOutcome::Aborted)
+                }
+                _ => collect_votes(&mut exchange, &request, read_vote).await,
+            };
+        }
+        let result = outcome.ok_or_else(|| ClientError::OutcomeUnknown {
             detail: exchange.describe_operators(),
             recovery_code: self.recovery_code.clone(),
         });

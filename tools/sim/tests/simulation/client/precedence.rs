@@ -143,3 +143,50 @@ fn writes_succeed_beside_a_refresh_from_any_device() {
         assert!(result.is_ok(), "seed {seed}: {result:?}");
     }
 }
+
+#[test]
+fn reset_that_lost_to_a_change_is_authorized_again_after_the_outcome_is_forgotten() {
+    let fixture = Fixture::new(0);
+    let (code, thief) = (register_victim(&fixture), fixture.create_client());
+    // The reset's precedence has ended, and nine changes have followed, when its write arrives.
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let arrival_time = scheduler.get_elapsed_time() + 8 * SECOND;
+    fixture.delay_requests(move |_, request| {
+        let remaining = arrival_time.saturating_sub(scheduler.get_elapsed_time());
+        delay_if(get_write_kind(request) == Some(WriteKind::Reset), remaining)
+    });
+    let steal = async {
+        fixture.sleep(5 * SECOND).await;
+        for _ in 0..=splitpass_node::records::MAX_RECENT_WRITES {
+            thief.change_password(VICTIM, PASSWORD, PASSWORD, Default::default()).await.unwrap();
+        }
+    };
+    let reset = fixture.client.reset(VICTIM, &code, NEW_PASSWORD, Default::default());
+    assert_eq!(fixture.block_on(join(reset, steal)).0.unwrap().version, 11);
+}
+
+#[test]
+fn committed_reset_whose_outcome_is_forgotten_stays_unknown() {
+    let fixture = Fixture::new(0);
+    let (code, other_device) = (register_victim(&fixture), fixture.create_client());
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let arrival_time = scheduler.get_elapsed_time() + 8 * SECOND;
+    // Operator 1 alone gets the write in time, and commits it.
+    fixture.delay_requests(move |operator, request| {
+        let remaining = arrival_time.saturating_sub(scheduler.get_elapsed_time());
+        delay_if(operator != 1 && get_write_kind(request) == Some(WriteKind::Reset), remaining)
+    });
+    let change_password = async {
+        fixture.sleep(2 * SECOND).await;
+        for _ in 0..=splitpass_node::records::MAX_RECENT_WRITES {
+            let options = Default::default();
+            other_device
+                .change_password(VICTIM, NEW_PASSWORD, NEW_PASSWORD, options)
+                .await
+                .unwrap();
+        }
+    };
+    let reset = fixture.client.reset(VICTIM, &code, NEW_PASSWORD, Default::default());
+    let error = fixture.block_on(join(reset, change_password)).0.unwrap_err();
+    assert!(matches!(error, ClientError::OutcomeUnknown { recovery_code: Some(_), .. }), "{error}");
+}
