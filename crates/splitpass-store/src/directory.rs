@@ -11,7 +11,7 @@ use crate::error::{DiskError, WithPath};
 
 pub(crate) const DATABASE_DIRECTORY: &str = "database";
 pub(crate) const LOG_DIRECTORY: &str = "log";
-/// The subdirectory in which a restore prepares its copy.
+/// The subdirectory in which a restore or a salvage prepares its copy.
 pub(crate) const STAGING_DIRECTORY: &str = "restoring";
 const QUARANTINE_DIRECTORY: &str = "damaged";
 pub(crate) const FORMAT_FILE: &str = "format";
@@ -143,18 +143,15 @@ impl DataDirectory {
         remove_directory(&self.path.join(QUARANTINE_DIRECTORY))
     }
 
-    /// Moves the database and the log to a new directory below `damaged`.
-    pub(crate) fn quarantine_files(&self) -> Result<(), DiskError> {
+    /// Moves the subdirectories `names` to a new directory below `damaged`.
+    pub(crate) fn quarantine_files(&self, names: &[&str]) -> io::Result<()> {
         let parent = self.path.join(QUARANTINE_DIRECTORY);
         let quarantine = parent.join(format!("{:016x}", rand::random::<u64>()));
-        create_directory(&quarantine).with_path(&quarantine)?;
-        for source in [self.get_database_path(), self.get_log_path()] {
-            let destination = quarantine.join(source.file_name().unwrap_or_default());
-            if source.exists() {
-                fs::rename(&source, &destination).with_path(&source)?;
-            }
+        create_directory(&quarantine)?;
+        for name in names.iter().filter(|name| self.path.join(name).exists()) {
+            fs::rename(self.path.join(name), quarantine.join(name))?;
         }
-        sync_directory(&self.path).with_path(&self.path)
+        sync_directory(&self.path)
     }
 }
 

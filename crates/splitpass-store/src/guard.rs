@@ -137,9 +137,18 @@ impl Guard {
         record.write_to(&self.file.0)
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_synced_mark(&self) -> u64 {
+        self.synced_mark.load(Relaxed)
+    }
+
     pub(crate) fn sync_high_water_mark(&self) -> io::Result<()> {
         let mark = self.record.lock().high_water_mark;
-        if self.synced_mark.swap(mark, Relaxed) == mark { Ok(()) } else { self.file.0.sync_data() }
+        if self.synced_mark.load(Relaxed) < mark {
+            self.file.0.sync_data()?;
+            self.synced_mark.fetch_max(mark, Relaxed);
+        }
+        Ok(())
     }
 
     /// Durably sets the status. `Damaged` is final.

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
 use splitpass_node::StoreOrigin;
@@ -9,7 +10,10 @@ use splitpass_protocol::store::{DamagedRange, Table, WriteBatch};
 
 use crate::StoreOptions;
 use crate::database::{Database, DatabaseError, DatabaseFile, DatabaseState};
-use crate::directory::{DataDirectory, STAGING_DIRECTORY, create_directory, remove_directory};
+use crate::directory::{
+    DATABASE_DIRECTORY, DataDirectory, LOG_DIRECTORY, STAGING_DIRECTORY, create_directory,
+    remove_directory, sync_parent_directory,
+};
 use crate::engine::{Engine, Overlay};
 use crate::error::{DiskError, WithPath};
 use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
@@ -93,7 +97,8 @@ pub(crate) fn recover_store(
     Ok((engine, writer, origin))
 }
 
-/// Returns the contents if they equal a prefix of the batches, and otherwise starts empty.
+/// Returns the contents if they equal a prefix of the batches. Otherwise it sets the files aside, and
+/// keeps their valid rows if it can.
 fn load_or_quarantine(
     directory: &DataDirectory,
     guard_record: Option<&GuardRecord>,
@@ -104,15 +109,34 @@ fn load_or_quarantine(
         true => verify_database(directory).and_then(|()| load_contents(directory)),
         false => load_contents(directory),
     };
-    let result = match result {
-        Err(error @ DatabaseError::Corrupt(_)) => {
-            tracing::error!(%error, "moving the data to the subdirectory `damaged`");
-            directory.quarantine_files()?;
-            load_contents(directory)
-        }
-        result => result,
-    };
-    result.with_path(data_path)
+    let Err(error @ DatabaseError::Corrupt(_)) = result else { return result.with_path(data_path) };
+    tracing::error!(%error, "moving the database to the subdirectory `damaged`");
+    let staging_path = data_path.join(STAGING_DIRECTORY);
+    let result = salvage_database(directory, &staging_path);
+    remove_directory(&staging_path).with_path(data_path)?;
+    match result {
+        Ok(()) => match load_contents(directory) {
+            Err(error @ DatabaseError::Corrupt(_)) => tracing::error!(%error, "starting empty"),
+            result => return result.with_path(data_path),
+        },
+        Err(error) => tracing::error!(%error, "cannot keep the valid rows; starting empty"),
+    }
+    directory.quarantine_files(&[DATABASE_DIRECTORY, LOG_DIRECTORY]).with_path(data_path)?;
+    load_contents(directory).with_path(data_path)
+}
+
+/// Replaces the database with a copy of its valid rows, which it prepares in `staging_path`.
+fn salvage_database(directory: &DataDirectory, staging_path: &Path) -> Result<(), DatabaseError> {
+    let path = directory.get_database_path();
+    let file = DatabaseFile::open(&path)?.ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+    // No copy of the rows would make up for the log.
+    if let Some(state) = file.read_state()? {
+        ReplayedLog::read(&directory.get_log_path(), &state, drop)?.check_end(&state)?;
+    }
+    file.salvage(staging_path)?;
+    directory.quarantine_files(&[DATABASE_DIRECTORY])?;
+    fs::rename(staging_path, &path)?;
+    Ok(sync_parent_directory(&path)?)
 }
 
 /// A corrupt page was found in an earlier run, but the files may have been restored since.
@@ -187,7 +211,7 @@ fn find_suspicion(
             Some("the log ends before the high-water mark")
         }
         _ if contents.database.list_damaged_ranges().iter().any(is_in_metadata) => {
-            Some("a row of the node's own state is corrupt")
+            Some("the database was corrupt, or a row of the node's own state is")
         }
         GuardStatus::Suspect | GuardStatus::Damaged => Some("an earlier start found it suspect"),
         GuardStatus::Intact(expected) if expected != identity => Some("the files are a copy"),

@@ -5,26 +5,17 @@ use std::io;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
-use splitpass_protocol::store::{Row, Table};
+use splitpass_protocol::store::{DamagedRange, Row, Table};
 
-use super::pages::{MAX_DEPTH, NO_PAGE, PageFile, require};
-use super::rows::{recover_row, verify_value};
+use super::pages::PageFile;
+use super::rows::recover_row;
+use super::walk::{Item, Walk};
 use super::{DatabaseError, DatabaseState, FILE_NAME, STATE_NAME, decode_state, get_table_name};
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
 /// A database file that is open for reading. Another process may be writing it.
-pub(crate) struct DatabaseFile(File);
-
-/// The state of a walk through all tables.
-struct Verifier<'a> {
-    pages: &'a PageFile<'a>,
-    /// By page: whether it is free, or was visited.
-    is_taken: Vec<bool>,
-    /// In the current table.
-    row_count: u64,
-    lost_row_count: u64,
-}
+pub(crate) struct DatabaseFile(pub(super) File);
 
 impl DatabaseFile {
     /// Returns the path of the database file in `directory`.
@@ -46,6 +37,7 @@ impl DatabaseFile {
             pages.check_length()?;
             // This table is created last.
             if pages.find_optional_tree(STATE_NAME)?.is_some() {
+                read_stored_rows(pages, STATE_NAME, usize::MAX)?;
                 for table in Table::ALL {
                     pages.find_tree(&get_table_name(table))?;
                 }
@@ -56,9 +48,13 @@ impl DatabaseFile {
 
     /// Returns `None` for a database whose creation is unfinished.
     pub(crate) fn read_state(&self) -> Result<Option<DatabaseState>> {
+        Ok(self.read_state_table()?.0)
+    }
+
+    pub(super) fn read_state_table(&self) -> Result<(Option<DatabaseState>, Vec<DamagedRange>)> {
         self.read_unchanged(|pages| match pages.find_optional_tree(STATE_NAME)? {
-            Some(_) => Ok(decode_state(&read_stored_rows(pages, STATE_NAME, usize::MAX)?)?.0),
-            None => Ok(None),
+            Some(_) => decode_state(&read_stored_rows(pages, STATE_NAME, usize::MAX)?),
+            None => Ok((None, Vec::new())),
         })
     }
 
@@ -74,25 +70,18 @@ impl DatabaseFile {
     pub(crate) fn verify(&self) -> Result<u64> {
         let pages = &PageFile::read(&self.0)?;
         pages.check_length()?;
-        let is_taken = vec![false; pages.used_page_count as usize];
-        let mut verifier = Verifier { pages, is_taken, row_count: 0, lost_row_count: 0 };
-        for number in pages.list_free_pages(u64::MAX)? {
-            verifier.take_page(number)?;
-        }
+        let (mut walk, mut lost_row_count) = (Walk::new(pages), 0);
+        walk.exclude_free_pages()?;
         for name in Table::ALL.map(get_table_name).into_iter().chain([STATE_NAME.to_owned()]) {
-            let tree = pages.find_tree(&name)?;
-            verifier.row_count = 0;
-            if tree.root != NO_PAGE {
-                verifier.verify_page(tree.root, tree.depth.min(MAX_DEPTH as u16), &[], None)?;
-            }
-            if verifier.row_count != tree.row_count {
-                return Err(DatabaseError::Corrupt(format!(
-                    "the table {name} has {} of its {} rows",
-                    verifier.row_count, tree.row_count
-                )));
-            }
+            walk.visit_table(&name, &mut |item| {
+                lost_row_count += u64::from(matches!(item, Item::LostRow));
+                match item {
+                    Item::Row(..) | Item::LostRow => Ok(()),
+                    Item::LostPage(error) | Item::WrongRowCount(error) => Err(error),
+                }
+            })?;
         }
-        Ok(verifier.lost_row_count)
+        Ok(lost_row_count)
     }
 
     /// Repeats `read` until no transaction has committed meanwhile, after which pages may be reused.
@@ -104,48 +93,6 @@ impl DatabaseFile {
                 return result;
             }
         }
-    }
-}
-
-impl Verifier<'_> {
-    fn take_page(&mut self, number: u64) -> Result<()> {
-        let slot = self.is_taken.get_mut(number as usize);
-        require(slot.is_some_and(|is_taken| !std::mem::replace(is_taken, true)), number)
-    }
-
-    /// Verifies a subtree of `depth` levels, whose keys are at least `first_key` and below `end_key`.
-    fn verify_page(
-        &mut self,
-        number: u64,
-        depth: u16,
-        first_key: &[u8],
-        end_key: Option<&[u8]>,
-    ) -> Result<()> {
-        self.take_page(number)?;
-        let page = self.pages.read_pages(number, 1)?;
-        let (is_leaf, nodes) = self.pages.parse_page(number, &page)?;
-        require(depth > 0 && is_leaf == (depth == 1), number)?;
-        let mut keys = Vec::new();
-        for (index, node) in nodes.iter().enumerate() {
-            if is_leaf {
-                let stored = self.pages.read_value(node)?;
-                self.row_count += 1;
-                match verify_value(node.key, &stored) {
-                    Some(_) => keys.push(node.key),
-                    None => {
-                        self.lost_row_count += u64::from(recover_row(node.key, &stored).is_none())
-                    }
-                }
-            } else {
-                // The first child has no key.
-                keys.extend((index > 0).then_some(node.key));
-                let first_key = if index > 0 { node.key } else { first_key };
-                let end_key = nodes.get(index + 1).map(|next| next.key).or(end_key);
-                self.verify_page(node.get_child(), depth - 1, first_key, end_key)?;
-            }
-        }
-        let is_within = |key: &&[u8]| *key >= first_key && end_key.is_none_or(|end| *key < end);
-        require(keys.is_sorted_by(|left, right| left < right) && keys.iter().all(is_within), number)
     }
 }
 

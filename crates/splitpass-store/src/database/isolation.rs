@@ -111,6 +111,7 @@ impl Database {
             *self.damaged_ranges.write() = ranges;
             transaction.commit()?;
             self.corrupt_row_count.fetch_add(corrected_count + lost_count, SeqCst);
+            self.update_trees()?;
             tracing::error!(
                 ?table,
                 corrected_count,

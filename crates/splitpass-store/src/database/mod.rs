@@ -4,9 +4,12 @@ mod file;
 mod isolation;
 mod lock_table;
 mod pages;
+mod paths;
 mod prefetch;
 mod rows;
+mod salvage;
 pub(crate) mod scrub;
+mod walk;
 
 use std::fs::File;
 use std::io;
@@ -22,7 +25,8 @@ use splitpass_protocol::store::{DamagedRange, Row, Table};
 
 pub(crate) use self::file::DatabaseFile;
 use self::lock_table::LockTable;
-use self::pages::{PageFile, Tree};
+use self::pages::PageFile;
+use self::paths::Trees;
 use self::prefetch::HitCounter;
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row};
 use crate::directory::{create_directory, sync_directory};
@@ -67,7 +71,7 @@ pub(crate) enum DatabaseError {
 
 pub(crate) struct Database {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
     identity: FileIdentity,
     /// The highest transaction that `file` is known to have had.
     transaction_id: AtomicU64,
@@ -78,7 +82,8 @@ pub(crate) struct Database {
     environment: RwLock<Option<Arc<Environment>>>,
     /// Held for each write transaction and each step of a scrub.
     writer_lock: Mutex<()>,
-    login_tree: RwLock<Option<Tree>>,
+    /// Of the last transaction that changed a table. `None` if they could not be read.
+    trees: RwLock<Option<Arc<Trees>>>,
     login_hits: HitCounter,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
     /// Changes before a damaged range is cleared.
@@ -89,6 +94,7 @@ pub(crate) struct Database {
 /// A read transaction.
 pub(crate) struct Snapshot {
     transaction: RoTxn<'static, WithoutTls>,
+    trees: Arc<Trees>,
     /// Last, so that a scrub counts the snapshot until its transaction has ended.
     environment: Arc<Environment>,
 }
@@ -158,6 +164,7 @@ impl Environment {
 
 impl Snapshot {
     pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, DatabaseError> {
+        self.trees.check_key(table, key)?;
         self.environment.view_table(&self.transaction, table).get(key)
     }
 
@@ -168,7 +175,18 @@ impl Snapshot {
         first_key: &[u8],
     ) -> Result<impl Iterator<Item = Result<Change<'a>, DatabaseError>> + use<'a>, DatabaseError>
     {
-        self.environment.view_table(&self.transaction, table).iter_from(first_key)
+        let mut leaf = self.trees.check_key(table, first_key)?;
+        let mut rows =
+            self.environment.view_table(&self.transaction, table).iter_from(first_key)?;
+        let mut previous_key = None;
+        Ok(std::iter::from_fn(move || {
+            if let Some(key) = previous_key
+                && let Err(error) = self.trees.check_successor(table, key, &mut leaf)
+            {
+                return Some(Err(error));
+            }
+            Some(rows.next()?.inspect(|(key, _)| previous_key = Some(*key)))
+        }))
     }
 }
 
@@ -195,7 +213,7 @@ impl Database {
         let lock_table = LockTable::create()?;
         let environment = Environment::open(path, map_bytes, &lock_table, None)?;
         let (stored_state, damaged_ranges) = environment.read_state()?;
-        let file = environment.handle.try_clone_inner_file()?;
+        let file = Arc::new(environment.handle.try_clone_inner_file()?);
         let database = Self {
             path: environment.handle.path().to_owned(),
             identity: FileIdentity::from_metadata(&file.metadata()?),
@@ -206,7 +224,7 @@ impl Database {
             page_bytes: environment.handle.unnamed_database_stat().page_size as usize,
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
-            login_tree: RwLock::new(None),
+            trees: RwLock::new(None),
             login_hits: HitCounter::default(),
             damaged_ranges: RwLock::new(damaged_ranges),
             clear_count: AtomicU64::new(0),
@@ -220,7 +238,7 @@ impl Database {
         if stored_state.is_none() {
             database.commit_state_row(STATE_NAME.as_bytes(), &new_state)?;
         }
-        database.update_login_tree();
+        database.update_trees()?;
         sync_directory(path)?;
         Ok((database, stored_state.unwrap_or(new_state)))
     }
@@ -238,7 +256,7 @@ impl Database {
     /// file, as after a crash.
     pub(crate) fn reopen_if_failed(&self) -> Result<(), DatabaseError> {
         let _writer = self.writer_lock.lock();
-        if self.has_failed() || self.check_file().is_err() {
+        if self.has_failed() || self.get_trees().is_err() || self.check_file().is_err() {
             *self.environment.write() = None;
             let environment = self.reopen_environment()?;
             *self.environment.write() = Some(Arc::new(environment));
@@ -251,6 +269,7 @@ impl Database {
     fn reopen_environment(&self) -> Result<Environment, DatabaseError> {
         // LMDB would create a missing file.
         self.check_file()?;
+        self.update_trees()?;
         Environment::open(&self.path, self.map_bytes, &self.lock_table, Some(self.identity))
     }
 
@@ -284,7 +303,9 @@ impl Database {
 
     pub(crate) fn open_snapshot(&self) -> Result<Snapshot, DatabaseError> {
         let environment = self.get_environment()?;
-        Ok(Snapshot { transaction: environment.handle.clone().static_read_txn()?, environment })
+        let transaction = environment.handle.clone().static_read_txn()?;
+        // After the transaction, which keeps their pages in place.
+        Ok(Snapshot { transaction, trees: self.get_trees()?, environment })
     }
 
     /// Applies `changes`, which are sorted by key, and sets the state in one durable transaction.
@@ -299,6 +320,7 @@ impl Database {
             let _writer = self.writer_lock.lock();
             self.check_file()?;
             let environment = self.get_environment()?;
+            self.get_trees()?.check_changes(table, changes.iter().map(|(key, _)| *key))?;
             let rows = environment.tables[table as usize];
             let mut transaction = environment.handle.write_txn()?;
             let mut row_count = 0;
@@ -317,9 +339,7 @@ impl Database {
             let transaction_id = transaction.id() as u64;
             transaction.commit()?;
             self.transaction_id.store(transaction_id, SeqCst);
-            if table == Table::Logins {
-                self.update_login_tree();
-            }
+            self.update_trees()?;
             Ok(row_count)
         })
     }
@@ -338,6 +358,17 @@ impl Database {
         let mut transaction = environment.handle.write_txn()?;
         put_row(environment.state_table, &mut transaction, key, &borsh::to_vec(value)?)?;
         Ok(transaction.commit()?)
+    }
+
+    /// Must follow each transaction that changes a table, before the next begins.
+    fn update_trees(&self) -> Result<(), DatabaseError> {
+        let trees = Trees::read(&self.file).map(Arc::new);
+        *self.trees.write() = trees.as_ref().ok().cloned();
+        trees.map(drop)
+    }
+
+    fn get_trees(&self) -> Result<Arc<Trees>, DatabaseError> {
+        self.trees.read().clone().ok_or_else(build_reopening_error)
     }
 
     fn get_environment(&self) -> Result<Arc<Environment>, DatabaseError> {

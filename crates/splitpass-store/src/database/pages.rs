@@ -7,13 +7,14 @@ use std::io;
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 
+use super::rows::verify_value;
 use super::{DatabaseError, PAGE_HEADER_BYTES};
 
 const MAGIC_AND_VERSION: [u32; 2] = [0xbeef_c0de, 1];
 const META_BYTES: usize = 152;
 const META_PAGE_COUNT: u64 = 2;
 pub(super) const NO_PAGE: u64 = u64::MAX;
-pub(super) const MAX_DEPTH: usize = 32;
+const MAX_DEPTH: usize = 32;
 const NODE_HEADER_BYTES: usize = 8;
 const BRANCH_PAGE_FLAG: u16 = 1;
 const LEAF_PAGE_FLAG: u16 = 2;
@@ -81,6 +82,20 @@ impl<'a> PageFile<'a> {
             free_root: get_u64(&meta, 40 + ROOT_OFFSET)?,
             main_root: get_u64(&meta, 88 + ROOT_OFFSET)?,
         })
+    }
+
+    /// Returns a reader of single pages, which knows of no transaction.
+    pub(super) fn with_size(file: &'a File, page_bytes: usize, file_page_count: u64) -> Self {
+        Self {
+            file,
+            page_bytes,
+            transaction_id: 0,
+            used_page_count: file_page_count,
+            file_page_count,
+            is_zeroing: false,
+            free_root: NO_PAGE,
+            main_root: NO_PAGE,
+        }
     }
 
     /// Fails if the file lacks a page in use, which would be a `SIGBUS` in the mapped file. LMDB may
@@ -219,17 +234,49 @@ impl<'a> PageFile<'a> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Checks the layout of `page`, and returns whether it is a leaf, and its nodes.
-    pub(super) fn parse_page<'b>(
+    /// Returns the nodes of `page`, if it is valid as the root of `depth` levels whose keys are at least
+    /// `lower_bound` and below `upper_bound`. A leaf may have corrupt rows.
+    pub(super) fn check_page<'b>(
         &self,
         number: u64,
         page: &'b [u8],
-    ) -> Result<(bool, Vec<Node<'b>>)> {
+        depth: u16,
+        lower_bound: &[u8],
+        upper_bound: Option<&[u8]>,
+    ) -> Result<Vec<Node<'b>>> {
+        let (is_leaf, nodes) = self.parse_page(number, page)?;
+        let is_depth_valid = (1..=MAX_DEPTH).contains(&depth.into()) && is_leaf == (depth == 1);
+        require(is_depth_valid && !nodes.is_empty(), number)?;
+        // The first child has no key.
+        let keyed_nodes = &nodes[usize::from(!is_leaf)..];
+        for node in keyed_nodes.first().into_iter().chain(keyed_nodes.last()) {
+            if node.key < lower_bound || upper_bound.is_some_and(|bound| node.key >= bound) {
+                require(
+                    is_leaf && verify_value(node.key, &self.read_value(node)?).is_none(),
+                    number,
+                )?;
+            }
+        }
+        if !is_leaf {
+            require(keyed_nodes.is_sorted_by(|left, right| left.key < right.key), number)?;
+        }
+        for node in nodes.iter().filter(|node| is_leaf && node.flags == OVERFLOW_NODE_FLAG) {
+            let page_count = (PAGE_HEADER_BYTES + node.size as usize).div_ceil(self.page_bytes);
+            let end = get_u64(node.data, 0)?.saturating_add(page_count as u64);
+            require(end <= self.file_page_count, number)?;
+        }
+        Ok(nodes)
+    }
+
+    /// Checks the layout of `page`, and returns whether it is a leaf, and its nodes.
+    fn parse_page<'b>(&self, number: u64, page: &'b [u8]) -> Result<(bool, Vec<Node<'b>>)> {
         require(get_u64(page, 0)? == number, number)?;
         let [lower, upper] = [get_u16(page, 12)?, get_u16(page, 14)?].map(usize::from);
-        let nodes: Vec<_> = (get_slice(page, PAGE_HEADER_BYTES..lower)?.chunks(2))
-            .map(|pointer| Node::parse(page, get_u16(pointer, 0)?.into()))
-            .collect::<Result<_>>()?;
+        let pointers = get_slice(page, PAGE_HEADER_BYTES..lower)?;
+        let mut nodes = Vec::with_capacity(pointers.len() / 2);
+        for pointer in pointers.chunks(2) {
+            nodes.push(Node::parse(page, get_u16(pointer, 0)?.into())?);
+        }
         let page_flags = get_u16(page, 10)?;
         let is_valid = match page_flags {
             BRANCH_PAGE_FLAG => !nodes.is_empty(),
@@ -237,10 +284,22 @@ impl<'a> PageFile<'a> {
             _ => false,
         };
         // Nodes fill the page from `upper` on, so a gap is a node whose pointer is lost.
-        let mut extents: Vec<_> = nodes.iter().map(|node| node.get_extent(page_flags)).collect();
-        extents.sort_unstable_by_key(|extent| extent.start);
-        let end = extents.iter().try_fold(upper, |end, it| (it.start == end).then_some(it.end));
-        require(is_valid && end == Some(self.page_bytes), number)?;
+        // Each begins where another ends, so that only the two outer boundaries occur once.
+        let (mut boundaries, mut node_bytes) = (vec![0_u64; self.page_bytes / 64 + 1], 0);
+        for extent in nodes
+            .iter()
+            .map(|node| node.get_extent(page_flags))
+            .chain(std::iter::once(upper..page.len()))
+        {
+            require(extent.start <= extent.end && extent.end <= page.len(), number)?;
+            node_bytes += extent.len();
+            for offset in [extent.start, extent.end] {
+                boundaries[offset / 64] ^= 1 << (offset % 64);
+            }
+        }
+        let is_filled =
+            node_bytes == 2 * (page.len() - upper) && boundaries.iter().all(|it| *it == 0);
+        require(is_valid && is_filled, number)?;
         self.zero_unused_bytes(number, page, lower..upper)?;
         Ok((page_flags == LEAF_PAGE_FLAG, nodes))
     }

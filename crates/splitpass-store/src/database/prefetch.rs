@@ -8,8 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_protocol::store::Table;
 
-use super::pages::PageFile;
-use super::{Database, DatabaseError, get_table_name};
+use super::Database;
 
 /// After this many consecutive reads without a miss, the table counts as cached.
 const WARM_READ_COUNT: u32 = 1024;
@@ -40,15 +39,8 @@ impl Database {
     }
 
     pub(crate) fn locate_login(&self, key: &[u8]) -> Option<u64> {
-        let tree = (*self.login_tree.read())?;
+        let tree = self.trees.read().as_ref()?.get_tree(Table::Logins);
         tree.locate_leaf(&self.file, self.page_bytes, key).ok()
-    }
-
-    /// Must follow each transaction that changes [`Table::Logins`], before the next begins.
-    pub(super) fn update_login_tree(&self) {
-        let find_tree = || PageFile::read(&self.file)?.find_tree(&get_table_name(Table::Logins));
-        // A read of the row reports any corruption.
-        *self.login_tree.write() = Result::<_, DatabaseError>::ok(find_tree());
     }
 }
 

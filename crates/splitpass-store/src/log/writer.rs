@@ -28,8 +28,12 @@ impl LogWriter {
         let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
         while let Some((group, last_position)) = engine.log.take_group(buffer) {
             let start_time = Instant::now();
+            // Only a synced mark tells a last group that a power loss has corrupted from a torn one.
+            let needs_synced_mark = !group.has_only_attempts();
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
-            while let Err(error) = self.append_group(engine, &buffer, last_position) {
+            while let Err(error) =
+                self.append_group(engine, &buffer, last_position, needs_synced_mark)
+            {
                 if !engine.log.has_failed() {
                     tracing::error!(%error, "cannot write the log; refusing writes until it works");
                 }
@@ -57,6 +61,7 @@ impl LogWriter {
         engine: &Engine,
         group: &[u8],
         last_position: u64,
+        needs_synced_mark: bool,
     ) -> io::Result<()> {
         // Without a free segment the current one grows, which costs a slower sync but no stall.
         let is_full = self.offset + group.len() as u64 > self.segment.length;
@@ -67,6 +72,9 @@ impl LogWriter {
         }
         self.segment.write_durably(self.offset, group)?;
         engine.guard.raise_high_water_mark(last_position)?;
+        if needs_synced_mark {
+            engine.guard.sync_high_water_mark()?;
+        }
         self.segment.last_position = last_position;
         self.offset += group.len() as u64;
         Ok(())

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use StoreOrigin::{Intact, Suspect};
 
 use super::*;
+use crate::database::DatabaseFile;
 
 pub(super) const ROW_COUNT: usize = 2000;
 
@@ -125,6 +126,10 @@ fn scrub_accepts_branch_pages_after_splits_and_merges() {
         while let Some(key) = next_key {
             next_key = store.engine.database.scrub_leaves(Table::Records, &key).unwrap();
         }
+        assert_eq!(list_keys(&store).len(), 5000_usize.div_ceil(divisor));
+        let file = DatabaseFile::open(&fixture.options.directory.join("database")).unwrap();
+        let _state = store.engine.database_state.lock();
+        assert_eq!(file.unwrap().verify().unwrap(), 0);
     }
 }
 
@@ -180,7 +185,7 @@ fn corrupt_page_is_quarantined_until_the_node_is_complete() {
     let store = fixture.open_expecting(Intact);
     store.get(Table::Records, &build_key(900)).unwrap_err();
     assert!(store.get_statistics().has_corrupt_page);
-    assert_eq!(store.get(Table::Records, &build_key(901)), Ok(Some(build_value(901))));
+    assert_eq!(store.get(Table::Records, &build_key(100)), Ok(Some(build_value(100))));
     drop(store);
 
     drop(fixture.open_expecting(Suspect));
@@ -203,7 +208,15 @@ fn truncated_file_fails_the_check_and_is_never_mapped() {
         file.set_len(file.metadata().unwrap().len() * percent / 100).unwrap();
         let error = crate::StoreExcerpt::read(&fixture.options.directory).err().unwrap();
         assert!(error.to_string().contains("truncated"), "{error}");
-        assert!(list_keys(&fixture.open_expecting(Suspect)).is_empty());
+        let store = fixture.open_expecting(Suspect);
+        let rows = store.scan_remaining(Table::Records, &[], &[0xff]).unwrap();
+        let is_empty = rows.is_empty() && store.list_damaged_ranges().is_empty();
+        assert!(is_empty || percent >= 50, "{percent}");
+        for index in (0..ROW_COUNT).filter(|_| !is_empty) {
+            let result = store.get(Table::Records, &build_key(index));
+            let is_lost = result == Err(StoreError::Damaged(Table::Records));
+            assert!(is_lost || result == Ok(Some(build_value(index))), "row {index}: {result:?}");
+        }
     }
 }
 

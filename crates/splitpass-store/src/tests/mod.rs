@@ -7,6 +7,7 @@ pub(crate) mod faults;
 mod files;
 mod model;
 mod origin;
+mod pages;
 mod prefetch;
 mod resources;
 

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use splitpass_protocol::store::{Store, Table};
+use splitpass_store::{DiskStore, StoreOptions};
 use splitpass_testkit::{TestCluster, get_binary_path, run_command, wait_until};
 
 use crate::raw_http::read_metric;
@@ -220,4 +222,39 @@ fn init_resumes_after_a_crash_at_any_sync() {
     assert_eq!(read_metric(&cluster, "splitpass_takeovers_total"), 0.0);
     cluster.stop_node(1, 1);
     cluster.run_node_command(1, 1, &["init"]).assert_error("has run before");
+}
+
+#[test]
+fn node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_restart() {
+    let cluster = TestCluster::start();
+    let usernames: Vec<_> = (0..12).map(|index| format!("user{index}")).collect();
+    for username in &usernames {
+        cluster.register(username, PASSWORD).assert_result("ok");
+    }
+    wait_until("the node has all records", || read_metric(&cluster, "splitpass_records") == 12.0);
+    // The backup moves the rows to the database file.
+    let store = DiskStore::open(&StoreOptions::new(write_backup(&cluster, 1))).unwrap();
+    let (key, value) = store.scan(Table::Records, &[], &[0xff; 32], 1).unwrap().remove(0);
+    cluster.stop_node(1, 1);
+    let path = cluster.read_config(1, 1).files.data_directory.join("database/data.mdb");
+    let (mut bytes, row) = (fs::read(&path).unwrap(), [key, value].concat());
+    let page_bytes = u32::from_ne_bytes(*bytes[40..].first_chunk().unwrap()) as usize;
+    while let Some(offset) = bytes.windows(row.len()).position(|found| found == row) {
+        bytes[offset - offset % page_bytes..][..page_bytes].fill(0);
+    }
+    fs::write(path, bytes).unwrap();
+
+    cluster.spawn_node(1, 1);
+    wait_until("a backup has met the page", || {
+        let output = cluster.run_node_command(1, 1, &["backup", &cluster.build_path("second")]);
+        output.stderr.contains("corrupt")
+    });
+    assert_eq!(read_metric(&cluster, "splitpass_ready"), 0.0);
+    cluster.stop_node(1, 1);
+    cluster.start_node(1, 1);
+    let fetched_count = read_metric(&cluster, "splitpass_fetched_records_total");
+    assert!((1.0..12.0).contains(&fetched_count), "{fetched_count}");
+    for username in &usernames {
+        cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
+    }
 }
