@@ -1,0 +1,34 @@
+# A corrupt page hid rows, crashed the node or cost the whole database
+
+Found by a language model in an earlier round, by reading.
+
+**Symptom.** In the new tests, a leaf that had lost its last pointer made a row absent, and one changed byte ended the process with SIGBUS.
+A start discarded a database with one corrupt page. A last group that a power loss had corrupted passed for a torn one.
+
+**Cause.** LMDB trusts its pages. The guard file, which tells a synced group from a torn one, was synced once per second.
+
+**Fix.** Before LMDB reads or changes a leaf, the store reads the path to it with `pread` and checks each page's number, layout, depth and
+key range, and those of the neighbors that LMDB may touch.
+
+A start that finds the database corrupt or truncated copies the rows that valid pages reach, with a damaged range for each gap, and keeps
+the log. The store is then suspect, and the node fetches only what is missing.
+
+The guard file is synced before a group is acknowledged, unless the group has only login attempts.
+
+**Cost.** A lookup reads three or four pages more, and a write waits for a second sync. With 40,000 accounts at 600 logins a second, in
+debug builds on a shared machine, the cost was below the noise of one run each (635 us of CPU per login and node before, 586 us after). It
+was not measured on a large database. Copying the rows needs room for a second database.
+
+**Tests.** The four tests in `tests::pages` failed before.
+`node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_restart` runs real processes. Two tests in `tests::corruption`
+changed: a row on the corrupt page is now refused, and a truncated file no longer has to open empty.
+
+**Still open.** A truncation that takes the roots of the tables still leaves nothing. A scan of all leaves could not tell current pages from
+freed ones, and would bring back old credentials.
+
+A last group of attempts that a power loss corrupts still passes for a torn one. Closing that would add a sync to every login.
+
+The correction of one bit still accepts worse damage to a row of 1 kB with a probability of 8,000 in 2^32. A longer checksum would have to
+rewrite every row, and without the correction one bit at each of three operators could stop a partition.
+
+A page that the disk returns in an older, valid version is not noticed.
