@@ -1,5 +1,7 @@
 //! Admission and delivery together, in the load model.
 
+mod known_issues;
+
 use std::ops::Range;
 use std::time::Duration;
 

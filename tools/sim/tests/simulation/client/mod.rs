@@ -6,6 +6,7 @@ mod cluster_updates;
 mod device_storage;
 mod equivocation;
 mod inputs;
+mod known_issues;
 mod liars;
 mod lifecycle;
 mod login;

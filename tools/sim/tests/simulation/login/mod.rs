@@ -5,6 +5,7 @@ mod budget;
 mod enumeration;
 mod guess_bound;
 mod handshake;
+mod known_issues;
 mod lockout;
 mod malicious;
 mod new_password;

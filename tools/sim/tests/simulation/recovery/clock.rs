@@ -1,5 +1,7 @@
 //! Clock steps, suspensions and downtime.
 
+mod known_issues;
+
 use futures::future::join;
 
 use super::*;

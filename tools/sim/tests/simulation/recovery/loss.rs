@@ -1,5 +1,6 @@
 //! Partitions that three or more operators have lost.
 
+mod known_issues;
 mod lost_writes;
 mod own_copies;
 

@@ -3,6 +3,7 @@
 
 mod admission;
 mod forgery;
+mod known_issues;
 mod limits;
 mod precedence;
 mod writes;

@@ -4,6 +4,7 @@ mod acceptor;
 mod consensus;
 mod fixture;
 mod keys;
+mod known_issues;
 mod lifecycle;
 mod malicious;
 mod repair;

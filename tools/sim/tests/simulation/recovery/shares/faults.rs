@@ -1,6 +1,8 @@
 //! Recovery under crashes, network faults, resharding, concurrent writes, liars and old peers.
 #![allow(clippy::unwrap_used)]
 
+mod known_issues;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join, ready};

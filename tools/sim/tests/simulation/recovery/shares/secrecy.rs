@@ -1,6 +1,8 @@
 //! What operators learn from recoveries, whatever they ask for.
 #![allow(clippy::unwrap_used)]
 
+mod known_issues;
+
 use itertools::Itertools;
 use parking_lot::Mutex;
 use splitpass_node::records::StateId;

@@ -1,0 +1,103 @@
+//! Expected failures: wrong or late results beside stale, slow and malicious operators.
+
+use futures::future::pending;
+use splitpass_node::{PeerRequest, paxos};
+use splitpass_sim::malicious::{Behavior, Coalition};
+use splitpass_sim::workload::HeldLogin;
+
+use super::verifier::{create_verifier, verify_request};
+use super::*;
+use crate::support::{decode_peer_call, get_operator};
+
+fn change_password(fixture: &Fixture, operators: &[u8]) -> Result<(), ClientError> {
+    let client = fixture.create_client_through(operators);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "a wrong password gets no verdict from four current operators")]
+fn wrong_password_is_rejected_beside_a_stale_operator() {
+    let fixture = Fixture::new(1);
+    fixture.partition(&[get_name(5)]);
+    change_password(&fixture, &[1, 2, 3, 4]).unwrap();
+    assert_eq!(
+        fixture.log_in("wrong").0.unwrap_err(),
+        ClientError::InvalidCredentials,
+        "a wrong password gets no verdict from four current operators"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an abandoned change commits after a login with the old password")]
+fn change_with_an_unknown_outcome_does_not_commit_after_a_later_login() {
+    let fixture = Fixture::new(2);
+    // Operators accept the write, and no proposer learns of that.
+    fixture.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Write(paxos::PeerRequest::Accept { .. }))) => {
+            network.transmit(call).then(|_| pending()).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    let result = change_password(&fixture, &[1, 2, 3, 4, 5]);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    fixture.log_in(PASSWORD).0.unwrap();
+    fixture.network.clear_interceptor();
+    fixture.advance_time(2 * TIMEOUT);
+    assert!(
+        fixture.log_in(NEW_PASSWORD).0.is_err(),
+        "an abandoned change commits after a login with the old password"
+    );
+}
+
+/// The double signs in place of operator 1's node, which therefore holds no lease.
+#[test]
+#[should_panic(expected = "an application accepts the old password after the acknowledgement")]
+fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
+    let fixture = Fixture::new(3);
+    let verifier = create_verifier(&fixture);
+    let challenge = fixture.block_on(verifier.create_challenge()).unwrap();
+    Coalition::new(&fixture, &[get_operator(1)], Behavior::OldVersion).install();
+    let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
+    let mut login = HeldLogin::new(cluster, driver, USERNAME, PASSWORD, challenge);
+    let signers = [1, 4, 5].map(get_operator);
+    assert!(fixture.block_on(login.open_envelope(&signers)));
+    for operator in signers {
+        fixture.block_on(login.collect_signature(operator)).unwrap();
+    }
+    fixture.network.clear_interceptor();
+    change_password(&fixture, &[1, 2, 3]).unwrap();
+    assert!(
+        verify_request(&fixture, &verifier, &login.build_request().unwrap().1).is_err(),
+        "an application accepts the old password after the acknowledgement"
+    );
+}
+
+#[test]
+#[should_panic(expected = "one malicious and two stale operators accept the old password")]
+fn old_password_fails_beside_one_malicious_and_two_stale_operators() {
+    let fixture = Fixture::new(4);
+    let coalition = Coalition::new(&fixture, &[get_operator(1)], Behavior::OldVersion);
+    fixture.partition(&[get_name(4), get_name(5)]);
+    change_password(&fixture, &[1, 2, 3]).unwrap();
+    fixture.advance_time(6 * TIMEOUT);
+    coalition.install();
+    let client = fixture.create_client_through(&[1, 4, 5]);
+    assert!(
+        fixture.log_in_with(&client, PASSWORD, None).0.is_err(),
+        "one malicious and two stale operators accept the old password"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the correct password is reported as wrong")]
+fn one_liar_and_two_slow_operators_do_not_reject_the_correct_password() {
+    let fixture = Fixture::new(5);
+    fixture.intercept(|operator, _| delay_if(operator >= 4, 3 * SECOND), corrupt_evaluations(1));
+    let error = fixture.log_in(PASSWORD).0.err();
+    assert_ne!(
+        error,
+        Some(ClientError::InvalidCredentials),
+        "the correct password is reported as wrong"
+    );
+}

@@ -1,0 +1,63 @@
+//! Expected failures: the targets that an overload or stalls make the cluster miss.
+
+use super::*;
+
+/// Returns the goodput at ten times the capacity, as a fraction of the capacity.
+fn measure_goodput(carrier: Carrier) -> f64 {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = scenario.with_peak_load(0..5, 10.0).with_carrier(carrier);
+    let success_count = run_load(&scenario, 1).get_interval(2..5).success_count;
+    assert!(success_count > 0);
+    success_count as f64 / (3.0 * scenario.compute_capacity())
+}
+
+#[test]
+#[should_panic(expected = "the goodput by datagram is below 90% of the capacity")]
+fn ten_times_the_capacity_by_datagram_leaves_it_to_logins() {
+    let fraction = measure_goodput(Carrier::Datagram);
+    assert!(fraction >= 0.9, "the goodput by datagram is below 90% of the capacity");
+}
+
+#[test]
+#[should_panic(expected = "the goodput through a relay is below 90% of the capacity")]
+fn ten_times_the_capacity_through_a_relay_leaves_it_to_logins() {
+    let fraction = measure_goodput(Carrier::Relay);
+    assert!(fraction >= 0.9, "the goodput through a relay is below 90% of the capacity");
+}
+
+#[test]
+#[should_panic(expected = "service is not normal 2 s after the overload")]
+fn service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry() {
+    let scenario = build_scenario().with_peak_load(0..15, 0.8).with_peak_load(1..11, 2.2);
+    let report = run_load(&scenario, 1);
+    let latencies = report.get_interval(13..15).latencies;
+    assert!(latencies.len() > 1000);
+    let p99 = Interval::compute_quantile(&latencies, 0.99);
+    assert!(p99 <= 300.0, "service is not normal 2 s after the overload");
+}
+
+#[test]
+#[should_panic(expected = "returning devices that have only HTTPS fail in an overload")]
+fn returning_devices_that_have_only_https_log_in_during_an_overload() {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = (scenario.with_load(0..4, 0.02, &[(LoginKind::Returning, 1.0)]))
+        .with_carrier(Carrier::Https)
+        .with_peak_load(0..14, 2.98);
+    let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).returning_latencies;
+    assert!(latencies.len() > 50);
+    let failure_count = Interval::count_failures(&latencies);
+    assert_eq!(failure_count, 0, "returning devices that have only HTTPS fail in an overload");
+}
+
+#[test]
+#[should_panic(expected = "p99 exceeds 300 ms in an interval of 5 s")]
+fn p99_stays_within_300_ms_beside_one_paused_and_one_slow_operator_with_stalls() {
+    let scenario = Scenario { has_stalls: true, ..build_scenario() }.with_peak_load(0..20, 0.6);
+    let report = run_load(&scenario.with_fault(0, 0..30, 0.0).with_fault(1, 0..30, 0.5), 1);
+    for start_s in (0..20).step_by(5) {
+        let latencies = report.get_interval(start_s..start_s + 5).latencies;
+        assert!(latencies.len() > 1000);
+        let p99 = Interval::compute_quantile(&latencies, 0.99);
+        assert!(p99 <= 300.0, "p99 exceeds 300 ms in an interval of 5 s");
+    }
+}

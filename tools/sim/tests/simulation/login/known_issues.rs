@@ -1,0 +1,116 @@
+//! Expected failures: correct passwords that are throttled, and guesses beyond the bound.
+
+use futures::FutureExt as _;
+use futures::future::pending;
+use splitpass_client_core::{ClientConfig, WriteOptions};
+use splitpass_protocol::encoding::decode;
+use splitpass_sim::malicious::{Behavior, Coalition};
+use splitpass_sim::{Host, NetworkConditions};
+
+use super::*;
+
+/// Panics with `message` if `result` is `Throttled`, and with another message on another error.
+#[track_caller]
+fn assert_not_throttled(result: Result<Session, ClientError>, message: &str) {
+    assert!(!matches!(result, Err(ClientError::Throttled { .. })), "{message}");
+    result.expect("the password is correct");
+}
+
+#[test]
+#[should_panic(expected = "interrupted correct logins throttle the account")]
+fn logins_that_end_between_their_rounds_throttle_no_account() {
+    let fixture = Fixture::with_ticket_part(1);
+    for _ in 0..LIMIT / 2 {
+        fixture.open_handshakes(&ALL);
+    }
+    fixture.sleep(2 * CONTEXT_LIFETIME);
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    assert_not_throttled(result, "interrupted correct logins throttle the account");
+}
+
+#[test]
+#[should_panic(expected = "timed-out correct logins throttle the owner's device")]
+fn logins_whose_second_round_times_out_do_not_throttle_the_device_key() {
+    let fixture = Fixture::new(2);
+    fixture.simulation.network.set_interceptor(|network, call| {
+        match call.source == Host::Client && matches!(decode(&call.request), Ok(Request::Finish(_)))
+        {
+            true => pending().boxed(),
+            false => network.transmit(call),
+        }
+    });
+    for _ in 0..LIMIT {
+        assert!(fixture.block_on(fixture.login_as_owner()).is_err());
+    }
+    fixture.simulation.network.clear_interceptor();
+    fixture.sleep(2 * CONTEXT_LIFETIME);
+    let result = fixture.block_on(fixture.login_as_owner());
+    assert_not_throttled(result, "timed-out correct logins throttle the owner's device");
+}
+
+#[test]
+#[should_panic(expected = "simultaneous correct logins are throttled")]
+fn simultaneous_logins_on_a_slow_network_are_not_throttled() {
+    let fixture = Fixture::new(3);
+    let (minimum_delay, maximum_delay) = (SECOND / 10, SECOND / 9);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    fixture.simulation.network.set_conditions(conditions);
+    let config = ClientConfig { timeout: 2 * SECOND, ..Simulation::build_client_config(&ALL) };
+    let (client, request) = (fixture.client.with_config(config), Default::default());
+    let log_in = |_| client.login(USERNAME, PASSWORD, &request, Default::default());
+    let results = fixture.block_on(join_all((0..90).map(log_in)));
+    assert!(results.iter().any(Result::is_ok));
+    let is_throttled = |result| matches!(result, &Err(ClientError::Throttled { .. }));
+    assert!(!results.iter().any(is_throttled), "simultaneous correct logins are throttled");
+}
+
+#[test]
+#[should_panic(expected = "an outsider's guesses throttle a new device")]
+fn new_device_logs_in_after_six_wrong_passwords() {
+    let fixture = Fixture::with_ticket_part(4);
+    fixture.add_attempts(6);
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    assert_not_throttled(result, "an outsider's guesses throttle a new device");
+}
+
+#[test]
+#[should_panic(expected = "an outsider's guesses throttle the owner's other device")]
+fn other_device_logs_in_after_six_wrong_passwords_and_a_change() {
+    let fixture = Fixture::with_ticket_part(5);
+    fixture.add_attempts(6);
+    fixture.block_on(fixture.login_as_owner()).expect("the device key is current");
+    let device_key = Some(fixture.device_key.clone());
+    let mut device = DeviceState { device_key, ..Default::default() };
+    let options = WriteOptions { device: Some(&mut device), ticket: None };
+    let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, options);
+    fixture.block_on(change).expect("the device key is current");
+    let result = fixture.block_on(fixture.login_as_owner());
+    assert_not_throttled(result, "an outsider's guesses throttle the owner's other device");
+}
+
+#[test]
+#[should_panic(expected = "one malicious operator raises the guess bound")]
+fn guess_bound_holds_beside_one_operator_without_a_limit() {
+    let fixture = Fixture::new(6);
+    Coalition::new(&fixture.simulation, &ALL[..1], Behavior::NoGuessLimit).install();
+    for honest in ALL[1..].chunks(2).cycle().take(3 * LIMIT) {
+        fixture.block_on(fixture.guess(&[ALL[0], honest[0], honest[1]]));
+    }
+    let guess_count = fixture.count_guesses_in_worst_window();
+    assert!(guess_count <= 5 * LIMIT / 3, "one malicious operator raises the guess bound");
+}
+
+#[test]
+#[should_panic(expected = "replayed starts throttle operators that no guess addressed")]
+fn operator_cannot_replay_failed_logins_to_other_operators() {
+    let fixture = Fixture::new(7);
+    for _ in 0..OPEN_LIMIT {
+        let mut guess = fixture.prepare_guess("wrong");
+        fixture.block_on(guess.request_evaluations(&ALL[..1]));
+        // Operator 1 seals the start that it has opened to each of the others.
+        let replay = Request::Start(guess.request.clone());
+        fixture.block_on(fixture.guesser.broadcast_request(&ALL[1..], &replay));
+    }
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    assert_not_throttled(result, "replayed starts throttle operators that no guess addressed");
+}
