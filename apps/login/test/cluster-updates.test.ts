@@ -7,7 +7,7 @@ import { after, before, it } from "node:test";
 import { Client } from "splitpass";
 
 import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
-import { listNewestOrigins } from "../src/server/cluster.js";
+import { listOperatorSources } from "../src/server/cluster.js";
 import { Store } from "../src/server/store.js";
 import {
   createCookies,
@@ -102,12 +102,12 @@ it("serves no update from its database that the operators have not signed", asyn
   assert.doesNotMatch(await (await fetchCluster()).text(), /localhost/);
 });
 
-it("keeps one operator's addresses from breaking the content security policy", () => {
-  const addresses = Array.from({ length: 4096 }, (_, index) => `node-${index}.example:443`);
-  const operator_updates = [addresses, ["a.example:8443", "b;c.example:443", "*:443", "[:443"]].map(
-    (list) => list.map((client_address) => ({ client_address })),
-  );
-  const origins = listNewestOrigins(JSON.stringify({ operator_updates }));
-  assert.deepEqual(origins.slice(-2), ["https://node-4081.example", "https://a.example:8443"]);
-  assert.equal(origins[0], "https://node-4095.example");
+it("allows every node in a content security policy that no address breaks", () => {
+  const listSources = (...addresses: string[]) =>
+    listOperatorSources(JSON.stringify(addresses.map((client_address) => ({ client_address }))));
+  const malformed = ["b;c.example:443", "*:443", "[:443"];
+  assert.deepEqual(listSources("a.example:8443", ...malformed), ["https://a.example:8443"]);
+  assert.deepEqual(listSources("a.example:8443", "[::1]:8443"), ["https:"]);
+  const addresses = Array.from({ length: 100 }, (_, index) => `node-${index}.example:443`);
+  assert.deepEqual(listSources(...addresses), ["https:"]);
 });

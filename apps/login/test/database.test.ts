@@ -7,13 +7,20 @@ import { after, before, describe, it } from "node:test";
 import { sql } from "kysely";
 
 import { createTemporaryDirectory } from "../../../sdk/test/support/processes.js";
-import { connectToPostgresql, connectToSqlite, openDatabase } from "../src/server/database.js";
+import { Accounts } from "../src/server/accounts.js";
+import {
+  connectToPostgresql,
+  connectToSqlite,
+  createDatabase,
+  openDatabase,
+} from "../src/server/database.js";
 import { listMissingMigrations, migrateDatabase } from "../src/server/migrator.js";
 import { Deployment, waitUntil } from "./support/deployment.js";
 import { startPostgresql } from "./support/postgresql.js";
 import { TcpProxy } from "./support/proxy.js";
 
 async function assertOpens(location: string): Promise<void> {
+  await createDatabase(location);
   await using database = await openDatabase(location);
   assert.deepEqual(await listMissingMigrations(database), []);
   await database.selectFrom("accounts").select("requested_code_serial").limit(1).execute();
@@ -51,6 +58,7 @@ describe("SQLite", () => {
 
   it("refuses a later release's database", async () => {
     const path = createPath();
+    await createDatabase(path);
     await using database = await openDatabase(path);
     await sql`INSERT INTO kysely_migration VALUES ('999-later', '')`.execute(database);
     await assert.rejects(openDatabase(path), /999-later, which is of a later release/);
@@ -102,6 +110,8 @@ describe("PostgreSQL", () => {
       { search: "options=-c search_path=production" },
       { username: "staging" },
     ]) {
+      await assert.rejects(openDatabase(getUrl(changes)), /has no tables/);
+      await createDatabase(getUrl(changes));
       await using database = await openDatabase(getUrl(changes));
       assert.deepEqual(await database.selectFrom("accounts").select("id").execute(), []);
     }
@@ -118,6 +128,26 @@ describe("PostgreSQL", () => {
       .select("id")
       .where("id", "=", subject)
       .executeTakeFirstOrThrow();
+  });
+
+  it("stores no event of an account whose deletion is about to commit", async () => {
+    const { email, subject } = await deployment.createUser();
+    const query = deployment.database.selectFrom("events").select("type");
+    const findReport = () =>
+      query
+        .where((where) => where.and({ account_id: subject, type: "reported_throttled" }))
+        .executeTakeFirst();
+    let report: Promise<unknown> | undefined;
+    await deployment.database.transaction().execute(async (transaction) => {
+      await new Accounts(transaction, "").update(subject, { email: null, cleanup_time: null });
+      report = deployment.post("report", { email, failure: "throttled" });
+      await waitUntil("the report waits or is stored", async () => {
+        const { rows } = await runSql("SELECT FROM pg_locks WHERE NOT granted");
+        return rows.length > 0 || findReport();
+      });
+    });
+    await report;
+    assert.equal(await findReport(), undefined);
   });
 
   it("closes a connection that cannot write", async () => {

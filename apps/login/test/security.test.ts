@@ -276,6 +276,9 @@ describe("an unknown address", () => {
       await deployment.post("lookup", { email: " ZOE\u0308@Bücher.example " }),
       reply,
     );
+    for (const marked of [`\u200e${email}`, `${email} \u200b`, `\u202a${email}\u202c`]) {
+      assert.deepEqual(await deployment.post("lookup", { email: marked }), reply);
+    }
     const newEmail = createAddress();
     const username = await deployment.getUsername(newEmail);
     await deployment.signUp(device, newEmail);

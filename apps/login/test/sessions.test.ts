@@ -306,7 +306,7 @@ describe("the service", () => {
     );
     const { email } = await deployment.signUp(device);
     const page = await device.open("/login");
-    await page.evaluate("localStorage.clear()");
+    await device.eraseStorage(page);
     await (await createAttack(deployment, email)).guessUntilThrottled();
     await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
     assert.equal(await waitForResult(page), "Your account");

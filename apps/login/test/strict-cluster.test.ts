@@ -89,6 +89,22 @@ it("resets a password on the approval of three operators", async () => {
   assert.equal(await device.continueFlow(page), "Your account");
 });
 
+it("asks for the recovery code of an interrupted sign-up whose password is forgotten", async () => {
+  await using device = await deployment.createDevice();
+  const email = createAddress();
+  const link = await deployment.requestLinkToken("sign-up", email);
+  const { username, tickets } = await deployment.post("link/claim", link, createCookies());
+  const client = await deployment.createClient();
+  const { recoveryCode } = await client.register(username, PASSWORD, { ticket: tickets.register });
+
+  const page = await device.open(await deployment.requestLink("forgot-password", email));
+  await submitForm(page, "Create the account", { "New password": NEW_PASSWORD });
+  assert.match(await waitForResult(page), /already chosen a password.*recovery code/);
+  await page.getByRole("link", { name: "I have no recovery code" }).waitFor();
+  await submitForm(page, "Create the account", { "Recovery code": recoveryCode });
+  assert.equal(await device.continueFlow(page), "Your account");
+});
+
 it("resets a password with a link and the recovery code together", async () => {
   await using device = await deployment.createDevice();
   const { email, recoveryCode = "" } = await deployment.createUser();

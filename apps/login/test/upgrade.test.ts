@@ -8,6 +8,7 @@ import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 
+import { createTemporaryDirectory } from "../../../sdk/test/support/processes.js";
 import { isLive } from "../src/server/accounts.js";
 import { connectToPostgresql, connectToSqlite, openDatabase } from "../src/server/database.js";
 import { migrateDatabase } from "../src/server/migrator.js";
@@ -50,6 +51,35 @@ async function loadFixture(deployment: Deployment, version: 2 | 3) {
   }
   return { location, accounts };
 }
+
+it("a token that had ended with oidc-provider's session of version 2 stays ended", async () => {
+  const countSessionBoundTokens = async (hasSession: boolean) => {
+    const path = join(createTemporaryDirectory(), "login.sqlite");
+    copyFileSync(getFixturePath(2, "login.sqlite"), path);
+    await using database = connectToSqlite(path);
+    const query = database.selectFrom("items").select("key");
+    const keys = await query.where("value", "like", '%"expiresWithSession":true%').execute();
+    // What a logout from one application left of the session.
+    const value = sql<string>`json_remove(value, '$.authorizations.example')`;
+    const update = database
+      .updateTable("items")
+      .set({ value })
+      .where("key", "like", "oidc-Session:%");
+    if (!hasSession) await update.execute();
+    await migrateDatabase(database);
+    return (
+      await query
+        .where(
+          "key",
+          "in",
+          keys.map(({ key }) => key),
+        )
+        .execute()
+    ).length;
+  };
+  assert.ok((await countSessionBoundTokens(true)) > 0);
+  assert.equal(await countSessionBoundTokens(false), 0);
+});
 
 for (const database of DATABASES) {
   describe(`in ${database}`, () => {

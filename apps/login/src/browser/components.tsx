@@ -153,6 +153,7 @@ export function PasswordField({ label, isNew }: { label?: string; isNew?: boolea
   );
 }
 
-export function CodeField() {
-  return <Field label="Recovery code" input={{ name: "code", autocomplete: "off" }} />;
+export function CodeField({ isOptional = false }: { isOptional?: boolean }) {
+  const input = { name: "code", autocomplete: "off", required: !isOptional };
+  return <Field label="Recovery code" input={input} />;
 }

@@ -36,6 +36,15 @@ const MAY_BE_SET = "Your password may have been set.";
 const WRONG_CODE = "The address or the recovery code is wrong.";
 export const IS_SET = "Your password was set.";
 
+/** An unfinished sign-up or move has set another password, which only its recovery code replaces. */
+export class ExistingPasswordError extends FormError {
+  constructor() {
+    super(
+      "You have already chosen a password. Enter that one, or a new one with the recovery code.",
+    );
+  }
+}
+
 let loadingClient: Promise<Client> | undefined;
 
 export function loadClient(): Promise<Client> {
@@ -180,7 +189,9 @@ export async function setPassword(link: string, password: string, oldCode?: stri
   const result = await (recoveryCode
     ? login.catch(explainFailedLogin(IS_SET))
     : login
-        .catch(explainWrongCredentials("You have already chosen a password. Enter that one."))
+        .catch((error: unknown) => {
+          throw hasCode(error, "invalid_credentials") ? new ExistingPasswordError() : error;
+        })
         .catch(explainInterruption("This account already has a password.")));
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
@@ -222,7 +233,7 @@ export async function replaceRecoveryCode(username: string, password: string) {
 export async function confirmRecoveryCode(account: AccountSummary, code?: string) {
   const { username, codeSerial } = account;
   await post("account/confirm-code", { codeSerial, username });
-  if (code) await (await loadClient()).confirmRecoveryCode(username);
+  if (code) await (await loadClient()).confirmRecoveryCode(username, code);
 }
 
 function readSubject({ payload }: Token): string {

@@ -10,6 +10,7 @@ import { parseArgs } from "node:util";
 import express from "express";
 
 import { type ConfigFile, createSecrets, readConfig, readTextFile } from "../server/config.js";
+import { createDatabase } from "../server/database.js";
 import { startServer } from "../server/server.js";
 import { Inbox } from "./inbox.js";
 
@@ -70,6 +71,7 @@ if (typeof relay !== "string") process.exit(1);
 writeConfig(relay);
 const config = readConfig(configPath);
 if (!existsSync(config.secretsFile)) createSecrets(config.secretsFile);
+await createDatabase(config.database);
 
 const inbox = new Inbox();
 await inbox.listen(mailPort);

@@ -15,11 +15,14 @@ type Changes = UpdateObject<{ accounts: AccountTable }, "accounts">;
 
 /** How many of an address's usernames one query tests. */
 const CANDIDATE_COUNT = 8;
+/** Direction marks, zero-width spaces and the like, which copied text often has. */
+const INVISIBLE_PATTERN = /(?=\p{Cf})\p{Default_Ignorable_Code_Point}/gu;
 const ADDRESS_PATTERN = /^([^\s\p{C}\ufffd@"(),:;<>[\\\]]+)@([\p{L}\p{M}\p{N}.-]+)$/u;
 
 /** Returns the one spelling that is stored and that mail goes to, or `undefined` for no address. */
 export function normalizeAddress(text: string): string | undefined {
-  const [, localPart, domain] = ADDRESS_PATTERN.exec(text.trim().toLowerCase().normalize()) ?? [];
+  const visibleText = text.replace(INVISIBLE_PATTERN, "").trim().toLowerCase().normalize();
+  const [, localPart, domain] = ADDRESS_PATTERN.exec(visibleText) ?? [];
   const asciiDomain = domain && domainToASCII(domain);
   const address = `${localPart}@${asciiDomain}`;
   return asciiDomain && address.length <= 254 ? address : undefined;

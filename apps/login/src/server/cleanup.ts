@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type Provider from "oidc-provider";
 
 import type { AccountRow } from "./accounts.js";
-import { finishGrants } from "./grants.js";
+import { GrantFinisher } from "./grants.js";
 import { lowerDecoyFraction } from "./legacy.js";
 import { logError } from "./log.js";
 import { createCounter } from "./metrics.js";
@@ -40,14 +40,16 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
       await sleep(hasMore ? 0 : intervalMs, undefined, { signal }).catch(() => undefined);
     }
   }
+  const grantFinisher = new GrantFinisher(service.database, provider);
   await Promise.all([
     repeatJob("expiry", 5000, () => deleteExpiredRows(service)),
     repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
-    repeatJob("grants", 1000, () => finishGrants(service.database, provider)),
+    repeatJob("grants", 1000, () => grantFinisher.startBatch()),
     repeatJob("cluster", 10_000, () => service.cluster.adoptUpdates()),
     repeatJob("decoys", 60_000, () => lowerDecoyFraction(service.config, service.database)),
     service.legacy && repeatJob("salts", 1000, service.legacy.eraseSalts),
   ]);
+  await grantFinisher.waitForTasks();
 }
 
 async function deleteExpiredRows({ config, database }: Service): Promise<boolean> {
@@ -79,7 +81,7 @@ export async function finishMigration(service: Service, id: string, deletionKey?
   await query.set({ has_legacy_account: 0 }).execute();
 }
 
-async function cleanUpAccounts(service: Service): Promise<boolean> {
+export async function cleanUpAccounts(service: Service): Promise<boolean> {
   const { database } = service;
   const time = Date.now();
   const retryTime = time + RETRY_DELAY_MS;

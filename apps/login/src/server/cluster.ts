@@ -9,8 +9,8 @@ import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
 const TICKET_OPTIONS = { lifetimeSeconds: 300 };
 /** How long a user waits before an outage is reported. A check takes one round trip. */
 const OPERATOR_TIMEOUT_MS = 4000;
-/** Per operator, so that its updates cannot make a response header too large for a proxy. */
-const MAX_ORIGIN_BYTES = 400;
+/** By default, nginx refuses a response whose headers together exceed 4 KiB. */
+const MAX_SOURCE_BYTES = 1500;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
@@ -36,12 +36,11 @@ export async function openCluster(config: Config, database: Database) {
   }
   checkActions();
 
-  const pinnedOrigins = listOrigins(JSON.parse(cluster));
-  let operatorOrigins = pinnedOrigins;
+  let operatorSources: string[] = [];
   let adoptedBytes: Uint8Array = new Uint8Array();
 
   async function applyDocument(): Promise<void> {
-    operatorOrigins = [...new Set([...pinnedOrigins, ...listNewestOrigins(document)])];
+    operatorSources = listOperatorSources(document);
     issuer = await TicketIssuer.create({ cluster: document, registrarKey });
   }
   await applyDocument();
@@ -83,8 +82,8 @@ export async function openCluster(config: Config, database: Database) {
     get document() {
       return document;
     },
-    get operatorOrigins() {
-      return operatorOrigins;
+    get operatorSources() {
+      return operatorSources;
     },
     get isChangeRequired() {
       return issuer.isChangeRequired;
@@ -106,23 +105,17 @@ function addUpdates(document: string, stored: string | undefined): string {
   }
 }
 
-/** Returns the origins of the nodes that a part of `cluster.json` names, and a header can hold. */
-function listOrigins(part: unknown): string[] {
+/**
+ * Returns the sources of a content security policy that allow every node of `document`. A policy cannot
+ * name an IPv6 address, and a header cannot hold a large cluster, so those need all of HTTPS.
+ */
+export function listOperatorSources(document: string): string[] {
   const origins = new Set<string>();
-  JSON.stringify(part, (key, value: unknown) => {
+  JSON.parse(document, (key, value: unknown) => {
     const url = `https://${key === "client_address" ? String(value) : ""}`;
     if (/^https:\/\/[\w.:[\]-]+$/.test(url) && URL.canParse(url)) origins.add(new URL(url).origin);
     return value;
   });
-  return [...origins];
-}
-
-/** Returns the origins that each operator has added last. */
-export function listNewestOrigins(document: string): string[] {
-  const { operator_updates = [] } = JSON.parse(document) as { operator_updates?: unknown[] };
-  return operator_updates.flatMap((updates) => {
-    let byteCount = 0;
-    const origins = listOrigins(updates).reverse();
-    return origins.filter((origin) => (byteCount += origin.length + 1) <= MAX_ORIGIN_BYTES);
-  });
+  const text = [...origins].join(" ");
+  return text.length > MAX_SOURCE_BYTES || /[[_]/.test(text) ? ["https:"] : [...origins];
 }

@@ -1,3 +1,4 @@
+import { existsSync } from "node:fs";
 import { Socket } from "node:net";
 
 import Sqlite from "better-sqlite3";
@@ -7,7 +8,7 @@ import pg from "pg";
 import { isPostgresUrl } from "./config.js";
 import type { EventType } from "./events.js";
 import { logError } from "./log.js";
-import { listMissingMigrations, migrateDatabase } from "./migrator.js";
+import { isEmpty, listMissingMigrations, migrateDatabase } from "./migrator.js";
 import { ImmediateSqliteDialect, isPostgresql } from "./transactions.js";
 
 /** The longest wait for a PostgreSQL connection, and for the execution of a statement. */
@@ -143,15 +144,30 @@ export interface Tables {
 
 export type Database = Kysely<Tables>;
 
-/** Opens a PostgreSQL URL or a SQLite file, and applies missing migrations. */
+/**
+ * Opens a PostgreSQL URL or a SQLite file, and applies missing migrations. It never starts from an
+ * empty database, in which users would sign up again under new subjects and without their suspensions.
+ */
 export async function openDatabase(location: string): Promise<Database> {
   const isUrl = isPostgresUrl(location);
+  const advice = "Mount or restore it. For a new deployment only, run create-database.";
+  if (!isUrl && !existsSync(location)) throw new Error(`${location} does not exist. ${advice}`);
   const database = isUrl ? connectToPostgresql(location, true) : connectToSqlite(location);
-  if ((await listMissingMigrations(database)).length === 0) return database;
-  // A migration can take longer than any request may.
-  const migrating = isUrl ? connectToPostgresql(location, false) : connectToSqlite(location);
-  await migrateDatabase(migrating).finally(() => migrating.destroy());
-  return database;
+  try {
+    if (await isEmpty(database)) throw new Error(`the database has no tables. ${advice}`);
+    if ((await listMissingMigrations(database)).length > 0) await createDatabase(location);
+    return database;
+  } catch (error) {
+    await database.destroy();
+    throw error;
+  }
+}
+
+/** Creates or updates the tables, and a SQLite file. A migration can outlast any request's timeout. */
+export async function createDatabase(location: string): Promise<void> {
+  const isUrl = isPostgresUrl(location);
+  const database = isUrl ? connectToPostgresql(location, false) : connectToSqlite(location);
+  await migrateDatabase(database).finally(() => database.destroy());
 }
 
 /** Throws unless the database answers, and in PostgreSQL accepts writes. */

@@ -1,17 +1,19 @@
 // The applications that use each session, and the notices that they get when it ends.
 
-import { sql } from "kysely";
+import { type Selectable, sql } from "kysely";
 import type Provider from "oidc-provider";
 
 import { incrementColumn } from "./accounts.js";
 import { createSecret } from "./config.js";
-import type { Database } from "./database.js";
-import { writeLog } from "./log.js";
+import type { Database, GrantTable } from "./database.js";
+import { logError, writeLog } from "./log.js";
 import { createCounter } from "./metrics.js";
 import type { Session } from "./sessions.js";
 import { Store } from "./store.js";
 
 const BATCH_SIZE = 500;
+/** Bounds the open connections to applications that do not answer. */
+const MAX_SENDING_COUNT = 4 * BATCH_SIZE;
 /** The nth retry waits n² times as long, so the last attempt is after about 12 hours. */
 const RETRY_DELAY_MS = 5000;
 const MAX_NOTICE_COUNT = 30;
@@ -54,8 +56,43 @@ export async function revokeGrant(database: Database, id: string): Promise<void>
   await database.updateTable("grants").set({ is_revoked: 1 }).where("id", "=", id).execute();
 }
 
-/** Notifies the clients of ended sessions, and deletes the grants. Returns whether more are due. */
-export async function finishGrants(database: Database, provider: Provider): Promise<boolean> {
+type Grant = Selectable<GrantTable>;
+
+/** Notifies the clients of ended sessions, and deletes the grants. */
+export class GrantFinisher {
+  /** One task per batch and client, so that a client that hangs delays no other. */
+  readonly #tasks = new Set<Promise<void>>();
+  #sendingCount = 0;
+
+  constructor(
+    private readonly database: Database,
+    private readonly provider: Provider,
+  ) {}
+
+  /** Starts the due notices without waiting for them. Returns whether more are due. */
+  async startBatch(): Promise<boolean> {
+    while (this.#sendingCount >= MAX_SENDING_COUNT) await Promise.race(this.#tasks);
+    const batch = await leaseGrants(this.database);
+    for (const clientId of new Set(batch.map((grant) => grant.client_id))) {
+      const grants = batch.filter((grant) => grant.client_id === clientId);
+      this.#sendingCount += grants.length;
+      const task: Promise<void> = finishGrants(this.database, this.provider, grants)
+        .catch((error) => logError("cannot delete the grants of ended sessions", error))
+        .finally(() => {
+          this.#sendingCount -= grants.length;
+          this.#tasks.delete(task);
+        });
+      this.#tasks.add(task);
+    }
+    return batch.length === BATCH_SIZE;
+  }
+
+  async waitForTasks(): Promise<void> {
+    await Promise.all(this.#tasks);
+  }
+}
+
+function leaseGrants(database: Database): Promise<Grant[]> {
   const time = Date.now();
   const dueIds = database
     .selectFrom("grants")
@@ -64,7 +101,7 @@ export async function finishGrants(database: Database, provider: Provider): Prom
     .where("notice_time", "<=", time);
   const delayFactor = sql`(notice_count + 1) * (notice_count + 1)`;
   // Moving `notice_time` also keeps other instances away from these rows.
-  const grants = await database
+  return database
     .updateTable("grants")
     .set({
       notice_count: incrementColumn("notice_count"),
@@ -74,10 +111,12 @@ export async function finishGrants(database: Database, provider: Provider): Prom
     .where("notice_time", "<=", time)
     .returningAll()
     .execute();
+}
 
-  const getNoticeKey = (grant: (typeof grants)[number]) => `${grant.sid} ${grant.client_id}`;
-  const finishedKeys = new Set<string>();
-  const sendNotice = async (grant: (typeof grants)[number]) => {
+/** `grants` are those of one client, which gets one notice per session. */
+async function finishGrants(database: Database, provider: Provider, grants: Grant[]) {
+  const finishedSids = new Set<string>();
+  const sendNotice = async (grant: Grant) => {
     const client = await provider.Client.find(grant.client_id);
     try {
       if (client?.backchannelLogoutUri) {
@@ -94,20 +133,17 @@ export async function finishGrants(database: Database, provider: Provider): Prom
       writeLog("warn", `logout notice ${result}`, fields);
       if (result === "failed") return;
     }
-    finishedKeys.add(getNoticeKey(grant));
+    finishedSids.add(grant.sid);
   };
-  const notices = new Map(grants.map((grant) => [getNoticeKey(grant), grant]));
+  const notices = new Map(grants.map((grant) => [grant.sid, grant]));
   await Promise.all([...notices.values()].map(sendNotice));
-  const finishedIds = grants
-    .filter((grant) => finishedKeys.has(getNoticeKey(grant)))
-    .map(({ id }) => id);
+  const finishedIds = grants.filter((grant) => finishedSids.has(grant.sid)).map(({ id }) => id);
   if (finishedIds.length > 0) {
     for (const model of ["AuthorizationCode", "AccessToken", "RefreshToken"]) {
       await new Store(database, `oidc-${model}`).deleteByTags(finishedIds);
     }
     await database.deleteFrom("grants").where("id", "in", finishedIds).execute();
   }
-  return grants.length === BATCH_SIZE;
 }
 
 /** The type definitions of oidc-provider omit this method of a client. */

@@ -1,3 +1,6 @@
+// A full disk or a reader that has gone loses lines, and must not end the service.
+process.stderr.on("error", () => undefined);
+
 /**
  * Writes one line of JSON to standard error. No field may hold an e-mail address, a secret,
  * or an account's id, which may be an address.

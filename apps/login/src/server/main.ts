@@ -7,7 +7,8 @@ import type { SupportCommand } from "./support.js";
 
 const USAGE = `Usage: splitpass-login COMMAND [--config FILE]
 
-  create-secrets           Write the secrets file, unless it exists
+  create-secrets           Write the secrets file, unless it exists, and run create-database
+  create-database          Create the tables of a new deployment
   serve                    Run the service until SIGINT or SIGTERM
   import-users FILE        Add the users of a CSV file with the columns id and email
   show-account ADDRESS     Show an account's identifiers, sessions and recent events
@@ -42,9 +43,19 @@ async function runCommand(): Promise<number> {
     command === name && operands.length === operandCount;
 
   if (isCommand("create-secrets", 0)) {
-    const { secretsFile } = readConfig(values.config);
+    const { database, secretsFile } = readConfig(values.config);
     createSecrets(secretsFile);
     console.log(`Wrote ${secretsFile}. Back it up, and give every instance a copy.`);
+    await (await import("./database.js")).createDatabase(database).catch((error: unknown) => {
+      throw new Error(
+        `cannot create the database, so run create-database: ${describeError(error)}`,
+      );
+    });
+    return 0;
+  }
+  if (isCommand("create-database", 0)) {
+    await (await import("./database.js")).createDatabase(readConfig(values.config).database);
+    console.log("The database has all tables.");
     return 0;
   }
   if (isCommand("serve", 0)) {
@@ -74,12 +85,16 @@ async function runCommand(): Promise<number> {
   return values.help ? 0 : 2;
 }
 
+function describeError(error: unknown): string | undefined {
+  const { message, code } = error as NodeJS.ErrnoException;
+  return message || code;
+}
+
 // Only the owner may read the SQLite files.
 process.umask(0o077);
 try {
   process.exitCode = await runCommand();
 } catch (error) {
-  const { message, code } = error as NodeJS.ErrnoException;
-  console.error(`error: ${message || code}`);
+  console.error(`error: ${describeError(error)}`);
   process.exit(1);
 }

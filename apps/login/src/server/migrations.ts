@@ -1,4 +1,4 @@
-// The history of the database's schema. A released migration never changes.
+// The history of the database's schema. The schema that a released migration creates never changes.
 
 import { type ColumnDefinitionBuilder, sql } from "kysely";
 
@@ -198,10 +198,34 @@ async function moveSessions(database: Database): Promise<void> {
   }
 }
 
+type OldToken = Record<"grantId" | "accountId" | "clientId" | "sessionUid", string> & {
+  expiresWithSession?: boolean;
+};
+
+/** Release 0.2.0 ended such a token by removing its grant from oidc-provider's session. */
+async function isInLibrarySession(database: Database, token: OldToken): Promise<boolean> {
+  const row = await database
+    .selectFrom("items")
+    .select("value")
+    .where("tag", "=", `oidc-Session:${hashSecret(token.sessionUid)}`)
+    .where("expiry_time", ">", Date.now())
+    .executeTakeFirst();
+  const { accountId, authorizations } = JSON.parse(row?.value ?? "{}") as {
+    accountId?: string;
+    authorizations?: Record<string, { grantId?: string }>;
+  };
+  return (
+    accountId === token.accountId && authorizations?.[token.clientId]?.grantId === token.grantId
+  );
+}
+
 /** Only a grant's tokens hold its id, which starts with the id in its session's cookie. */
 async function moveGrants(database: Database, kind: string): Promise<void> {
-  type Value = Record<"grantId" | "accountId" | "clientId", string>;
-  for await (const { key, value } of listItems<Value>(database, kind)) {
+  for await (const { key, value } of listItems<OldToken>(database, kind)) {
+    if (value.expiresWithSession && !(await isInLibrarySession(database, value))) {
+      await database.deleteFrom("items").where("key", "=", key).execute();
+      continue;
+    }
     const sid = hashSecret(value.grantId.split(".")[0] ?? "");
     const grantKey = `oidc-Grant:${hashSecret(value.grantId)}`;
     await sql`

@@ -13,6 +13,10 @@ const LOCK_ID = 3853314791062309107n;
 const TIMEOUT_SETTINGS = sql`SET LOCAL statement_timeout = 0;
   SET LOCAL idle_in_transaction_session_timeout = 5000; SET LOCAL tcp_user_timeout = 10000`;
 
+export async function isEmpty(database: Database): Promise<boolean> {
+  return (await listAppliedMigrations(database)).length === 0;
+}
+
 /** Takes no lock. Throws if the database has a migration that this release lacks. */
 export async function listMissingMigrations(database: Database): Promise<string[]> {
   const [names, appliedNames] = [Object.keys(MIGRATIONS), await listAppliedMigrations(database)];
@@ -31,7 +35,7 @@ export async function migrateDatabase(database: Database, lastName?: string): Pr
       await sql`SELECT pg_advisory_xact_lock(${sql.lit(LOCK_ID)})`.execute(transaction);
     }
     const missingNames = await listMissingMigrations(transaction);
-    if (missingNames.length === Object.keys(MIGRATIONS).length) {
+    if (await isEmpty(transaction)) {
       await sql`
         CREATE TABLE IF NOT EXISTS kysely_migration (
           name varchar(255) NOT NULL PRIMARY KEY, timestamp varchar(255) NOT NULL

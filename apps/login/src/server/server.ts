@@ -140,7 +140,7 @@ function createHeaderMiddleware({ cluster, config }: Service) {
         scriptSrc: ["'self'", "'wasm-unsafe-eval'"],
         styleSrc: ["'self'"],
         imgSrc: ["'self'"],
-        connectSrc: ["'self'", () => cluster.operatorOrigins.join(" ")],
+        connectSrc: ["'self'", () => cluster.operatorSources.join(" ")],
         baseUri: ["'none'"],
         frameAncestors: ["'none'"],
         // The forms of OpenID Connect lead to relying parties. No other form is ever submitted.

@@ -47,6 +47,13 @@ export class Device {
     );
   }
 
+  /** Erases what the service's scripts have stored, as Safari does after a week. */
+  async eraseStorage(page: Page): Promise<void> {
+    const devTools = await this.context.newCDPSession(page);
+    const parameters = { origin: this.deployment.origin, storageTypes: "local_storage,indexeddb" };
+    await devTools.send("Storage.clearDataForOrigin", parameters);
+  }
+
   /** Opens a URL, or a path of the service, in a new tab. */
   async open(url: string): Promise<Page> {
     const page = await this.context.newPage();

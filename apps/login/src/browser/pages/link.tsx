@@ -11,7 +11,13 @@ import {
   post,
 } from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
-import { logInByLink, type LoginResult, redeemLink, setPassword } from "../flows.js";
+import {
+  ExistingPasswordError,
+  logInByLink,
+  type LoginResult,
+  redeemLink,
+  setPassword,
+} from "../flows.js";
 import { completeLogin } from "./completion.js";
 
 type Details = Api["link/inspect"][1];
@@ -94,22 +100,26 @@ function PasswordView({
   isSignUp,
   needsRecoveryCode,
 }: Details & { link: string }) {
+  const [hasCodeField, setHasCodeField] = useState(needsRecoveryCode);
   function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
     return finishLink(link, password, { purpose: "password", returnPath }, () =>
       setPassword(link, password, getValue("code")),
-    );
+    ).catch((error: unknown) => {
+      if (error instanceof ExistingPasswordError) setHasCodeField(true);
+      throw error;
+    });
   }
   return (
     <View title={isSignUp ? "Choose a password" : "Choose a new password"}>
       <Form button={isSignUp ? "Create the account" : "Set the password"} onSubmit={submit}>
         <AddressField value={email} />
-        {needsRecoveryCode && <CodeField />}
+        {hasCodeField && <CodeField isOptional={!needsRecoveryCode} />}
         <PasswordField isNew />
       </Form>
       <p class="links">
         <a href={returnPath}>Log in instead</a>
-        {needsRecoveryCode && (
+        {hasCodeField && (
           <a href={getPagePath("request-reset", returnPath)}>I have no recovery code</a>
         )}
       </p>

@@ -129,7 +129,7 @@ export function RecoverPage({ returnPath }: Props) {
 /** Support staff send a user here who has neither password nor code, if no ticket can reset them. */
 export function RequestResetPage({ returnPath }: Props) {
   async function submit(email: string) {
-    const { username } = await post("lookup", { email });
+    const { username, canRecover } = await post("recovery/start", { email });
     const { recoveryCode, resetKey } = (await loadClient()).requestReset(username);
     return (
       <View title="Send your reset key to support">
@@ -139,7 +139,10 @@ export function RequestResetPage({ returnPath }: Props) {
         <code translate={false}>{resetKey}</code>
         <p>
           When support has confirmed it,{" "}
-          <a href={getPagePath("recover", returnPath)}>use the new code</a>.
+          <a href={getPagePath(canRecover ? "recover" : "forgot-password", returnPath)}>
+            use the new code
+          </a>
+          .
         </p>
       </View>
     );
