@@ -20,15 +20,22 @@ impl LockTable {
     }
 
     /// Runs `open` while the lock file's name in `directory`, which LMDB fixes, links to this table.
+    /// On a volume that creates or follows no symbolic links, LMDB uses a file after all.
     pub(super) fn provide_during<T>(
         &self,
         directory: &Path,
         open: impl FnOnce() -> T,
     ) -> io::Result<T> {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
         use std::os::fd::AsRawFd;
         let path = directory.join("lock.mdb");
         crate::directory::remove_file(&path)?;
-        std::os::unix::fs::symlink(format!("/proc/self/fd/{}", self.0.as_raw_fd()), &path)?;
+        let target = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        match std::os::unix::fs::symlink(target, &path).and_then(|()| path.metadata()) {
+            Ok(_) => {}
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => return Err(error),
+            Err(_) => crate::directory::remove_file(&path)?,
+        }
         let result = open();
         crate::directory::remove_file(&path).map(|()| result)
     }

@@ -76,7 +76,8 @@ pub(crate) struct Database {
     /// The highest transaction that `file` is known to have had.
     transaction_id: AtomicU64,
     map_bytes: usize,
-    lock_table: LockTable,
+    /// `None` for a database that one thread uses, with no snapshot open during a write.
+    lock_table: Option<LockTable>,
     page_bytes: usize,
     /// `None` from a fatal error until [`Database::reopen_if_failed`] succeeds.
     environment: RwLock<Option<Arc<Environment>>>,
@@ -111,7 +112,7 @@ impl Environment {
     fn open(
         path: &Path,
         map_bytes: usize,
-        lock_table: &LockTable,
+        lock_table: Option<&LockTable>,
         identity: Option<FileIdentity>,
     ) -> Result<Self, DatabaseError> {
         if let Some(file) = DatabaseFile::open(path)? {
@@ -120,11 +121,15 @@ impl Environment {
         let mut options = EnvOpenOptions::new().read_txn_without_tls();
         options.map_size(map_bytes).max_readers(MAX_READER_COUNT);
         options.max_dbs(Table::ALL.len() as u32 + 1);
+        let lock_flag = if lock_table.is_some() { EnvFlags::empty() } else { EnvFlags::NO_LOCK };
         #[allow(unsafe_code)]
-        // SAFETY: the directory lock keeps other processes from changing the mapped file, and
-        // `NO_READ_AHEAD` is only advice to the kernel.
-        let open = || unsafe { options.flags(EnvFlags::NO_READ_AHEAD).open(path) };
-        let handle = lock_table.provide_during(path, open)??;
+        // SAFETY: the directory lock keeps other processes from changing the mapped file,
+        // `NO_READ_AHEAD` is only advice to the kernel, and without a lock table no transactions overlap.
+        let mut open = || unsafe { options.flags(EnvFlags::NO_READ_AHEAD | lock_flag).open(path) };
+        let handle = match lock_table {
+            Some(lock_table) => lock_table.provide_during(path, open)??,
+            None => open()?,
+        };
         let opened_identity =
             FileIdentity::from_metadata(&handle.try_clone_inner_file()?.metadata()?);
         if identity.is_some_and(|identity| identity != opened_identity) {
@@ -193,25 +198,30 @@ impl Snapshot {
 impl Database {
     /// Opens or creates the database in the directory `path`, which the caller has locked.
     pub(crate) fn open(path: &Path) -> Result<(Self, DatabaseState), DatabaseError> {
-        Self::open_with_map(path, MAP_BYTES)
+        Self::open_with_map(path, MAP_BYTES, Some(LockTable::create()?))
     }
 
-    /// Creates a database in the directory `path` that has room for the rows of this one.
+    /// Creates a database in the directory `path` that has room for the rows of this one. One thread
+    /// may write it, and nothing may read it.
     pub(crate) fn create_copy_target(
         &self,
         path: &Path,
     ) -> Result<(Self, DatabaseState), DatabaseError> {
         // A second mapping of `MAP_BYTES` would exceed the address space that a node asks for.
-        Self::open_with_map(path, (2 * self.get_file_bytes() as usize).next_multiple_of(1 << 30))
+        Self::open_with_map(
+            path,
+            (2 * self.get_file_bytes() as usize).next_multiple_of(1 << 30),
+            None,
+        )
     }
 
     fn open_with_map(
         path: &Path,
         map_bytes: usize,
+        lock_table: Option<LockTable>,
     ) -> Result<(Self, DatabaseState), DatabaseError> {
         create_directory(path)?;
-        let lock_table = LockTable::create()?;
-        let environment = Environment::open(path, map_bytes, &lock_table, None)?;
+        let environment = Environment::open(path, map_bytes, lock_table.as_ref(), None)?;
         let (stored_state, damaged_ranges) = environment.read_state()?;
         let file = Arc::new(environment.handle.try_clone_inner_file()?);
         let database = Self {
@@ -270,7 +280,7 @@ impl Database {
         // LMDB would create a missing file.
         self.check_file()?;
         self.update_trees()?;
-        Environment::open(&self.path, self.map_bytes, &self.lock_table, Some(self.identity))
+        Environment::open(&self.path, self.map_bytes, self.lock_table.as_ref(), Some(self.identity))
     }
 
     /// Fails unless the database's path still names its file, and that has not been rolled back. The

@@ -258,3 +258,17 @@ fn node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_rest
         cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn node_starts_and_writes_a_backup_on_a_volume_without_symbolic_links() {
+    const SOURCE: &str = "#include <errno.h>
+        int symlink(const char *target, const char *path) { errno = ENOSYS; return -1; }";
+    let cluster = TestCluster::create(Default::default());
+    let mut command = cluster.build_command(&[]);
+    command.env("LD_PRELOAD", compile_library(&cluster, SOURCE));
+    let config_path = cluster.get_config_path(1, 1);
+    let mut node = splitpass_testkit::NodeProcess::start(command, &config_path).unwrap();
+    node.wait_until_ready(splitpass_testkit::TIMEOUT).unwrap();
+    write_backup(&cluster, 1);
+}
