@@ -50,8 +50,12 @@ export interface Claims {
   jti: string;
   nonce: string;
   acc: string;
-  /** The version of the account that set the password. */
+  /** The account's version. */
+  ver: number;
+  /** The version of the account that set the password. After a loss of data it can repeat. */
   gen: number;
+  /** Each operator's ownership epoch. */
+  own: number[];
   /** The version that the provider's last reset created. No later write clears it. */
   rst?: number;
 }

@@ -15,6 +15,7 @@ import { finishMigration } from "../cleanup.js";
 import { type EventType, recordEvent } from "../events.js";
 import type { Link } from "../links.js";
 import { logError } from "../log.js";
+import { findLostGeneration, isResetAfterLoss } from "../lost-passwords.js";
 import type { Service, Transaction } from "../service.js";
 import { getSource } from "../source.js";
 import { addressSchema, type ApiRouter, linkTokenSchema, loginProofSchema } from "./router.js";
@@ -97,12 +98,18 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
 
   api.addRoute("login", loginSchema, async (body, request, response) => {
     const { token, claims } = await cluster.verifier.verify(body);
+    const lostGeneration = await findLostGeneration(service, body.username, { token, claims });
     const session = await admitAccount(request, body.username, async (transaction, row) => {
       const { addEvent, links, sessions } = transaction;
       const claim = body.link ? await links.claim(request, body.link) : undefined;
       if (claim && claim.account.id !== row.id) throw new ApiError("invalid_link");
 
-      let account = await recordPassword(transaction, request, row, claims);
+      const isRecordedLost =
+        row.generation === lostGeneration ||
+        (row.generation === claims.gen &&
+          claim?.link.purpose === "password" &&
+          isResetAfterLoss(claims));
+      let account = await recordPassword(transaction, request, row, claims, isRecordedLost);
       if (body.link && claim) {
         account = await applyLink(transaction, request, account, claim.link);
         await links.spend(request, body.link, account.username);
@@ -132,12 +139,17 @@ async function recordPassword(
   request: Request,
   account: Account,
   claims: Claims,
+  isRecordedLost: boolean,
 ): Promise<Account> {
   const { accounts, addEvent, links, outbox } = transaction;
-  if (claims.gen < account.generation) throw new ApiError("invalid_credentials");
-  if (claims.sub === account.subject && claims.gen === account.generation) return account;
+  if (!isRecordedLost) {
+    if (claims.gen < account.generation) throw new ApiError("invalid_credentials");
+    if (claims.sub === account.subject && claims.gen === account.generation) return account;
+  }
 
-  const isResetByTicket = (claims.rst ?? 0) > account.generation;
+  const isResetByTicket = isRecordedLost
+    ? claims.rst === claims.gen
+    : (claims.rst ?? 0) > account.generation;
   const needsLink = account.is_link_required || (isResetByTicket && account.is_reset_guarded);
   // Anyone can learn a username, and another registrar or an open sign-up could register it.
   const isAuthorized =

@@ -1,0 +1,19 @@
+# After a loss of data, the login service took a generation for a password's identity
+
+**Found by** a language model that tested the provider's tools (provider/17).
+
+**Symptom.** After `accept-data-loss`, a thief's session survived the owner's reset. A user who had lost two changes could not log in with the restored
+password, nor after a reset.
+
+**Cause.** The cluster issues lost generations again. The service refused a lower one, and took an equal one for the password that it knew.
+
+**Fix.** Nodes now end the sessions of a lost write ([review/01](bug-review-01-session-of-a-lost-write.md)). In `lost-passwords.ts`, the service takes
+a lower generation for a new password if the operators confirm it after the row was read. It takes an equal one for new if a session from before the loss is no
+longer current, or if the login completes a reset by link in a partition that has had a loss.
+
+**Cost.** One more query per login. After a loss, two more checks per login for accounts with an older session.
+
+**Tests.** `apps/login/test/data-loss.test.ts`. All three failed with the fixed nodes and the old service. The reproduction no longer shows the bug.
+
+**Left.** A reset by recovery code that repeats the lost generation goes unnoticed if the account has no session from before the loss. The service then sends no
+notice, and does not know that the code is new.
