@@ -1,6 +1,6 @@
 # `accept-data-loss` deleted accounts that a backup held
 
-**Found by** a language model that tested backups (backup/01). KB2 is related.
+**Found by** a language model that tested backups (backup/01).
 
 **Symptom.** After a total loss, a backup from before a resharding lost 4 to 12% of its accounts. So did an intact disk beside a waiting resharding.
 
@@ -16,7 +16,3 @@ compares one digest per partition before a deletion, and lists the versions if t
 
 **Tests.** `recovery::loss::own_copies` in the simulator, whose tests all failed before the fix, and `data_loss` among the process tests.
 The reproduction no longer shows the bug, with a backup or with an intact disk.
-
-**KB2.** A resharding beside two lost disks still waits for `accept-data-loss`, but that now loses nothing that the fenced owner holds.
-Going on without consent was not built. The fenced owner would have to prove that no other node served after it, and only two peers
-remain to confirm that.

@@ -1,48 +1,26 @@
 //! Verification of a provider's tickets, and this operator's cap on its resets and erasures.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+mod caps;
+
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use splitpass_crypto::{
-    Digest, PublicSigningKey, Signature, VerifyJob, VerifyingKey, verify_batch,
-};
+use splitpass_crypto::{PublicSigningKey, Signature, VerifyJob, VerifyingKey, verify_batch};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_ticket_proof_input;
-use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::message::{AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal};
 use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
 use splitpass_protocol::{AccountId, Timestamp};
 
+pub(crate) use self::caps::{Caps, ExportedTicket};
 use crate::Node;
 use crate::records::LoginRecord;
-
-const CAP_WINDOW: Duration = Duration::from_secs(3600);
-
-/// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
-#[derive(Default)]
-pub(crate) struct Caps {
-    windows: Mutex<BTreeMap<[u8; 32], Window>>,
-    pub(crate) accepted_count: AtomicU64,
-    pub(crate) refused_count: AtomicU64,
-}
 
 /// The parsed key of each listed registrar that has signed a ticket. A key that is kept has a
 /// table, with which a verification is faster.
 #[derive(Default)]
 pub(crate) struct RegistrarKeys(Mutex<BTreeMap<[u8; 32], Option<VerifyingKey>>>);
-
-/// One registrar's tickets. A retry or a replay of one counts once.
-#[derive(Default)]
-struct Window {
-    /// With the monotonic time of their acceptance, oldest first.
-    queue: VecDeque<(Duration, [u8; 32])>,
-    digests: BTreeSet<[u8; 32]>,
-    /// Whether the audit log has a line about the refusals since the last acceptance.
-    is_reported: bool,
-}
 
 /// What a ticket's holder signs to request a write.
 #[derive(Clone, Copy)]
@@ -151,45 +129,5 @@ impl WriteTerms {
         let is_refresh = self.intent.kind == WriteKind::Refresh;
         let request_time = (!is_refresh).then(|| self.expiry - AUTHORIZATION_LIFETIME);
         request_time.max(ticket.map(|ticket| ticket.claims.issued_at))
-    }
-}
-
-impl Caps {
-    /// Counts a verified ticket against this node's share of its operator's cap.
-    pub(crate) fn count_ticket(
-        &self,
-        node: &Node,
-        account: &AccountId,
-        claims: &TicketClaims,
-    ) -> Result<(), TicketError> {
-        let (cluster, registrar) = (node.get_cluster(), claims.registrar);
-        let limits = cluster.get_operator(node.operator).get_registrar_limits(&registrar);
-        // A previous owner serves its partitions until their new owner has copied them.
-        let partition_count = cluster.list_partitions(node.operator, node.id).len().max(1) as u64;
-        let node_cap = (u64::from(limits.hourly_cap) * partition_count)
-            .div_ceil(cluster.get_settings().partition_count.into());
-        let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
-        let now = node.environment.get_monotonic_time();
-
-        let mut windows = self.windows.lock();
-        let window = windows.entry(registrar.0).or_default();
-        while let Some((_, expired)) = window.queue.pop_front_if(|it| it.0 + CAP_WINDOW <= now) {
-            window.digests.remove(&expired);
-        }
-        if window.digests.contains(&digest) {
-            return Ok(());
-        }
-        if window.queue.len() as u64 >= node_cap {
-            self.refused_count.fetch_add(1, Ordering::Relaxed);
-            if !std::mem::replace(&mut window.is_reported, true) {
-                tracing::warn!(target: "audit", %registrar, node_cap, "a registrar is at its cap");
-            }
-            return Err(TicketError::CapReached);
-        }
-        window.queue.push_back((now, digest));
-        window.digests.insert(digest);
-        window.is_reported = false;
-        self.accepted_count.fetch_add(1, Ordering::Relaxed);
-        Ok(())
     }
 }

@@ -66,6 +66,18 @@ pub enum AdminRequest {
     /// Imports what the operator's other nodes, except these, hold of the partitions that the node
     /// lacks. It must precede [`Self::AcceptDataLoss`]. Answered by [`AdminResponse::Done`].
     MergeOwnCopies(Vec<NodeId>),
+    /// Fetches every acknowledged record that the node lacks. Answered by [`AdminResponse::Done`].
+    CatchUp,
+    /// Asks any node, through this one, to exclude the replacement of other operators. Answered by
+    /// [`AdminResponse::Reservation`].
+    ReserveReplacement {
+        /// The node to ask.
+        target: (OperatorIndex, NodeId),
+        /// The operator to be replaced.
+        replaced: OperatorIndex,
+        /// The revision of the command's `cluster.json`.
+        revision: u64,
+    },
 }
 
 /// The response to an [`AdminRequest`].
@@ -87,6 +99,11 @@ pub enum AdminResponse {
         node: NodeId,
         /// Records in all partitions, served or not, tombstones included.
         stored_record_count: u64,
+    },
+    /// See [`AdminRequest::ReserveReplacement`].
+    Reservation {
+        /// False while another operator is being replaced.
+        is_granted: bool,
     },
 }
 
@@ -201,6 +218,17 @@ async fn serve_request(
         AdminRequest::MergeOwnCopies(absent_nodes) => {
             server.node.merge_own_copies(&absent_nodes).await?
         }
+        AdminRequest::CatchUp => server.node.catch_up().await?,
+        AdminRequest::ReserveReplacement { target: (operator, node), replaced, revision } => {
+            let is_granted = match find_other_node(server, operator, node)? {
+                Some(address) => {
+                    let (target, replacement) = ((operator, &address), (replaced, revision));
+                    server.node.request_reservation(target, replacement, PEER_TIMEOUT).await?
+                }
+                None => server.node.reserve_replacement(replaced, revision),
+            };
+            return Ok(AdminResponse::Reservation { is_granted });
+        }
         AdminRequest::AcceptDataLoss => {
             let partition_count = server.node.accept_data_loss();
             tracing::warn!(target: "audit", partition_count, "data loss accepted");
@@ -257,6 +285,7 @@ impl AdminRequest {
         match self {
             Self::GetStatus
             | Self::Describe
+            | Self::CatchUp
             | Self::GetCluster
             | Self::GetPeerCluster(..)
             | Self::CountShares(..) => None,
@@ -266,6 +295,7 @@ impl AdminRequest {
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),
             Self::MergeOwnCopies(_) => Some("merge_own_copies"),
+            Self::ReserveReplacement { .. } => Some("reserve_replacement"),
             Self::AcceptDataLoss => Some("accept_data_loss"),
             Self::AllowRecovery(_) => Some("allow_recovery"),
         }
@@ -282,5 +312,7 @@ mod tests {
         splitpass_fixtures::check_encoding::<AdminResponse>("version-2/admin-response");
         splitpass_fixtures::check_encoding::<AdminRequest>("version-3/admin-request");
         splitpass_fixtures::check_encoding::<AdminResponse>("version-3/admin-response");
+        splitpass_fixtures::check_encoding::<AdminRequest>("version-4/admin-request");
+        splitpass_fixtures::check_encoding::<AdminResponse>("version-4/admin-response");
     }
 }

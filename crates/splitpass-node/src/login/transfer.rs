@@ -14,8 +14,8 @@ use super::proof::Proof;
 use super::{confirmation, peer_check};
 use crate::Node;
 
-/// An import keeps at most this many times L entries per account. Honest operators hold at most 5L
-/// together.
+/// An import keeps at most this many times L entries per account, for the highest L that the cluster
+/// has had. Honest operators hold at most 5L together.
 const MAX_LENGTH_FACTOR: usize = 8;
 
 /// One account's unconfirmed attempts, with remaining lifetimes, as a rebuilding node receives them.
@@ -65,8 +65,12 @@ pub(crate) fn export_attempts(
 
 /// Adds an untrusted peer's attempts to this node's. The partition is not being served.
 pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
-    let limits = Limits::new(node.get_cluster().get_settings());
-    let max_length = MAX_LENGTH_FACTOR * limits.total;
+    let cluster = node.get_cluster();
+    let (limits, document) = (Limits::new(cluster.get_settings()), cluster.get_document());
+    let max_guess_limit = (document.settings_updates.iter())
+        .map(|signed| signed.update.settings.guess_limit)
+        .fold(document.genesis.settings.guess_limit, u32::max);
+    let max_length = MAX_LENGTH_FACTOR * max_guess_limit as usize;
     for ExportedAttempts { account, entries } in attempts {
         if entries.is_empty() {
             continue;

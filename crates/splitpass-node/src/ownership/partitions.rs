@@ -106,6 +106,9 @@ struct SlotState {
     loss_accepted_until: Duration,
     /// The monotonic time at which this process loaded the partition or last completed it.
     serving_start: Duration,
+    /// The epoch under which this process served until another node fenced it, and the rollbacks that
+    /// it had noticed by then.
+    fenced_service: Option<(u32, u64)>,
     row: PartitionRow,
 }
 
@@ -247,6 +250,18 @@ impl PartitionGuard<'_> {
         }
     }
 
+    /// Returns the epoch under which this process last served, if its store still holds everything
+    /// that it acknowledged until it was fenced.
+    pub(crate) fn get_fenced_epoch(&self) -> Option<u32> {
+        let (epoch, rollback_count) = self.state.fenced_service?;
+        (rollback_count == self.node.ownership.positions.get_rollback_count()).then_some(epoch)
+    }
+
+    /// Must precede any removal of the partition's rows.
+    pub(crate) fn clear_fenced_epoch(&mut self) {
+        self.state.fenced_service = None;
+    }
+
     pub(crate) fn is_leaving(&self) -> bool {
         self.node.environment.get_monotonic_time() < self.state.leaving_until
     }
@@ -275,6 +290,10 @@ impl PartitionGuard<'_> {
         if operator == self.node.operator && row.data == DataState::Complete {
             row.data = DataState::Incomplete;
             let partitions = &self.node.ownership.partitions;
+            let rollback_count = self.node.ownership.positions.get_rollback_count();
+            self.state.fenced_service = (partitions.is_checked()
+                && signed.claim.node != self.node.id)
+                .then(|| (self.state.epochs.get(operator), rollback_count));
             partitions.fence_count.fetch_add(1, SeqCst);
             partitions.has_duplicate_node_id.fetch_or(signed.claim.node == self.node.id, SeqCst);
             tracing::warn!(
@@ -302,6 +321,7 @@ impl PartitionGuard<'_> {
     /// Sets the data state. It takes effect in memory even if the store refuses it, except that a
     /// partition becomes complete only in both.
     pub(crate) fn set_data_state(&mut self, data: DataState) -> Result<(), StoreError> {
+        self.clear_fenced_epoch();
         if self.state.row.data == data {
             return self.write_if_dirty();
         }

@@ -38,12 +38,12 @@ const PLACEHOLDER_KEY: PublicSigningKey = {
 
 /// The value in [`Table::Approvals`]: a temporary recovery key at this operator.
 #[derive(Clone, Debug)]
-struct Approval {
+pub(crate) struct Approval {
     reset_key: PublicSigningKey,
     generation: u64,
     expiry: Timestamp,
-    /// The approval ends when a write replaces this key, as every reset and deletion does, and no
-    /// change. `None` in format version 1, whose approvals end with their `generation`.
+    /// The approval ends with a write that sets or deletes this key, whose adoption deletes the row,
+    /// and with no change. `None` in format version 1, whose approvals end with their `generation`.
     recovery_key: Option<PublicSigningKey>,
 }
 
@@ -178,6 +178,8 @@ async fn admit_provider_write(
         node.add_pending_reset(account, Precedence::of_provider(record.history));
     }
     usability?;
+    // A restart must not forget the ticket.
+    node.store.flush().await?;
     let emit_event = || {
         tracing::info!(
             target: "audit",

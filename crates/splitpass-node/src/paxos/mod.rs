@@ -19,6 +19,7 @@ use splitpass_protocol::statement::{Authorization, Certified, OperatorSignature}
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{Epochs, OperatorIndex, THRESHOLD};
 
+pub(crate) use self::authorize::Approval;
 pub use self::authorize::MAX_APPROVAL_LIFETIME;
 pub(super) use self::authorize::authorize;
 pub use self::instance::ExportedInstance;

@@ -161,6 +161,9 @@ fn store_records(
             held.as_ref().and_then(|held| keep_held_share(node, account, held, row, login));
         let rows = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
         changes.replace_record(account, held.as_ref(), Some(rows));
+        if held_version.is_some_and(|held| record.state.has_set_recovery_key_since(held.version)) {
+            changes.batch.delete(Table::Approvals, &account.0);
+        }
         let undecided = AcceptorState::read(node, account)?;
         if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
             changes.batch.delete(Table::Instances, &account.0);

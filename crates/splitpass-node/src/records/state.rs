@@ -54,6 +54,17 @@ impl AccountState {
         }
     }
 
+    /// Returns whether a recent write after `version` set or deleted the recovery key, even to the same
+    /// key. That ends an approval of a reset.
+    ///
+    /// Three operators adopt each version, so too few remain that could overlook an older one.
+    pub(crate) fn has_set_recovery_key_since(&self, version: u64) -> bool {
+        let write_count =
+            usize::try_from(self.version.saturating_sub(version)).unwrap_or(usize::MAX);
+        (self.recent_writes.iter().take(write_count))
+            .any(|write| !matches!(write.kind, WriteKind::Change | WriteKind::Refresh))
+    }
+
     /// Returns the next version, given the authorization's `time`. It depends only on the arguments.
     ///
     /// Fails for a registration of a live account, another write to a free name, and a refresh that

@@ -264,11 +264,17 @@ impl Index {
         self.missing_share_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Returns the buckets in `range` in which a share is missing.
-    pub(crate) fn list_incomplete_buckets(&self, range: BucketRange) -> Vec<u16> {
+    /// Returns the buckets in `range` that have a share for which `is_selected` holds.
+    pub(crate) fn list_buckets(
+        &self,
+        range: BucketRange,
+        is_selected: fn(ShareStatus) -> bool,
+    ) -> Vec<u16> {
         let buckets = self.buckets.lock();
         let mut numbers = buckets.list_numbers(range);
-        numbers.retain(|number| buckets.get_bucket(*number).count_missing_shares() > 0);
+        numbers.retain(|number| {
+            buckets.get_bucket(*number).share_counts.keys().copied().any(is_selected)
+        });
         numbers
     }
 

@@ -1,5 +1,6 @@
 //! Repair: bringing the operators' records up to date with each other. See `docs/internals/writes.md`.
 
+mod catch_up;
 mod compare;
 mod follower;
 mod handover;

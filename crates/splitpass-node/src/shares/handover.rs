@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{NodeId, Partition};
 
-use super::pass::{list_missing_states, sum_partition};
+use super::pass::{list_missing_states, list_states, sum_partition};
 use super::requester::store_in_chunks;
 use super::session::check_states;
 use super::{BATCH_TIMEOUT, PeerRequest, PeerResponse};
@@ -34,7 +35,7 @@ pub(crate) async fn copy_shares(
     partition: Partition,
     source: &NodeAddress,
 ) -> Result<(), PeerError> {
-    let (keys, mut after) = (node.get_keys(), None);
+    let mut after = None;
     while let states = list_missing_states(node, partition, after).await.map_err(Refusal::from)?
         && let Some(last) = states.last()
     {
@@ -46,18 +47,27 @@ pub(crate) async fn copy_shares(
         };
         let shares: Vec<_> =
             std::iter::zip(states, shares).filter_map(|(id, it)| Some((id, it?))).collect();
-        let stored_count = store_in_chunks(node, &shares, |account, credential, share| {
-            let encrypted_share = Some(share.ciphertext.clone());
-            match (LoginCredential { encrypted_share, ..credential.clone() })
-                .decrypt_share(&keys, account)
-            {
-                Some(_) => LocalShare::Held(share.clone()),
-                None => LocalShare::Missing,
-            }
-        });
-        let stored_count = stored_count.await.map_err(Refusal::from)?;
-        node.shares.recovered_count.fetch_add(stored_count as u64, Ordering::Relaxed);
+        store_encrypted_shares(node, &shares).await.map_err(Refusal::from)?;
     }
+    Ok(())
+}
+
+/// Stores those of `shares`, from another node of this operator, that this node lacks.
+async fn store_encrypted_shares(
+    node: &Node,
+    shares: &[(StateId, EncryptedShare)],
+) -> Result<(), StoreError> {
+    let keys = node.get_keys();
+    let stored_count = store_in_chunks(node, shares, |account, credential, share| {
+        let encrypted_share = Some(share.ciphertext.clone());
+        match (LoginCredential { encrypted_share, ..credential.clone() })
+            .decrypt_share(&keys, account)
+        {
+            Some(_) => LocalShare::Held(share.clone()),
+            None => LocalShare::Missing,
+        }
+    });
+    node.shares.recovered_count.fetch_add(stored_count.await? as u64, Ordering::Relaxed);
     Ok(())
 }
 
@@ -78,8 +88,50 @@ pub(crate) async fn hand_over_shares(
         Err(PeerError::Refused(Refusal::InvalidRequest(_))) if has_all_keys(node, partition) => {
             Ok(())
         }
+        // The owner has no address of this node.
+        Err(PeerError::Refused(_))
+            if node.get_cluster().get_operator(node.operator).get_node(node.id).is_none() =>
+        {
+            offer_shares(node, partition, owner).await
+        }
         Err(error) => Err(error),
     }
+}
+
+async fn offer_shares(
+    node: &Node,
+    partition: Partition,
+    owner: &NodeAddress,
+) -> Result<(), PeerError> {
+    let is_held =
+        |status| matches!(status, ShareStatus::Opened { .. } | ShareStatus::Unverified { .. });
+    let mut after = None;
+    while let states = list_states(node, partition, is_held, after).await.map_err(Refusal::from)?
+        && let Some(last) = states.last()
+    {
+        after = Some(last.account);
+        let shares = read_encrypted_shares(node, &states).await?;
+        let shares = std::iter::zip(states, shares).filter_map(|(id, it)| Some((id, it?)));
+        call_own_node(node, owner, PeerRequest::OfferShares(shares.collect()), BATCH_TIMEOUT)
+            .await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn accept_shares(
+    node: &Node,
+    shares: &[(StateId, EncryptedShare)],
+) -> Result<PeerResponse, Refusal> {
+    let states: Vec<_> = shares.iter().map(|(id, _)| *id).collect();
+    if !states.is_empty() {
+        check_states(&states)?;
+    }
+    let get_partition = |(id, _): &(StateId, _)| node.get_partition(&id.account);
+    for group in shares.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
+        store_encrypted_shares(node, group).await?;
+    }
+    node.store.flush().await?;
+    Ok(PeerResponse::Done)
 }
 
 /// Returns whether the operator's keys open each share that this node holds of `partition`.
@@ -115,7 +167,7 @@ pub(super) async fn take_shares(
 pub(super) async fn read_encrypted_shares(
     node: &Node,
     states: &[StateId],
-) -> Result<PeerResponse, Refusal> {
+) -> Result<Vec<Option<EncryptedShare>>, Refusal> {
     check_states(states)?;
     let (mut shares, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
     for id in states {
@@ -123,7 +175,7 @@ pub(super) async fn read_encrypted_shares(
         shares.push(login.and_then(|(status, login)| EncryptedShare::from_rows(status, login)));
         pacer.add_cost(2 * ROW_COST).await;
     }
-    Ok(PeerResponse::EncryptedShares(shares))
+    Ok(shares)
 }
 
 async fn call_own_node(

@@ -32,6 +32,16 @@ pub enum PeerRequest {
         /// The sender.
         source: NodeId,
     },
+    /// In place of [`Self::TakeShares`], from a node that `cluster.json` no longer lists. The states
+    /// ascend within one partition. Answered by [`PeerResponse::Done`] once they are durable.
+    OfferShares(Vec<(StateId, EncryptedShare)>),
+    /// See [`crate::Node::reserve_replacement`]. Answered by [`PeerResponse::Reservation`].
+    ReserveReplacement {
+        /// The operator to be replaced.
+        replaced: OperatorIndex,
+        /// The revision of the command's `cluster.json`.
+        revision: u64,
+    },
 }
 
 /// The answer to a [`PeerRequest`].
@@ -54,6 +64,11 @@ pub enum PeerResponse {
     EncryptedShares(Vec<Option<EncryptedShare>>),
     /// The request has taken effect.
     Done,
+    /// See [`PeerRequest::ReserveReplacement`].
+    Reservation {
+        /// False while another operator is being replaced.
+        is_granted: bool,
+    },
 }
 
 /// The shares that the sender asks for.

@@ -2,8 +2,10 @@
 
 mod handover;
 mod helper;
+mod invalid;
 mod messages;
 mod pass;
+mod replacement;
 mod requester;
 mod session;
 
@@ -18,8 +20,10 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 pub(crate) use self::handover::{copy_shares, hand_over_shares};
+pub(crate) use self::invalid::{examine_invalid_shares, is_examination_due};
 pub use self::messages::{Batch, Holding, MAX_BATCH_SIZE, PeerRequest, PeerResponse, SignedProof};
 pub(crate) use self::pass::recover_shares;
+pub use self::replacement::RESERVATION_LIFETIME;
 pub use self::session::Session;
 use crate::ownership::LOSS_CONSENT_LIFETIME;
 use crate::peer::build_variant_error;
@@ -32,6 +36,9 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct State {
     /// By requester: the monotonic time until which this node helps it as one of only three.
     consent_expiries: Mutex<[Duration; OPERATOR_COUNT]>,
+    reservation: Mutex<Option<replacement::Reservation>>,
+    /// This operator's newest key epoch when the invalid shares were last examined.
+    examined_key_epoch: Mutex<Option<u32>>,
     /// See [`Node::tolerate_missing_shares`].
     tolerated_count: AtomicU64,
     recovered_count: AtomicU64,
@@ -140,19 +147,25 @@ pub(super) async fn handle_peer_request(
             node.store.flush().await?;
             Ok(PeerResponse::Counts(counts))
         }
+        PeerRequest::ReserveReplacement { replaced, revision } => Ok(PeerResponse::Reservation {
+            is_granted: node.reserve_replacement(replaced, revision),
+        }),
         PeerRequest::Prove(batch) => helper::prove_shares(node, sender, &batch).await,
         PeerRequest::Contribute(batch, proofs) => {
             helper::contribute_terms(node, sender, &batch, &proofs).await
         }
-        PeerRequest::GetEncryptedShares(_) | PeerRequest::TakeShares { .. }
+        PeerRequest::GetEncryptedShares(_)
+        | PeerRequest::TakeShares { .. }
+        | PeerRequest::OfferShares(_)
             if sender != node.operator =>
         {
             let reason = format!("operator {sender} is not operator {}", node.operator);
             Err(Refusal::InvalidRequest(reason))
         }
         PeerRequest::GetEncryptedShares(states) => {
-            handover::read_encrypted_shares(node, &states).await
+            handover::read_encrypted_shares(node, &states).await.map(PeerResponse::EncryptedShares)
         }
+        PeerRequest::OfferShares(shares) => handover::accept_shares(node, &shares).await,
         PeerRequest::TakeShares { partition, source } => {
             handover::take_shares(node, partition, source).await
         }

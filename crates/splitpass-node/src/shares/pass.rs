@@ -62,10 +62,20 @@ pub(crate) async fn recover_shares(node: Arc<Node>) {
 pub(super) async fn list_missing_states(
     node: &Node,
     partition: Partition,
+    after: Option<AccountId>,
+) -> Result<Vec<StateId>, StoreError> {
+    list_states(node, partition, |status| status == ShareStatus::Unreadable, after).await
+}
+
+/// Returns the first [`MAX_BATCH_SIZE`] states of `partition` above `after` whose share `is_selected`.
+pub(super) async fn list_states(
+    node: &Node,
+    partition: Partition,
+    is_selected: fn(ShareStatus) -> bool,
     mut after: Option<AccountId>,
 ) -> Result<Vec<StateId>, StoreError> {
     let (mut states, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
-    for bucket in node.records.index.list_incomplete_buckets(get_range(node, partition)) {
+    for bucket in node.records.index.list_buckets(get_range(node, partition), is_selected) {
         let (first, last) = BucketRange { first: bucket, last: bucket }.get_accounts().into_inner();
         let mut row_count = SCAN_CHUNK_SIZE;
         while row_count == SCAN_CHUNK_SIZE && after < Some(last) {
@@ -74,7 +84,7 @@ pub(super) async fn list_missing_states(
             row_count = rows.len();
             for (account, row) in rows {
                 if after.replace(account) < Some(account)
-                    && row.get_share_status() == Some(ShareStatus::Unreadable)
+                    && row.get_share_status().is_some_and(is_selected)
                 {
                     states.push(StateId { account, digest: row.get_version().digest });
                     if states.len() == MAX_BATCH_SIZE {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{Epochs, OperatorIndex, Partition};
 
 use super::import::Source;
@@ -13,7 +14,7 @@ use super::pass::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use super::precopy::Sources;
-use super::{PeerRequest, PeerResponse, call};
+use super::{PeerRequest, PeerResponse, call, succession};
 use crate::ownership::partitions::DataState;
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
@@ -39,22 +40,62 @@ pub(super) async fn complete_partition(
         SourceRule::ThreeServing => node.get_holder(&cluster, peer, partition),
         SourceRule::AllWithLoss => &probed.by_peer[&peer].address,
     };
-    let transfers = collect_quorum(
-        node,
-        "claim",
-        &peers,
-        |peer| transfer_state(node, partition, rule, signed, (peer, get_address(peer))),
-        |sources| has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs()),
-    );
-    let result = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers).await;
+    let transfer = |peer| transfer_state(node, partition, rule, signed, (peer, get_address(peer)));
+    transfer_and_serve(node, partition, (rule, signed), &peers, transfer).await
+}
+
+/// Completes the last claim to `partition` with its predecessor in place of the third peer. Does
+/// nothing without a predecessor.
+///
+/// Each node that could have served since needed three peers, and so one of these two. That one would
+/// have refused this claim, or shown its own to a probe.
+pub(super) async fn complete_from_predecessor(
+    node: &Arc<Node>,
+    partition: Partition,
+) -> Result<(), TakeoverError> {
+    let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition) else {
+        return Ok(());
+    };
+    let (cluster, rule, signed) =
+        (node.get_cluster(), SourceRule::ThreeServing, &predecessor.claim);
+    let mut operators = list_reachable_peers(node, partition);
+    operators.push(node.operator);
+    let transfer = |operator| {
+        let source = (operator, node.get_holder(&cluster, operator, partition));
+        match operator == node.operator {
+            true => predecessor.transfer_state(node, partition).left_future(),
+            false => transfer_state(node, partition, rule, signed, source).right_future(),
+        }
+    };
+    transfer_and_serve(node, partition, (rule, signed), &operators, transfer).await
+}
+
+/// Starts serving once `transfer` has succeeded for enough of `operators`.
+async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
+    node: &Arc<Node>,
+    partition: Partition,
+    (rule, signed): (SourceRule, &SignedClaim),
+    operators: &[OperatorIndex],
+    transfer: impl Fn(OperatorIndex) -> F,
+) -> Result<(), TakeoverError> {
+    let transfers = collect_quorum(node, "claim", operators, transfer, |sources| {
+        has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs())
+    });
+    let fetch_operator_state = async {
+        let predecessor = node.takeover.predecessors.get_predecessor(node, partition)?;
+        predecessor.fetch_operator_state(node, partition).await.ok()
+    };
+    let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
+    let (result, operator_state) = join(transfers, fetch_operator_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
-    delete_approvals(node, partition)?;
+    succession::import_operator_state(node, partition, operator_state)?;
 
     let takeovers = &node.takeover.takeovers;
     takeovers.unsynced_count.fetch_add(1, SeqCst);
     let result = async {
         begin_serving(node, partition, rule, signed, &sources)?;
         node.takeover.attempt_copies.remove_partition(partition);
+        node.takeover.predecessors.remove_partition(partition);
         takeovers.takeover_count.fetch_add(1, SeqCst);
         let epoch = signed.claim.epoch;
         tracing::info!(target: "audit", partition = partition.0, epoch, ?rule, "partition taken over");
@@ -116,13 +157,6 @@ async fn transfer_state(
     let epoch = claims[peer.to_offset()].as_ref().map_or(0, |signed| signed.claim.epoch);
     Source { node, partition, rule, operator: peer, address, epoch }.import_state().await?;
     Ok(epoch)
-}
-
-/// Deletes the administrators' approvals of `partition`. No peer holds them, so a restored store
-/// cannot tell which were withdrawn or replaced.
-fn delete_approvals(node: &Node, partition: Partition) -> Result<(), StoreError> {
-    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
-    node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)
 }
 
 #[cfg(test)]

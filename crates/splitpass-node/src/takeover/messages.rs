@@ -6,6 +6,7 @@ use splitpass_protocol::{AccountId, NodeId, Partition};
 use crate::login::ExportedAttempts;
 use crate::ownership::{PartitionClaims, PartitionRange, SignedClaim, SourceRule};
 use crate::paxos::ExportedInstance;
+use crate::tickets::ExportedTicket;
 
 /// A request from another node.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,6 +49,14 @@ pub enum PeerRequest {
         copied: Option<AttemptWatermark>,
         /// Whether to include the entries from the response's watermark on.
         is_final: bool,
+    },
+    /// Fences the previous owner. Answered by [`PeerResponse::OperatorState`] if it still has all
+    /// that it had when it last served.
+    Succeed {
+        /// One of the claim's partitions.
+        partition: Partition,
+        /// The claim of the sender, which is a node of the same operator.
+        claim: SignedClaim,
     },
 }
 
@@ -94,6 +103,29 @@ pub enum PeerResponse {
         /// `None` if the receiver does not serve the partition.
         watermark: Option<AttemptWatermark>,
     },
+    /// See [`PeerRequest::Succeed`].
+    OperatorState(OperatorState),
+}
+
+/// What a fenced node has of a partition, and no other operator.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct OperatorState {
+    /// The epoch under which the node served.
+    pub served_epoch: u32,
+    /// The administrators' approvals of resets.
+    pub approvals: Vec<ExportedApproval>,
+    pub(super) tickets: Vec<ExportedTicket>,
+}
+
+/// One approval of a reset.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExportedApproval {
+    /// The account.
+    pub account: AccountId,
+    /// The account's version at the sender. No write up to it has ended the approval.
+    pub version: u64,
+    /// The stored row.
+    pub row: Vec<u8>,
 }
 
 /// Separates the entries that a node has from those that it will record or renew.

@@ -15,6 +15,7 @@ mod precopy;
 mod release;
 mod source;
 mod statistics;
+mod succession;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -27,7 +28,9 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::loss_epoch::SigningContext;
-pub use self::messages::{AttemptWatermark, ExportRequest, PeerRequest, PeerResponse};
+pub use self::messages::{
+    AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest, PeerResponse,
+};
 pub use self::new_cluster::declare_new_cluster;
 pub use self::own_copies::MergeError;
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
@@ -38,6 +41,7 @@ use crate::shares;
 pub(super) struct State {
     takeovers: pass::Takeovers,
     attempt_copies: attempts::Copies,
+    predecessors: succession::Predecessors,
     detection_times: damage::DetectionTimes,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
@@ -45,6 +49,7 @@ pub(super) struct State {
     /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
     is_recovering_shares: AtomicBool,
+    is_examining_shares: AtomicBool,
 }
 
 impl State {
@@ -55,11 +60,13 @@ impl State {
         Ok(Self {
             takeovers: pass::Takeovers::default(),
             attempt_copies: attempts::Copies::default(),
+            predecessors: succession::Predecessors::default(),
             detection_times: damage::DetectionTimes::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
             is_recovering_shares: AtomicBool::new(false),
+            is_examining_shares: AtomicBool::new(false),
         })
     }
 }
@@ -82,6 +89,9 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::ExportNewAttempts { export, copied, is_final } => {
             attempts::export_new_attempts(node, sender, export, copied, is_final).await
+        }
+        PeerRequest::Succeed { partition, claim } => {
+            succession::export_operator_state(node, sender, partition, claim)
         }
         PeerRequest::Identify => Ok(PeerResponse::Identity(node.takeover.process_nonce)),
         PeerRequest::Probe(partition, rule) => {
@@ -118,6 +128,13 @@ async fn run_maintenance(node: Arc<Node>) {
             node.store.confirm_complete();
             // The next round repeats a deletion that the store refuses.
             new_cluster::delete_declaration(&*node.store).ok();
+        }
+        if shares::is_examination_due(&node) {
+            spawn_exclusive(
+                &node,
+                |state| &state.is_examining_shares,
+                shares::examine_invalid_shares,
+            );
         }
         if node.records.index.has_missing_shares() {
             spawn_exclusive(&node, |state| &state.is_recovering_shares, shares::recover_shares);

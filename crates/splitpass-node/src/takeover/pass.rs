@@ -136,6 +136,12 @@ pub(super) async fn run_pass(node: Arc<Node>) {
         errors
     };
     let (_, errors) = join(copies, claims).await;
+    // `errors` already says why these partitions are missing.
+    stream::iter(list_missing_partitions(&node))
+        .for_each_concurrent(MAX_MOVING_PARTITION_COUNT, |partition| {
+            fence::complete_from_predecessor(&node, partition).map(drop)
+        })
+        .await;
 
     let failed_pass_count = match errors.iter().any(TakeoverError::is_in_transfer) {
         true => takeovers.failed_pass_count.load(SeqCst).saturating_add(1),
@@ -218,7 +224,7 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
         join_all(holders.iter().copied().map(send))
     };
 
-    // If three operators fenced their owners at once, none would find three sources, ever. Each
+    // If three operators fenced their owners at once, none would find three peers as sources. Each
     // marks its owner before it probes the others, so the last of three sees two marks and waits.
     notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
     let (signed, sources) = match prepare_claim(node, partitions).await {
@@ -264,7 +270,7 @@ async fn prepare_claim(
     let signed =
         SignedClaim { signature: node.get_keys().sign(&node.get_cluster(), &claim), claim };
     for partition in partitions.iter_partitions() {
-        node.lock_partition(partition).record_claim(&signed)?;
+        node.takeover.predecessors.record_claim(node, partition, &signed)?;
     }
     // A claim that a restart forgot could later fence this node.
     node.store.flush().await?;

@@ -40,6 +40,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<Reply>("version-3/reply");
     check_encoding::<shares::PeerRequest>("version-3/peer-request-shares");
     check_encoding::<shares::PeerResponse>("version-3/peer-response-shares");
+    check_encoding::<takeover::PeerRequest>("version-4/peer-request-takeover");
+    check_encoding::<takeover::PeerResponse>("version-4/peer-response-takeover");
+    check_encoding::<shares::PeerRequest>("version-4/peer-request-shares");
+    check_encoding::<shares::PeerResponse>("version-4/peer-response-shares");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

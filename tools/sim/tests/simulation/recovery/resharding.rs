@@ -1,5 +1,7 @@
 //! Moving partitions between the nodes of one operator, under load.
 
+mod predecessor;
+
 use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,6 +1,8 @@
 //! Each operator's own cap on a registrar, and its suspension of one.
 
-use splitpass_protocol::cluster::{OperatorChange, RegistrarLimits};
+use splitpass_protocol::NodeId;
+use splitpass_protocol::cluster::{NodeAddress, OperatorChange, RegistrarLimits};
+use splitpass_sim::NodeName;
 
 use super::*;
 
@@ -49,6 +51,36 @@ fn nodes_of_one_operator_share_its_cap() {
     limit_registrar(&fixture, &ALL, false, 4);
     let results = [(); 3].map(|()| fixture.write_with_new_ticket(Action::Reset).is_ok());
     assert_eq!(results, [true, true, false]);
+}
+
+#[test]
+fn cap_keeps_its_count_across_restarts_and_reshardings() {
+    let fixture = Fixture::new(4);
+    limit_registrar(&fixture, &ALL, false, 2);
+    let reset = || fixture.write_with_new_ticket(Action::Reset).map(drop);
+    let wait_until_ready = || {
+        fixture.block_on(fixture.wait_until_ready());
+        fixture.advance_time(10 * SECOND);
+    };
+    assert_eq!([reset(), reset()], [Ok(()), Ok(())]);
+    fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
+    wait_until_ready();
+    assert_eq!(reset(), Err(TicketError::CapReached.into()));
+
+    for operator in ALL {
+        let (id, keys) = (NodeId(2), fixture.get_keys(operator));
+        let cluster = fixture.get_cluster();
+        let shard_map = cluster.get_operator(operator).get_shard_map().rebalance(&[id]);
+        let change = OperatorChange::PutNodes(vec![NodeAddress::build_placeholder(operator, id)]);
+        let cluster = cluster.change_own_entry(&keys, change).unwrap();
+        let cluster = cluster.change_own_entry(&keys, OperatorChange::SetShardMap(shard_map));
+        fixture.publish_cluster(cluster.unwrap());
+        fixture.start(NodeName { operator, id });
+        wait_until_ready();
+    }
+    assert_eq!(reset(), Err(TicketError::CapReached.into()));
+    fixture.advance_time(3600 * SECOND);
+    assert_eq!(reset(), Ok(()));
 }
 
 #[test]

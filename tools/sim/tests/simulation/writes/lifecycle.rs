@@ -209,6 +209,22 @@ fn reset_by_approval_needs_three_operators_and_works_once() {
     fixture.assert_password(NEW_PASSWORD);
 }
 
+/// A modified client's reset keeps the recovery key.
+#[test]
+fn approval_works_once_although_the_reset_sets_the_old_recovery_key_again() {
+    let fixture = Fixture::new(0);
+    let code = fixture.scheduler.sample(RecoveryCode::generate);
+    approve(&fixture, &ALL_OPERATORS, &code);
+    let recovery_key = fixture.recovery_code.derive_key(&fixture.account).get_public_key();
+    let value =
+        WriteValue::Reset { credential: fixture.deal_credential(NEW_PASSWORD), recovery_key };
+    let record = fixture.certify(&fixture.read_record(1), Some(&value), [1, 2, 3]);
+    for operator in ALL_OPERATORS {
+        fixture.offer(operator, std::slice::from_ref(&record)).expect("the record is certified");
+    }
+    assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+}
+
 #[test]
 fn approval_ends_with_its_lifetime_a_reset_by_code_and_a_deletion() {
     let fixture = Fixture::new(0);

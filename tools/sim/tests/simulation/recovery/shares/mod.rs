@@ -1,5 +1,6 @@
 //! The recovery of shares that an operator's keys no longer open.
 
+mod erasure;
 mod faults;
 mod secrecy;
 

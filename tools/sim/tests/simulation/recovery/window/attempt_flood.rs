@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_node::{MAX_PEER_MESSAGE_BYTES, NetworkError};
 use splitpass_protocol::AccountId;
+use splitpass_protocol::cluster::{Settings, SignedUpdate};
 use splitpass_protocol::store::{Store as _, WriteBatch};
 use splitpass_sim::NetworkConditions;
 
@@ -20,6 +21,8 @@ fn store_attempts(simulation: &Simulation, account_count: u32, entry_count: u8) 
             account.0[..4].copy_from_slice(&index.to_be_bytes());
             // The fields of an entry: key, class, proof, expiry_ms and is_renewed.
             let build_entry = |attempt| {
+                // The operators have all attempts but one in common.
+                let attempt = attempt + operator;
                 let proof = (1_u8, [0_u8; 32], [0_u8; 64], 0_u64);
                 (([attempt; 32], 0_u64), 0_u8, proof, 3_600_000_u64, false)
             };
@@ -75,8 +78,29 @@ fn page_of_long_attempt_logs_fits_a_peer_message() {
     limit_peer_links(simulation, |byte_count| byte_count > MAX_PEER_MESSAGE_BYTES);
     wipe_nodes(simulation, &[5]);
     simulation.block_on(simulation.wait_until_ready());
-    assert_eq!(simulation.get_node(get_name(5)).count_attempts(&AccountId([0; 32])), Ok(110));
+    assert_eq!(simulation.get_node(get_name(5)).count_attempts(&AccountId([0; 32])), Ok(111));
     assert_eq!(count_rows(simulation, get_name(5), Table::Attempts), 512);
+}
+
+#[test]
+fn entries_from_before_a_lower_guess_limit_do_not_fill_the_owners_part_in_a_takeover() {
+    let mut config = SimulationConfig::default();
+    config.settings.guess_limit = 200;
+    let simulation = &Simulation::with_config(6, config);
+    store_attempts(simulation, 1, 100);
+    let cluster = simulation.get_cluster();
+    let update =
+        cluster.propose_settings(Settings { guess_limit: 12, ..cluster.get_settings().clone() });
+    let sign = |operator| simulation.get_keys(get_name(operator).operator).sign(&cluster, &update);
+    let signatures = [1, 2, 3].map(sign).to_vec();
+    let cluster = cluster.append_settings_update(SignedUpdate { update, signatures });
+    simulation.publish_cluster(cluster.expect("three operators have signed"));
+    wipe_nodes(simulation, &[5]);
+    simulation.block_on(simulation.wait_until_ready());
+
+    let (node, account) = (simulation.get_node(get_name(5)), AccountId([0; 32]));
+    assert!(node.report_attempts(&account).expect("the node serves").has_capacity.owner);
+    assert_eq!(node.count_attempts(&account), Ok(101));
 }
 
 #[test]

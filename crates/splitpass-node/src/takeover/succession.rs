@@ -1,0 +1,179 @@
+//! What a claimant takes from its predecessor: the node of its own operator that its claim fences.
+//!
+//! Only the predecessor has the operator's approvals and its count of tickets. It also has everything
+//! else that the operator acknowledged, so it replaces the third source if too few peers serve. Both
+//! hold only if no node has served since it did, which the two processes know from memory alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::{AccountId, OperatorIndex, Partition};
+
+use super::import::Source;
+use super::messages::{ExportedApproval, OperatorState};
+use super::{PeerRequest, PeerResponse, call};
+use crate::ownership::{PartitionRange, SignedClaim, SourceRule, heartbeat};
+use crate::paxos::Approval;
+use crate::peer::{build_response_error, build_variant_error};
+use crate::records::storage::{parse_key, read_version};
+use crate::{Node, PeerError, records};
+
+/// A takeover waits for a silent predecessor this long, while the operator is absent.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most approvals, and the most tickets, in one response: about 3.5 MB together.
+const MAX_ROW_COUNT: usize = 16_384;
+
+/// The predecessor of each partition that this process has claimed and not completed.
+#[derive(Default)]
+pub(super) struct Predecessors(Mutex<BTreeMap<Partition, Predecessor>>);
+
+#[derive(Clone)]
+pub(super) struct Predecessor {
+    address: NodeAddress,
+    /// The operator's highest epoch before this process first claimed the partition.
+    epoch: u32,
+    /// This process's latest claim. It has signed every claim after `epoch`.
+    pub(super) claim: SignedClaim,
+}
+
+impl Predecessors {
+    /// Records this node's new claim `signed`, and remembers whom it fences.
+    pub(super) fn record_claim(
+        &self,
+        node: &Node,
+        partition: Partition,
+        signed: &SignedClaim,
+    ) -> Result<(), StoreError> {
+        let cluster = node.get_cluster();
+        let mut guard = node.lock_partition(partition);
+        let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
+        let holder = node.get_holder(&cluster, node.operator, partition);
+        let mut predecessors = self.0.lock();
+        let earlier = predecessors.remove(&partition).filter(|it| Some(&it.claim) == last_claim);
+        let epoch = guard.get_epochs().get(node.operator);
+        let predecessor = (earlier.map(|earlier| (earlier.address, earlier.epoch)))
+            .or_else(|| (holder.id != node.id).then(|| (holder.clone(), epoch)));
+        if let Some((address, epoch)) = predecessor {
+            predecessors.insert(partition, Predecessor { address, epoch, claim: signed.clone() });
+        }
+        guard.record_claim(signed)
+    }
+
+    /// Returns `None` once another claim has followed this process's.
+    pub(super) fn get_predecessor(&self, node: &Node, partition: Partition) -> Option<Predecessor> {
+        let guard = node.lock_partition(partition);
+        let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
+        self.0.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
+    }
+
+    pub(super) fn remove_partition(&self, partition: Partition) {
+        self.0.lock().remove(&partition);
+    }
+}
+
+impl Predecessor {
+    /// Fences the predecessor, and returns what only it has. Fails unless it was the last to serve
+    /// `partition` and has kept its data since.
+    pub(super) async fn fetch_operator_state(
+        &self,
+        node: &Node,
+        partition: Partition,
+    ) -> Result<OperatorState, PeerError> {
+        let request = PeerRequest::Succeed { partition, claim: self.claim.clone() };
+        match call(node, node.operator, &self.address, request, PREDECESSOR_TIMEOUT).await? {
+            PeerResponse::OperatorState(state) if state.served_epoch == self.epoch => Ok(state),
+            PeerResponse::OperatorState(_) => Err(build_response_error("it served an older epoch")),
+            _ => Err(build_variant_error()),
+        }
+    }
+
+    /// Imports the predecessor's instances, records and attempts. Returns the claim's epoch.
+    pub(super) async fn transfer_state(
+        &self,
+        node: &Arc<Node>,
+        partition: Partition,
+    ) -> Result<u32, PeerError> {
+        let (rule, operator, address) = (SourceRule::ThreeServing, node.operator, &self.address);
+        self.fetch_operator_state(node, partition).await?;
+        Source { node, partition, rule, operator, address, epoch: self.epoch }
+            .import_state()
+            .await?;
+        // Its data may have been damaged meanwhile.
+        self.fetch_operator_state(node, partition).await?;
+        Ok(self.claim.claim.epoch)
+    }
+}
+
+/// Answers [`PeerRequest::Succeed`].
+pub(super) fn export_operator_state(
+    node: &Node,
+    sender: OperatorIndex,
+    partition: Partition,
+    signed: SignedClaim,
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    PartitionRange::from_partition(partition).validate(&cluster)?;
+    if sender != node.operator {
+        let reason = format!("operator {sender} is not operator {}", node.operator);
+        return Err(Refusal::InvalidRequest(reason));
+    }
+    heartbeat::record_relayed_claims(node, &[signed])?;
+    let guard = node.lock_partition(partition);
+    let served_epoch = guard.get_fenced_epoch().ok_or_else(|| {
+        Refusal::NotReady(format!("partition {} is not as it was last served", partition.0))
+    })?;
+    let mut approvals = Vec::new();
+    for (account, row) in scan_approvals(node, partition)? {
+        let version = read_version(node, &account)?.map_or(0, |it| it.version);
+        approvals.push(ExportedApproval { account, version, row });
+    }
+    let tickets = node.ticket_caps.export_tickets(node, partition, MAX_ROW_COUNT)?;
+    Ok(PeerResponse::OperatorState(OperatorState { served_epoch, approvals, tickets }))
+}
+
+/// Replaces the approvals of `partition`, which the node does not serve, by those in `state`, and adds
+/// its tickets. A restored store cannot tell which of its own approvals were withdrawn or replaced.
+pub(super) fn import_operator_state(
+    node: &Node,
+    partition: Partition,
+    state: Option<OperatorState>,
+) -> Result<(), StoreError> {
+    let OperatorState { approvals, tickets, .. } = state.unwrap_or_default();
+    let _guard = node.lock_partition(partition);
+    // A corrupt row has its own repair.
+    for (account, _) in scan_approvals(node, partition).unwrap_or_default() {
+        if approvals.iter().all(|approval| approval.account != account) {
+            tracing::warn!(target: "audit", %account, "a takeover ended any approval of a reset");
+        }
+    }
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)?;
+    let mut batch = WriteBatch::default();
+    for ExportedApproval { account, version, row } in approvals {
+        if accounts.contains(&account)
+            && !records::read_record(node, &account)?.state.has_set_recovery_key_since(version)
+        {
+            batch.put(Table::Approvals, &account.0, &decode::<Approval>(&row)?);
+        }
+    }
+    if !batch.0.is_empty() {
+        node.store.write(batch)?;
+    }
+    node.ticket_caps.import_tickets(node, tickets)
+}
+
+fn scan_approvals(
+    node: &Node,
+    partition: Partition,
+) -> Result<Vec<(AccountId, Vec<u8>)>, StoreError> {
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
+    let rows = node.store.scan(Table::Approvals, first_key, last_key, MAX_ROW_COUNT)?;
+    rows.into_iter().map(|(key, value)| Ok((AccountId(parse_key(&key)?), value))).collect()
+}

@@ -1,0 +1,206 @@
+//! This operator's hourly cap on each registrar's resets and erasures. The count is stored, and moves
+//! with its partitions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use splitpass_crypto::Digest;
+use splitpass_protocol::encoding::{decode, hash_with_domain};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::ticket::{TicketClaims, TicketError};
+use splitpass_protocol::{AccountId, Partition};
+
+use crate::Node;
+
+const CAP_WINDOW: Duration = Duration::from_secs(3600);
+const ROW_PREFIX: &[u8] = b"tickets/accepted/";
+
+/// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
+#[derive(Default)]
+pub(crate) struct Caps {
+    /// By registrar. `None` until the stored rows are read.
+    windows: Mutex<Option<Windows>>,
+    pub(crate) accepted_count: AtomicU64,
+    pub(crate) refused_count: AtomicU64,
+}
+
+type Windows = BTreeMap<[u8; 32], Window>;
+
+/// One registrar's tickets. A retry or a replay of one counts once.
+#[derive(Default)]
+struct Window {
+    /// By their expiry on the aging clock.
+    tickets: BTreeMap<(Duration, [u8; 32]), AcceptedTicket>,
+    digests: BTreeSet<[u8; 32]>,
+    /// Whether the audit log has a line about the refusals since the last acceptance.
+    is_reported: bool,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct AcceptedTicket {
+    registrar: [u8; 32],
+    digest: [u8; 32],
+    partition: Partition,
+}
+
+/// A value in [`Table::Metadata`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+struct TicketRow {
+    ticket: AcceptedTicket,
+    /// On the aging clock.
+    expiry_ms: u64,
+}
+
+/// An accepted ticket, as the next owner of its partition receives it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ExportedTicket {
+    ticket: AcceptedTicket,
+    remaining_ms: u64,
+}
+
+impl Caps {
+    /// Counts a verified ticket against this node's share of its operator's cap.
+    pub(crate) fn count_ticket(
+        &self,
+        node: &Node,
+        account: &AccountId,
+        claims: &TicketClaims,
+    ) -> Result<(), Refusal> {
+        let (cluster, registrar) = (node.get_cluster(), claims.registrar);
+        let limits = cluster.get_operator(node.operator).get_registrar_limits(&registrar);
+        // A previous owner serves its partitions until their new owner has copied them.
+        let partition_count = cluster.list_partitions(node.operator, node.id).len().max(1) as u64;
+        let node_cap = (u64::from(limits.hourly_cap) * partition_count)
+            .div_ceil(cluster.get_settings().partition_count.into());
+        let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
+        let ticket = AcceptedTicket {
+            registrar: registrar.0,
+            digest,
+            partition: node.get_partition(account),
+        };
+
+        let mut windows = self.lock_windows(node)?;
+        let window = windows.entry(registrar.0).or_default();
+        if window.digests.contains(&digest) {
+            return Ok(());
+        }
+        if window.digests.len() as u64 >= node_cap {
+            self.refused_count.fetch_add(1, Ordering::Relaxed);
+            if !std::mem::replace(&mut window.is_reported, true) {
+                tracing::warn!(target: "audit", %registrar, node_cap, "a registrar is at its cap");
+            }
+            return Err(TicketError::CapReached.into());
+        }
+        window.store_ticket(node, ticket, CAP_WINDOW)?;
+        window.is_reported = false;
+        self.accepted_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns up to `limit` tickets that count for accounts of `partition`.
+    pub(crate) fn export_tickets(
+        &self,
+        node: &Node,
+        partition: Partition,
+        limit: usize,
+    ) -> Result<Vec<ExportedTicket>, StoreError> {
+        let (windows, now) = (self.lock_windows(node)?, node.get_aging_time());
+        let tickets = (windows.values().flat_map(|window| window.tickets.iter().rev()))
+            .filter(|(_, ticket)| ticket.partition == partition)
+            .map(|((expiry, _), ticket)| {
+                let remaining_ms = expiry.saturating_sub(now).as_millis() as u64;
+                ExportedTicket { ticket: *ticket, remaining_ms }
+            });
+        Ok(tickets.take(limit).collect())
+    }
+
+    /// Counts `tickets`, which another node of this operator has accepted.
+    pub(crate) fn import_tickets(
+        &self,
+        node: &Node,
+        tickets: Vec<ExportedTicket>,
+    ) -> Result<(), StoreError> {
+        for ExportedTicket { ticket, remaining_ms } in tickets {
+            let mut windows = self.lock_windows(node)?;
+            let window = windows.entry(ticket.registrar).or_default();
+            if !window.digests.contains(&ticket.digest) {
+                window.store_ticket(node, ticket, Duration::from_millis(remaining_ms))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the windows without their expired tickets, whose rows it deletes.
+    fn lock_windows(&self, node: &Node) -> Result<MappedMutexGuard<'_, Windows>, StoreError> {
+        let mut windows = self.windows.lock();
+        if windows.is_none() {
+            *windows = Some(load_windows(node)?);
+        }
+        let mut windows = MutexGuard::map(windows, Option::get_or_insert_default);
+        let (now, mut batch) = (node.get_aging_time(), WriteBatch::default());
+        for window in windows.values_mut() {
+            while let Some(entry) = window.tickets.first_entry().filter(|it| it.key().0 <= now) {
+                let digest = entry.remove().digest;
+                window.digests.remove(&digest);
+                batch.delete(Table::Metadata, &build_row_key(&digest));
+            }
+        }
+        if !batch.0.is_empty() {
+            node.store.write(batch)?;
+        }
+        Ok(windows)
+    }
+}
+
+impl Window {
+    fn store_ticket(
+        &mut self,
+        node: &Node,
+        ticket: AcceptedTicket,
+        lifetime: Duration,
+    ) -> Result<(), StoreError> {
+        let expiry = node.get_aging_stamp() + lifetime;
+        let row = TicketRow { ticket, expiry_ms: expiry.as_millis() as u64 };
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Metadata, &build_row_key(&ticket.digest), &row);
+        node.store.write(batch)?;
+        self.insert_ticket(ticket, expiry);
+        Ok(())
+    }
+
+    fn insert_ticket(&mut self, ticket: AcceptedTicket, expiry: Duration) {
+        self.tickets.insert((expiry, ticket.digest), ticket);
+        self.digests.insert(ticket.digest);
+    }
+}
+
+fn load_windows(node: &Node) -> Result<Windows, StoreError> {
+    let (first_key, last_key) = (build_row_key(&[0; 32]), build_row_key(&[0xff; 32]));
+    // A restored store may have lost its aging clock.
+    let max_expiry = node.get_aging_stamp() + CAP_WINDOW;
+    let mut windows = Windows::new();
+    for (_, value) in node.store.scan_remaining(Table::Metadata, &first_key, &last_key)? {
+        let TicketRow { ticket, expiry_ms } = decode(&value)?;
+        let expiry = Duration::from_millis(expiry_ms).min(max_expiry);
+        windows.entry(ticket.registrar).or_default().insert_ticket(ticket, expiry);
+    }
+    Ok(windows)
+}
+
+fn build_row_key(digest: &[u8; 32]) -> Vec<u8> {
+    [ROW_PREFIX, digest].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<TicketRow>("version-4/row-ticket");
+    }
+}

@@ -1,0 +1,21 @@
+# A fenced owner with all the data was no source
+
+**Found by** a language model, by reading (KB2). One that tested the core later reached the same state with three simultaneous reshardings
+whose new nodes could not reach their predecessors (core-01).
+
+**Symptom.** A partition had two serving operators and one or three fenced owners. It stayed unavailable until the administrators accepted a loss.
+
+**Cause.** A takeover needed three serving peers. The leaving marks that prevent three simultaneous fences do not reach an unreachable predecessor.
+
+**Fix.** If a claim cannot be completed, the predecessor takes the place of the third peer (`takeover/succession.rs`). It must report that it
+served the epoch before this process's first claim, and has kept its data since. The two remaining peers must grant the claim.
+
+**Cost.** A new request between an operator's nodes. Both processes know these facts only from memory, so after a restart of either, the way
+out is still `accept-data-loss`, which now loses nothing that the fenced owner holds. Three owners can still be fenced at once while they
+are unreachable, and the partition returns only when one is reachable again.
+
+**Tests.** `recovery::resharding::predecessor` in the simulator. `resharding_beside_two_lost_disks_completes_without_a_loss` failed before
+the fix. `three_operators_that_fence_their_owners_at_once_recover` reached its race only after the fix was written, so it was not seen to
+fail for this cause. Two more tests check that an outdated or restored node is no source. The reproduction of core-01 showed the bug before the fix, and no longer does.
+
+**Rejected.** Waiting for the predecessor to acknowledge the mark would stop the replacement of a dead node.

@@ -1,0 +1,141 @@
+//! What a successor takes from the node that it fences.
+
+use splitpass_client_core::RecoveryCode;
+use splitpass_protocol::AccountId;
+
+use super::*;
+
+const OWNERS: [NodeName; 3] = {
+    let [first, second, third, ..] = OperatorIndex::ALL;
+    let id = NodeId(2);
+    [
+        NodeName { operator: first, id },
+        NodeName { operator: second, id },
+        NodeName { operator: third, id },
+    ]
+};
+
+fn is_claim(request: &PeerRequest) -> bool {
+    matches!(request, PeerRequest::Takeover(takeover::PeerRequest::RecordClaim { .. }))
+}
+
+/// Lets node 2 of operator 1 fence node 1, and keeps its peers from giving their state.
+async fn fence_first_node(simulation: &Simulation) {
+    drop_peer_requests(simulation, |_, _, request| is_claim(request));
+    add_node(simulation, OWNERS[0], &[2]);
+    let is_fenced = || simulation.get_node(get_name(1)).list_served_partitions().is_empty();
+    assert!(simulation.wait_until(MINUTE, is_fenced).await);
+}
+
+#[test]
+fn resharding_beside_two_lost_disks_completes_without_a_loss() {
+    let simulation = &start_with_account(1);
+    simulation.block_on(async {
+        // Of the remaining disks, only that of the fenced node has the entry.
+        send_guess(&mut prepare_guess(simulation), 1).await.expect("the account has capacity");
+        fence_first_node(simulation).await;
+        wipe_nodes(simulation, &[2, 3]);
+        simulation.network.clear_interceptor();
+        simulation.wait_until_ready().await;
+        let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+        assert_eq!(simulation.get_node(OWNERS[0]).count_attempts(&account), Ok(1));
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+    });
+}
+
+#[test]
+fn three_operators_that_fence_their_owners_at_once_recover() {
+    let simulation = &Simulation::with_config(2, {
+        let mut config = SimulationConfig::default();
+        config.settings.partition_count = 1;
+        config
+    });
+    simulation.block_on(async {
+        register_account(simulation, USERNAME).await;
+        // No leaving mark arrives, the probes overlap, and only heartbeats spread the claims.
+        let (minimum_delay, maximum_delay) = (SECOND / 10, SECOND / 10);
+        let conditions =
+            splitpass_sim::NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+        simulation.network.set_conditions(conditions);
+        drop_peer_requests(simulation, |from, to, request| {
+            from.operator == to.operator && from != to || is_claim(request)
+        });
+        for name in OWNERS {
+            let address = NodeAddress::build_placeholder(name.operator, name.id);
+            change_entry(simulation, name.operator, OperatorChange::PutNodes(vec![address]));
+            assign_partitions(simulation, name.operator, &[2]);
+        }
+        simulation.publish_cluster((*simulation.get_cluster()).clone());
+        OWNERS.into_iter().for_each(|name| simulation.start(name));
+        simulation.sleep(MINUTE).await;
+        let is_serving = |name| !simulation.get_node(name).list_served_partitions().is_empty();
+        assert_eq!(simulation.list_nodes().into_iter().filter(|it| is_serving(*it)).count(), 2);
+
+        simulation.network.clear_interceptor();
+        simulation.wait_until_ready().await;
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+    });
+}
+
+/// Node 2 has served before it lost its disk, so node 1 may lack acknowledged writes.
+#[test]
+fn fenced_node_is_no_source_once_another_has_served() {
+    let simulation = &start_with_account(3);
+    simulation.block_on(async {
+        drop_peer_requests(simulation, |from, _, _| from == get_name(1));
+        add_node(simulation, OWNERS[0], &[2]);
+        simulation.wait_until_ready().await;
+        // The next claim fences nobody who has the operator's latest state.
+        drop_peer_requests(simulation, |from, _, request| from == get_name(1) || is_claim(request));
+        simulation.wipe(OWNERS[0]);
+        simulation.start(OWNERS[0]);
+        simulation.sleep(10 * SECOND).await;
+        wipe_nodes(simulation, &[2, 3]);
+        simulation.network.clear_interceptor();
+        simulation.sleep(2 * MINUTE).await;
+        assert_eq!(simulation.get_node(OWNERS[0]).list_served_partitions(), []);
+    });
+}
+
+#[test]
+fn restored_copy_of_a_fenced_node_is_no_source() {
+    let simulation = &start_with_account(4);
+    simulation.block_on(async {
+        let image = simulation.get_disk(get_name(1)).copy_image();
+        fence_first_node(simulation).await;
+        simulation.crash(get_name(1));
+        simulation.replace_disk(get_name(1), image, StoreOrigin::Suspect);
+        simulation.start(get_name(1));
+        wipe_nodes(simulation, &[2, 3]);
+        simulation.network.clear_interceptor();
+        simulation.sleep(2 * MINUTE).await;
+        assert_eq!(simulation.get_node(OWNERS[0]).list_served_partitions(), []);
+    });
+}
+
+#[test]
+fn approval_of_a_reset_and_its_withdrawal_survive_a_resharding() {
+    for (is_withdrawn, expected_code) in [(false, "ok"), (true, "invalid_credentials")] {
+        let simulation = &start_with_account(5);
+        let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+        let code = simulation.scheduler.sample(RecoveryCode::generate);
+        let reset_key = code.derive_key(&account).get_public_key();
+        simulation.block_on(async {
+            let approve = async |operator, lifetime| {
+                let node = simulation.get_node(get_name(operator));
+                node.approve_reset(account, reset_key, lifetime).await.expect("the node serves");
+            };
+            for operator in 1..=3 {
+                approve(operator, 60 * MINUTE).await;
+            }
+            if is_withdrawn {
+                approve(1, Duration::ZERO).await;
+            }
+            add_node(simulation, OWNERS[0], &[2]);
+            simulation.wait_until_ready().await;
+            let client = simulation.create_client();
+            let reset = client.reset(USERNAME, &code, NEW_PASSWORD, Default::default());
+            assert_eq!(get_code(reset.await), expected_code);
+        });
+    }
+}
