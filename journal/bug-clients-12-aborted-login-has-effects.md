@@ -13,4 +13,4 @@ makes it uncancellable. The removal after ten minutes starts only as the login r
 **Cost.** A signal has no effect during the end of such a login. A program that exits at once may get the code once more.
 
 **Test.** "an aborted login does not end the retention of a code" and "an aborted login starts no refresh" in `sdk/test/client.test.js`. The
-reproduction of clients/12 no longer shows the bug.
+reproductions no longer show the bug.

@@ -13,4 +13,4 @@ stays open.
 then have to ask the operators.
 
 **Test.** "a page that closes after its login has refreshed the credential" in `sdk/test/browser.test.js`, in Chromium and Firefox. The
-reproduction on the login service was not rerun.
+reproduction on the login service now finds the refresh.

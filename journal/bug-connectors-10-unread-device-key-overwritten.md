@@ -10,5 +10,5 @@
 
 **Cost.** In Safari without `handleDeviceCookies`, a device without a key does not keep `failed_on_partial_answers`.
 
-**Test.** `rejected_login_keeps_a_device_key_that_it_could_not_read`, which was written with the fix and not seen to fail. The WebKit
-reproduction was not rerun.
+**Test.** `rejected_login_keeps_a_device_key_that_it_could_not_read`, which was written with the fix and not seen to fail. A copy of the
+WebKit reproduction that also clears IndexedDB, which now holds keys too, no longer shows the bug.

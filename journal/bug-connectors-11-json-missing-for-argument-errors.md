@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `argument_that_does_not_parse_gives_json`, which was not run before the fix.
+**Test.** `argument_that_does_not_parse_gives_json`, which was not run before the fix. The reproduction now prints JSON.

@@ -9,8 +9,9 @@ password. No login returns the code.
 
 **Fix.** None. The key of a backup would have to outlast a change, and be available only to a login. The recovery public key outlasts it,
 but one operator has it, and with the device's files could take the account. The device key outlasts a refresh, but is stored next to the
-backup. What remains is a new secret that each credential passes on. That changes the certified record, and any earlier client that writes
-would drop it. These were rejected on paper, and nothing was built.
+backup. A new secret that each credential passes on changes the certified record, and any earlier client that writes would drop it. These
+were rejected on paper. One design remains, and was not built: the device seals shares of the backup's key to the operators, who open them
+after a login if the recovery key is unchanged. It needs a new request at every node, and ends when the sealing keys are erased.
 
 **Cost.** None.
 

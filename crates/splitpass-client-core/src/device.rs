@@ -155,15 +155,12 @@ impl DeviceStore {
         let (Self { items, name, saved_state }, bytes) = (self, state.encode());
         let key = items.build_key(name, "device");
         let is_skipped = match &*saved_state {
+            Some(saved_state) if bytes == saved_state.encode() => true,
             _ if has_committed_write => false,
             // The item that could not be read may hold the only key.
             None => state.device_key.is_none(),
-            Some(saved_state) => {
-                bytes == saved_state.encode()
-                    || load_state(items, name).await.map_or(state.device_key.is_none(), |stored| {
-                        !stored.has_same_keys(saved_state)
-                    })
-            }
+            Some(saved_state) => (load_state(items, name).await)
+                .map_or(state.device_key.is_none(), |stored| !stored.has_same_keys(saved_state)),
         };
         if !is_skipped {
             items.storage.save_item(&key, bytes.to_vec()).await?;

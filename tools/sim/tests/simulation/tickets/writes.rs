@@ -263,3 +263,13 @@ fn finish_without_ticket(fixture: &Fixture, kind: WriteKind) -> Result<Response,
     });
     results[1].clone()
 }
+
+#[test]
+fn erasure_stores_no_item_for_the_account() {
+    let fixture = Fixture::new(9);
+    let storage = std::sync::Arc::new(crate::support::MemoryStorage::default());
+    let (client, ticket) =
+        (fixture.client.with_storage(Some(storage.clone())), fixture.issue_ticket(Action::Erase));
+    fixture.block_on(client.erase(USERNAME, build_options(Some(&ticket)))).unwrap();
+    assert!(storage.items.lock().is_empty());
+}
