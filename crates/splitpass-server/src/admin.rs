@@ -241,6 +241,15 @@ async fn serve_request(
             if !Path::new(&destination).is_absolute() {
                 return Err(format!("destination {destination:?} is not an absolute path").into());
             }
+            let statistics = server.node.get_recovery_statistics();
+            let missing_count =
+                statistics.assigned_partition_count - statistics.served_partition_count;
+            if missing_count > 0 {
+                return Err(format!(
+                    "it lacks {missing_count} of its partitions, so the backup would too"
+                )
+                .into());
+            }
             let store = Arc::clone(&server.store);
             tokio::task::spawn_blocking(move || store.write_backup(Path::new(&destination)))
                 .await??;

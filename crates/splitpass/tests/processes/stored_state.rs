@@ -259,6 +259,18 @@ fn node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_rest
     }
 }
 
+#[test]
+fn node_that_rebuilds_writes_no_backup() {
+    let cluster = TestCluster::create(Default::default());
+    cluster.wipe_node(1, 1);
+    cluster.spawn_node(1, 1);
+    wait_until("the node runs", || {
+        cluster.with_node(1, 1, |node| Ok(node.fetch_page("/livez").is_ok()))
+    });
+    let path = cluster.build_path("backup");
+    cluster.run_node_command(1, 1, &["backup", &path]).assert_error("lacks 16 of its partitions");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn node_starts_and_writes_a_backup_on_a_volume_without_symbolic_links() {
