@@ -65,6 +65,11 @@ pub trait Environment: Send + Sync + 'static {
         Box::pin(ready(Ok(())))
     }
 
+    /// Returns whether the driver has an audit log, and so calls [`crate::Node::settle_audit_backlog`].
+    fn has_audit_log(&self) -> bool {
+        false
+    }
+
     /// Derives one channel's keys. A driver overrides this to batch the jobs of concurrent requests.
     fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
         Box::pin(ready(decapsulate_batch(&[job]).swap_remove(0)))

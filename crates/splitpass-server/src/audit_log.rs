@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use splitpass_node::AuditError;
+use splitpass_node::{AuditError, Node};
 use tokio::sync::oneshot;
 
 use crate::ServerError;
@@ -42,6 +42,8 @@ enum Command {
 struct State {
     needs_reopen: AtomicBool,
     dropped_count: AtomicU64,
+    /// A failed sync may have discarded any line since the previous one.
+    failed_sync_count: AtomicU64,
     /// Lines that are in the queue or in the write in progress.
     unwritten_count: AtomicU64,
     /// The start of the write or sync in progress, and the error of its latest try.
@@ -104,6 +106,26 @@ impl AuditLog {
             result.inspect_err(|error| {
                 tracing::error!(target: "audit", %error, "a logged action was not carried out");
             })
+        }
+    }
+
+    /// Completes when this log durably has the line of each decision that `node` has stored.
+    pub(crate) async fn settle_backlog(&self, node: &Node) {
+        let sync_log = || async {
+            while self.sync().await.is_err() {
+                tokio::time::sleep(SYNC_INTERVAL).await;
+            }
+            self.get_dropped_count() + self.state.failed_sync_count.load(SeqCst)
+        };
+        // The store reports its own failures, and the next call continues.
+        while node.settle_audit_backlog(sync_log).await == Ok(true) {}
+    }
+
+    /// Calls [`Self::settle_backlog`] for as long as the node runs.
+    pub(crate) async fn follow_backlog(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            self.settle_backlog(&node).await;
+            tokio::time::sleep(SYNC_INTERVAL).await;
         }
     }
 
@@ -188,7 +210,7 @@ impl Writer {
     ) -> io::Result<()> {
         if self.state.needs_reopen.swap(false, SeqCst) {
             // The old file may be the reason for the reopening.
-            let _ = sync_file(&self.file);
+            let _ = self.sync_file();
             self.file = (open_file(&self.path))
                 .inspect_err(|_| self.state.needs_reopen.store(true, SeqCst))?;
             *offset = 0;
@@ -200,7 +222,13 @@ impl Writer {
             }
         }
         // A failed sync may have discarded the pages, and a second one would not report that.
-        if needs_sync { sync_file(&self.file).inspect_err(|_| *offset = 0) } else { Ok(()) }
+        if needs_sync { self.sync_file().inspect_err(|_| *offset = 0) } else { Ok(()) }
+    }
+
+    /// A pipe or a device, such as a container's standard output, has nothing to sync.
+    fn sync_file(&self) -> io::Result<()> {
+        let result = if self.file.metadata()?.is_file() { self.file.sync_data() } else { Ok(()) };
+        result.inspect_err(|_| _ = self.state.failed_sync_count.fetch_add(1, SeqCst))
     }
 }
 
@@ -231,11 +259,6 @@ fn open_file(path: &Path) -> io::Result<File> {
         File::open(directory)?.sync_all()?;
     }
     Ok(file)
-}
-
-/// A pipe or a device, such as a container's standard output, has nothing to sync.
-fn sync_file(file: &File) -> io::Result<()> {
-    if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
 }
 
 fn build_stall_error() -> AuditError {

@@ -103,6 +103,10 @@ impl Environment for SystemEnvironment {
         self.audit_log.write_event(emit_event).boxed()
     }
 
+    fn has_audit_log(&self) -> bool {
+        true
+    }
+
     fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
         DECAPSULATIONS.with(|batcher| batcher.submit(job))
     }

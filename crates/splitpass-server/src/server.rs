@@ -36,6 +36,7 @@ use crate::{NodeConfig, PeerClient, ServerError, memory};
 
 /// How often the TLS roots are compared with the node's `cluster.json`, which peers update.
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FINAL_AUDIT_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What all connections of a node share.
@@ -100,6 +101,9 @@ async fn serve_until_signal(
     }
     tracing::info!("shutting down");
     server.shutdown.drain().await;
+    // Otherwise the next start would repeat the last lines.
+    let settlement = server.audit_log.settle_backlog(&server.node);
+    tokio::time::timeout(FINAL_AUDIT_TIMEOUT, settlement).await.ok();
     let flush = server.store.wait_until_durable(server.store.get_written_position());
     if !matches!(tokio::time::timeout(FINAL_FLUSH_TIMEOUT, flush).await, Ok(Ok(()))) {
         tracing::warn!("cannot flush the log; no acknowledged write is affected");
@@ -189,6 +193,7 @@ impl Server {
         let background = &executors.background;
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
+        background.spawn(Arc::clone(&server.audit_log).follow_backlog(Arc::clone(&server.node)));
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
             let timeout = server.config.limits.get_request_timeout();

@@ -10,6 +10,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{StoreError, Table};
 
+use super::audit_backlog::AuditLines;
 use super::login_record::reencrypt_shares;
 use super::shares::keep_held_share;
 use super::signatures::report_retired_signatures;
@@ -142,11 +143,11 @@ fn store_records(
     records: &[PreparedRecord<'_>],
     source: Source,
 ) -> Result<usize, Refusal> {
-    let (mut adopted, mut conflicting): (Vec<(&Record, u64)>, Vec<&Record>) = Default::default();
+    let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
     let mut guard = node.lock_account(&records[0].record.account);
     guard.admit_records()?;
     let (is_serving, mut new_writes) = (guard.check_serving().is_ok(), Vec::new());
-    let mut changes = RecordBatch::new(node);
+    let (mut changes, mut audit_lines) = (RecordBatch::new(node), AuditLines::default());
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;
         let held = RecordRow::read(node, account)?;
@@ -178,8 +179,13 @@ fn store_records(
         if held.is_some() {
             node.records.write_times.insert(record, node.environment.get_monotonic_time());
         }
-        adopted.push((record, held_version.map_or(0, |held| held.version)));
+        // A takeover copies records whose writes the previous owner logged.
+        if is_serving || source == Source::Live {
+            audit_lines.add_decisions(record, held_version.map_or(0, |held| held.version));
+        }
+        adopted.push(record);
     }
+    audit_lines.add_row(node, &mut changes.batch);
     changes.commit()?;
     drop(guard);
 
@@ -196,13 +202,8 @@ fn store_records(
             %account, version, "two states are certified for one version; an operator is malicious"
         );
     }
-    for (record, held_version) in &adopted {
-        node.report_decision(record.get_next_instance());
-        // A takeover copies records whose writes the previous owner logged.
-        if is_serving || source == Source::Live {
-            log_decisions(record, *held_version);
-        }
-    }
+    adopted.iter().for_each(|record| node.report_decision(record.get_next_instance()));
+    audit_lines.emit(node);
     Ok(adopted.len())
 }
 
@@ -218,27 +219,14 @@ fn log_provider_writes(node: &Node, record: &Record) {
     // A row that is lost to corruption must not prevent its own repair.
     let held = node.store.read::<LoginRecord>(Table::Logins, &account.0).ok().flatten();
     if History::get_provider_writes(held.and_then(|held| held.history)) != writes {
-        let durability = node.environment.write_audit_event(&|| {
-            tracing::info!(
-                target: "audit",
-                %account, count, reset_version, erasure_version,
-                "the provider reset or erased an account"
-            );
-        });
-        // The write is decided, so a failure of the log cannot prevent it.
+        // The write is decided, so a failure of the log cannot prevent it. The line then waits in the
+        // log's queue.
+        tracing::info!(
+            target: "audit",
+            %account, count, reset_version, erasure_version,
+            "the provider reset or erased an account"
+        );
+        let durability = node.environment.write_audit_event(&|| ());
         node.environment.spawn(Box::pin(async { drop(durability.await) }));
-    }
-}
-
-/// Logs the writes after `held_version` that `record` names, and its abort.
-fn log_decisions(record: &Record, held_version: u64) {
-    let (account, version) = (record.account, record.state.version);
-    let writes = (held_version.saturating_add(1)..=version).rev().zip(&record.state.recent_writes);
-    for (version, write) in writes.collect::<Vec<_>>().into_iter().rev() {
-        tracing::info!(target: "audit", %account, version, kind = ?write.kind, "committed a write");
-    }
-    if let Some(abort) = &record.abort_certificate {
-        let abort_count = abort.abort_count + 1;
-        tracing::info!(target: "audit", %account, version, abort_count, "aborted a write");
     }
 }

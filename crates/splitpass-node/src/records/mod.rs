@@ -1,6 +1,7 @@
 //! Certified records: their format, their storage, and the one rule by which a node adopts them.
 
 pub(crate) mod adoption;
+mod audit_backlog;
 mod bucket_tree;
 pub(crate) mod feed;
 mod history;
@@ -36,6 +37,7 @@ pub const MAX_VERSIONS_PER_MESSAGE: usize = 4096;
 
 pub(crate) struct State {
     pub(crate) index: storage::Index,
+    audit_backlog: audit_backlog::Backlog,
     signatures: signatures::SignatureCache,
     pub(crate) write_times: write_times::WriteTimes,
     pub(crate) counters: Counters,
@@ -53,6 +55,7 @@ impl State {
         let index = storage::Index::load(parameters)?;
         Ok(Self {
             index,
+            audit_backlog: audit_backlog::Backlog::new(parameters),
             signatures: Default::default(),
             write_times: write_times::WriteTimes::new(),
             counters: Counters::default(),

@@ -103,3 +103,47 @@ fn the_audit_log_can_be_a_standard_output_that_is_a_socket() {
     cluster.edit_config(1, 1, |config| config.files.audit_log = path.into());
     cluster.run_node_command(1, 1, &["check"]).assert_error("it is a socket");
 }
+
+/// Starts operators 1 to 3, the first with an audit log on a full disk. Returns that log's path.
+fn start_with_full_audit_log(cluster: &TestCluster) -> std::path::PathBuf {
+    let path = cluster.read_config(1, 1).files.audit_log;
+    std::os::unix::fs::symlink("/dev/full", &path).unwrap();
+    cluster.start_operators(&[1, 2, 3]);
+    path
+}
+
+fn count_write_lines(path: &std::path::Path) -> usize {
+    fs::read_to_string(path).unwrap_or_default().matches("committed a write").count()
+}
+
+#[test]
+fn line_of_a_write_that_a_crash_loses_is_written_at_the_next_start() {
+    let cluster = TestCluster::create(Default::default());
+    let path = start_with_full_audit_log(&cluster);
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    cluster.kill_node(1, 1);
+    fs::remove_file(&path).unwrap();
+    cluster.start_node(1, 1);
+    wait_until("the log has the write", || count_write_lines(&path) == 1);
+    assert!(fs::read_to_string(&path).unwrap().contains(r#""is_repeated":true"#));
+}
+
+#[test]
+fn line_of_a_write_that_a_full_queue_drops_is_written_when_the_log_recovers() {
+    let cluster = TestCluster::create(Default::default());
+    let path = start_with_full_audit_log(&cluster);
+    // Each reload now fails at once, with a line.
+    let key_path = cluster.read_config(1, 1).files.operator_keys;
+    fs::remove_file(key_path).unwrap();
+    let reload = || cluster.with_node(1, 1, |node| node.send_signal(Signal::HUP));
+    while read_metric(&cluster, "splitpass_audit_log_dropped_lines_total") == 0.0 {
+        for _ in 0..2000 {
+            reload();
+            std::thread::sleep(std::time::Duration::from_micros(20));
+        }
+    }
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    fs::remove_file(&path).unwrap();
+    reload();
+    wait_until("the log has the write", || count_write_lines(&path) == 1);
+}
