@@ -17,7 +17,6 @@ import {
   waitUntil,
 } from "./support/deployment.js";
 import { type Device, submitForm, waitForHeading, waitForResult } from "./support/device.js";
-import { createAttack } from "./support/journeys.js";
 import { createLegacyUser } from "./support/legacy.js";
 
 const THIRD_PASSWORD = "a third long password";
@@ -149,9 +148,13 @@ describe("with every action", { concurrency: CONCURRENCY }, () => {
   it("a reset succeeds while guesses throttle an unconfirmed sign-up's browser", async () => {
     await using device = await deployment.createDevice();
     const { email } = await signUpWithoutConfirmation(device);
-    await (await createAttack(deployment, email)).guessUntilThrottled();
-    const page = await openResetLink(device, email);
-    await page.evaluate("localStorage.clear()");
+    const page = await device.open("/login");
+    for (let count = 0, result = ""; result !== "Too many wrong passwords"; count++) {
+      assert.ok(count <= 20, result);
+      await submitForm(page, "Log in", { "E-mail address": email, Password: `guess ${count}` });
+      result = await waitForResult(page);
+    }
+    await page.goto(await deployment.requestLink("forgot-password", email));
     await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
     assert.equal(await device.continueFlow(page), "Your account");
   });

@@ -1,0 +1,13 @@
+# A burst of failure reports showed whether an address had an account
+
+- **Found by:** a language model that tested the login service.
+- **Symptom:** With SQLite, other requests were slower after reports for a real account.
+- **Cause:** Only those reports caused commits, on the only thread.
+- **Fix:** A report for an unknown address runs the same statements in one commit, and deletes its own row. Requests for links take the
+  same commits for any address.
+- **Cost:** A commit and a log line for each report.
+- **Test:** `apps/login/test/security.test.ts`, "takes the same commits for a reported failure as a known one, and leaves no row".
+- **Rerun:** The script no longer shows it, but it probes after the responses, which now follow the commit. A copy that times the whole
+  burst shows no difference either.
+- **Notes:** Sending a message still takes processor time that an unknown address does not. That allows three samples an hour for each
+  kind of link, each of which mails the owner.
