@@ -111,8 +111,7 @@ fn administer_local_node(config: &NodeConfig, request: AdminRequest) -> Result<A
     let client_address = config.listen.client.to_string();
     let address = NodeAddress { id: config.node, client_address, peer_address };
     crate::block_on(async {
-        let client =
-            PeerClient::new(config.operator, &files.certificate, &files.certificate_key, &cluster)?;
+        let client = PeerClient::for_local_node(config, &cluster)?;
         Ok(client.administer(&address, &request).await?)
     })
 }

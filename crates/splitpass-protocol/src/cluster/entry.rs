@@ -183,6 +183,11 @@ impl Operator {
         active_keys.map(|(_, (keys, _))| keys.tls_root.as_slice())
     }
 
+    /// Iterates over the DER root certificates of all epochs, retired ones included.
+    pub fn iter_listed_tls_roots(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.values().map(|(keys, _)| keys.tls_root.as_slice())
+    }
+
     /// Returns the number of known keys that the operator added on forked chains, and at least 1
     /// if [`Self::is_forked`].
     pub fn count_forked_keys(&self) -> usize {

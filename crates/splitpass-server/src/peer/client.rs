@@ -19,7 +19,7 @@ use super::frame::{Frame, FrameKind, check_length};
 use super::link::{Call, Command, Destination, run_link};
 use crate::runtimes::Executors;
 use crate::tls::{TlsContext, TlsIdentity};
-use crate::{AdminError, AdminRequest, AdminResponse, ServerError};
+use crate::{AdminError, AdminRequest, AdminResponse, FileConfig, NodeConfig, ServerError};
 
 /// Bounds the requests that await a connection or room in its socket.
 const MAX_QUEUED_COMMANDS: usize = 8192;
@@ -58,10 +58,15 @@ impl PeerClient {
         key_path: &Path,
         cluster: &Cluster,
     ) -> Result<Self, ServerError> {
-        let identity = TlsIdentity::load_pair(operator, certificate_path, key_path)?;
-        let tls = Arc::new(TlsContext::new(identity, cluster));
-        tls.verify_own_chain(Duration::ZERO).map_err(ServerError::for_file(certificate_path))?;
-        Ok(Self::with_executors(watch::channel(tls).1, Executors::from_current_runtime()))
+        Ok(Self::with_context(load_context(operator, certificate_path, key_path, cluster)?))
+    }
+
+    /// As [`Self::new`], for requests to the node of `config` from its own machine.
+    pub fn for_local_node(config: &NodeConfig, cluster: &Cluster) -> Result<Self, ServerError> {
+        let FileConfig { certificate, certificate_key, .. } = &config.files;
+        let mut tls = load_context(config.operator, certificate, certificate_key, cluster)?;
+        tls.trust_local_node(cluster);
+        Ok(Self::with_context(tls))
     }
 
     /// Sends an encoded `PeerRequest` to `node` of `operator` and returns the encoded response.
@@ -96,6 +101,10 @@ impl PeerClient {
     ) -> Self {
         let next_call_id = AtomicU64::new(1);
         Self(Arc::new(Links { tls, queues: Mutex::default(), executors, next_call_id }))
+    }
+
+    fn with_context(tls: TlsContext) -> Self {
+        Self::with_executors(watch::channel(Arc::new(tls)).1, Executors::from_current_runtime())
     }
 
     fn send_frame(
@@ -167,4 +176,16 @@ impl Drop for CancelGuard {
             let _ = commands.try_send(Command::Cancel(self.call_id));
         }
     }
+}
+
+fn load_context(
+    operator: OperatorIndex,
+    certificate_path: &Path,
+    key_path: &Path,
+    cluster: &Cluster,
+) -> Result<TlsContext, ServerError> {
+    let identity = TlsIdentity::load_pair(operator, certificate_path, key_path)?;
+    let tls = TlsContext::new(identity, cluster);
+    tls.verify_own_chain(Duration::ZERO).map_err(ServerError::for_file(certificate_path))?;
+    Ok(tls)
 }

@@ -112,7 +112,10 @@ async fn connect(tls: &TlsContext, destination: &Destination) -> io::Result<TlsS
         ServerName::try_from(build_operator_tls_name(*operator)).map_err(io::Error::other)?;
     let preamble = Preamble { lane: *lane, operator: tls.identity.operator };
     let handshake = async {
-        let mut stream = connect_tcp(address).await?;
+        let mut stream = match tls.is_local {
+            true => TcpStream::connect(address).await?,
+            false => connect_tcp(address).await?,
+        };
         stream.write_all(&preamble.to_bytes()).await?;
         TlsConnector::from(Arc::clone(config)).connect(name, stream).await.map_err(explain_refusal)
     };

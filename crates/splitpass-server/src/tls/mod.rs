@@ -1,6 +1,7 @@
 //! TLS 1.3 configurations for clients and for other nodes.
 
 mod certificates;
+mod local;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub(crate) struct TlsContext {
     pub(crate) cluster_digest: Digest,
     /// For the client port.
     pub(crate) client_config: Arc<ServerConfig>,
+    /// See [`Self::trust_local_node`].
+    pub(crate) is_local: bool,
     /// `None` for an operator without a usable root, which must not affect the others.
     operators: Vec<Option<OperatorTls>>,
 }
@@ -88,6 +91,7 @@ impl TlsContext {
         Self {
             cluster_digest: *cluster.get_digest(),
             client_config,
+            is_local: false,
             operators: operators.into(),
             identity,
         }

@@ -11,6 +11,7 @@ mod dev;
 mod environments;
 mod https;
 mod import;
+mod local_commands;
 mod maintenance;
 mod monitoring;
 mod node_check;
