@@ -109,5 +109,5 @@ limit on proofs would have let the forker choose updates above it.
 ## What remains
 
 - An operator that signs two different updates is left out of all quorums until three replace it.
-- Two settings proposals with three signatures each, applied at the same moment, fork the settings until a
-  further update extends one.
+- Three settings proposals that are applied at the same moment can leave none with three holders.
+  [Two are resolved](bug-kb09-competing-updates.md).

@@ -238,7 +238,7 @@ impl Node {
                 Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
             }
             Request::GetStatus => Ok(Response::Status {
-                is_ready: self.is_ready(),
+                is_ready: self.can_join_quorum(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),
             }),
         }

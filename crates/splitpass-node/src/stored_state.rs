@@ -44,7 +44,7 @@ pub fn check_stored_state(
         }
     }
     records::shares::check_storage_key(store, keys)?;
-    membership::load_cluster(store, configured_cluster)
+    membership::load_cluster(store, configured_cluster, keys.get_operator())
 }
 
 /// Stores the node's cluster and operator, unless the store has them.

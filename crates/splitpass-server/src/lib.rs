@@ -9,6 +9,7 @@ mod anonymous_connections;
 mod audit_log;
 mod batch;
 mod check;
+mod cluster_watch;
 mod config;
 mod datagrams;
 mod environment;

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::audit_log::AuditLog;
 use crate::check::check_start;
+use crate::cluster_watch::watch_cluster;
 use crate::datagrams::{Receiver, SOCKETS_PER_RECEIVER, WORKERS_PER_RECEIVER};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
@@ -194,6 +195,7 @@ impl Server {
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
         background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
         background.spawn(Arc::clone(&server.audit_log).follow_backlog(Arc::clone(&server.node)));
+        background.spawn(watch_cluster(Arc::clone(&server.node), server.config.operator));
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
             let timeout = server.config.limits.get_request_timeout();
@@ -232,7 +234,7 @@ impl Server {
                  with an empty data directory",
             ));
         }
-        (self.node.update_cluster(load_cluster(&self.config)?.get_document()))
+        (self.node.reload_cluster(load_cluster(&self.config)?.get_document()))
             .map_err(ServerError::for_file(&self.config.files.cluster))?;
         let tls = credentials.verify(&self.config, &self.node.get_cluster())?;
         self.node.set_keys(credentials.keys);

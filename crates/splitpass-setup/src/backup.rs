@@ -19,12 +19,13 @@ use zeroize::Zeroizing;
 use crate::OperatorDirectory;
 use crate::directory::{AUTHORITY_FILE, CLUSTER_FILE, KEY_FILE, TEMPLATE_FILE};
 use crate::files::{
-    Access, FORMAT_VERSION, create_empty_directory, encode_json, parse_file, read_json, write_file,
+    Access, FORMAT_VERSION, create_private_directory, encode_json, ensure_replaceable, list_names,
+    lock_directory, parse_file, read_json, write_file,
 };
 
 pub(crate) const BACKUP_FILE: &str = "keys.backup";
 const RECIPIENT_FILE: &str = "backup-recipient.json";
-/// In the order of restoration. `operator.key` comes last and marks the directory as complete.
+/// In the order of restoration. No command opens a directory without `operator.key`, the last.
 const SAVED_FILES: [(&str, Access); 4] = [
     (CLUSTER_FILE, Access::Public),
     (TEMPLATE_FILE, Access::Public),
@@ -89,6 +90,8 @@ impl BackupPassphrase {
 }
 
 /// Recreates an operator's directory, with new node certificates, from the backup at `backup_path`.
+///
+/// `directory` must be empty, or hold what an interrupted restoration of that backup has written.
 pub fn restore_keys(
     backup_path: &Path,
     passphrase: &str,
@@ -105,13 +108,23 @@ pub fn restore_keys(
         anyhow::Ok(serde_json::from_slice::<[Zeroizing<String>; SAVED_FILES.len()]>(&plaintext)?)
     };
     let texts = decrypt_files().with_context(|| backup_path.display().to_string())?;
-    create_empty_directory(directory)?;
-    write_file(&directory.join(RECIPIENT_FILE), Access::Private, &encode_json(&recipient))?;
-    for ((name, access), text) in SAVED_FILES.into_iter().zip(texts) {
-        write_file(&directory.join(name), access, &text)?;
+    create_private_directory(directory)?;
+    let _lock = lock_directory(directory)?;
+    let files = [((RECIPIENT_FILE, Access::Private), encode_json(&recipient))];
+    let files: Vec<_> = files.into_iter().chain(SAVED_FILES.into_iter().zip(texts)).collect();
+    let mut written_count = 0;
+    for ((name, access), text) in files.iter().take_while(|it| directory.join(it.0.0).exists()) {
+        let is_equal = parse_file(&directory.join(name), *access, |it| anyhow::Ok(it == **text))?;
+        ensure_replaceable(directory, is_equal)?;
+        written_count += 1;
+    }
+    let has_other_files = list_names(directory)?.len() > written_count;
+    ensure_replaceable(directory, written_count == files.len() || !has_other_files)?;
+    for ((name, access), text) in &files[written_count..] {
+        write_file(&directory.join(name), *access, text)?;
     }
     let directory = OperatorDirectory::open(directory)?;
-    directory.write_derived_files()?;
+    directory.rewrite_derived_files()?;
     Ok(directory)
 }
 

@@ -17,18 +17,19 @@ use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use crate::authority::Authority;
-use crate::directory::{CLUSTER_FILE, KEY_FILE, TEMPLATE_FILE, write_authority};
+use crate::directory::{
+    AUTHORITY_FILE, CLUSTER_FILE, KEY_FILE, PENDING_KEY_FILE, TEMPLATE_FILE, read_authority,
+    write_authority,
+};
 use crate::files::{
-    Access, FORMAT_VERSION, create_empty_directory, create_file, encode_json, parse_file,
-    read_cluster, read_json, read_json_with_keys, write_cluster, write_file,
+    Access, FORMAT_VERSION, create_file, create_private_directory, encode_json, ensure_replaceable,
+    list_names, lock_directory, parse_file, read_cluster, read_json, read_json_with_keys,
+    write_cluster, write_file,
 };
 use crate::{BackupPassphrase, OperatorDirectory, Proposal};
 
-/// Holds the keys until the enumeration key is known, under a name that no node reads.
-const PENDING_KEY_FILE: &str = "pending.key";
-
 /// What an operator publishes in the first step.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct EntryFile {
     format_version: u32,
@@ -52,7 +53,8 @@ struct PendingDirectory<'a> {
 
 /// Step 1: generates the keys of `operator` in the empty `directory`. Returns the file to publish.
 ///
-/// `node_template` overrides the defaults in each node's `node.toml`.
+/// `node_template` overrides the defaults in each node's `node.toml`. A repetition keeps the files
+/// that exist, and writes the others.
 pub fn generate_keys(
     directory: &Path,
     operator: OperatorIndex,
@@ -60,28 +62,46 @@ pub fn generate_keys(
     node_template: &toml::Table,
 ) -> Result<PathBuf> {
     ensure!(!nodes.is_empty(), "operator {operator} has no node");
-    create_empty_directory(directory)?;
-    let rng = &mut UnwrapErr(SysRng);
-    let (epoch_keys, authority) = (EpochKeys::generate(rng), Authority::generate()?);
+    create_private_directory(directory)?;
+    let _lock = lock_directory(directory)?;
+    let entry_path = get_entry_path(directory, operator);
+    let paths = [PENDING_KEY_FILE, AUTHORITY_FILE, TEMPLATE_FILE].map(|name| directory.join(name));
+    let [key_path, authority_path, template_path] = &paths;
+    let written_count = paths.iter().chain([&entry_path]).take_while(|it| it.exists()).count();
+    ensure_replaceable(directory, list_names(directory)?.len() == written_count)?;
+    if !key_path.exists() {
+        let rng = &mut UnwrapErr(SysRng);
+        let epochs = [(0, EpochKeys::generate(rng))].into();
+        let (storage_key, unused_key) = (SymmetricKey::generate(rng), SymmetricKey::generate(rng));
+        let keys = OperatorKeys::new(operator, epochs, storage_key, unused_key)?;
+        create_file(key_path, Access::Private, &keys.to_file_text())?;
+    }
+    let pending = PendingDirectory::open(directory)?;
+    ensure_replaceable(directory, pending.keys.get_operator() == operator)?;
+    if !authority_path.exists() {
+        write_authority(directory, &Authority::generate()?)?;
+    }
     let entry = EntryFile {
         format_version: ClusterDocument::FORMAT_VERSION,
         operator,
-        keys: epoch_keys.build_public_keys(authority.root.clone()),
+        keys: pending.get_epoch_keys()?.build_public_keys(read_authority(directory)?.root),
         nodes,
     };
-    let (storage_key, unused_key) = (SymmetricKey::generate(rng), SymmetricKey::generate(rng));
-    let keys = OperatorKeys::new(operator, [(0, epoch_keys)].into(), storage_key, unused_key)?;
-    create_file(&directory.join(PENDING_KEY_FILE), Access::Private, &keys.to_file_text())?;
-    write_authority(directory, &authority)?;
-    write_file(&directory.join(TEMPLATE_FILE), Access::Public, &node_template.to_string())?;
-    let entry_path = get_entry_path(directory, operator);
-    write_file(&entry_path, Access::Public, &encode_json(&entry))?;
+    if entry_path.exists() {
+        let template = parse_file(template_path, Access::Public, str::parse::<toml::Table>)?;
+        let is_equal = read_json_with_keys::<EntryFile>(&entry_path)? == entry;
+        ensure_replaceable(directory, is_equal && template == *node_template)?;
+    } else {
+        write_file(template_path, Access::Public, &node_template.to_string())?;
+        write_file(&entry_path, Access::Public, &encode_json(&entry))?;
+    }
     Ok(entry_path)
 }
 
 /// Step 2: builds the first `cluster.json` from the five entry files. It needs no secret.
 pub fn assemble_cluster(entry_paths: &[PathBuf], settings: Settings) -> Result<Cluster> {
-    settings.validate()?;
+    // An existing cluster's genesis need not pass the checks of an update, but a new one must.
+    settings.validate_successor(&settings)?;
     let mut entries = BTreeMap::new();
     for path in entry_paths {
         let file: EntryFile = read_json_with_keys(path)?;
@@ -248,7 +268,7 @@ impl<'a> PendingDirectory<'a> {
     ) -> Result<OperatorDirectory> {
         passphrase.write_recipient(self.path)?;
         write_file(&self.path.join(KEY_FILE), Access::Private, &keys.to_file_text())?;
-        let directory = OperatorDirectory::open(self.path)?;
+        let mut directory = OperatorDirectory::open(self.path)?;
         directory.write_derived_files()?;
         std::fs::remove_file(self.path.join(PENDING_KEY_FILE))?;
         Ok(directory)

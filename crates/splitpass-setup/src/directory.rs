@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rand::rand_core::UnwrapErr;
@@ -13,12 +13,12 @@ use splitpass_protocol::cluster::{
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 
-use crate::activation::record_activation;
+use crate::activation::{record_activation, record_token_lifetimes};
 use crate::authority::Authority;
 use crate::backup::{BACKUP_FILE, write_backup};
 use crate::files::{
-    Access, create_private_directory, encode_json, parse_file, read_cluster, write_cluster,
-    write_file,
+    Access, create_private_directory, encode_json, lock_directory, parse_file, read_cluster,
+    remove_file, write_cluster, write_file,
 };
 use crate::node_directory::{
     CONFIG_FILE, IDENTITY_FILE, build_config_text, get_node_path, parse_node_template,
@@ -26,6 +26,8 @@ use crate::node_directory::{
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.json";
 pub(crate) const KEY_FILE: &str = "operator.key";
+/// Holds the keys until the enumeration key is known, under a name that no node reads.
+pub(crate) const PENDING_KEY_FILE: &str = "pending.key";
 pub(crate) const AUTHORITY_FILE: &str = "authority.key";
 pub(crate) const TEMPLATE_FILE: &str = "node-template.toml";
 const ADMIN_IDENTITY_FILE: &str = "admin.pem";
@@ -102,6 +104,14 @@ impl OperatorDirectory {
         record_activation(&self.path, self.get_entry().get_key_epoch())
     }
 
+    /// Returns how much longer a token of an earlier, longer `token_lifetime_s` may be valid, if it
+    /// is accepted for `margin` beyond that lifetime.
+    pub fn measure_earlier_token_validity(&mut self, margin: Duration) -> Result<Duration> {
+        let _lock = self.lock()?;
+        let expiry = record_token_lifetimes(&self.path, &self.cluster)?;
+        Ok((expiry + margin).saturating_duration_since(SystemTime::now().into()))
+    }
+
     /// Signs and stores `change` to the operator's own entry.
     pub fn change_entry(&mut self, change: OperatorChange) -> Result<()> {
         let _lock = self.lock()?;
@@ -144,7 +154,7 @@ impl OperatorDirectory {
                 epoch_keys.build_public_keys(authority.root),
             ))?;
         }
-        self.write_derived_files()?;
+        self.rewrite_derived_files()?;
         Ok(key_epoch)
     }
 
@@ -155,21 +165,36 @@ impl OperatorDirectory {
     ) -> Result<()> {
         let _lock = self.lock()?;
         self.save_keys(update(&self.keys, &self.cluster)?)?;
-        self.write_derived_files()
+        // An interrupted setup leaves this copy of the first keys.
+        if self.path.join(PENDING_KEY_FILE).exists() {
+            remove_file(&self.path.join(PENDING_KEY_FILE))?;
+        }
+        self.rewrite_derived_files()
     }
 
     /// Rewrites the backup and all nodes' directories, with new certificates.
-    pub fn write_derived_files(&self) -> Result<()> {
+    pub fn write_derived_files(&mut self) -> Result<()> {
+        let _lock = self.lock()?;
+        self.rewrite_derived_files()
+    }
+
+    /// Writes the directories of `nodes`, with new certificates. An existing `node.toml` is kept.
+    pub fn write_node_directories(&mut self, nodes: &[NodeAddress]) -> Result<()> {
+        let _lock = self.lock()?;
+        self.rewrite_node_directories(nodes)
+    }
+
+    /// As [`Self::write_derived_files`]. The caller holds the directory's lock.
+    pub(crate) fn rewrite_derived_files(&self) -> Result<()> {
         self.ensure_current_keys()?;
         write_backup(&self.path)?;
         let operator_name = build_operator_tls_name(self.get_operator());
         let identity = read_authority(&self.path)?.issue_identity("admin", vec![operator_name])?;
         write_file(&self.get_admin_identity_path(), Access::Private, &identity)?;
-        self.write_node_directories(self.get_entry().iter_nodes())
+        self.rewrite_node_directories(self.get_entry().iter_nodes())
     }
 
-    /// Writes the directories of `nodes`, with new certificates. An existing `node.toml` is kept.
-    pub fn write_node_directories<'a>(
+    fn rewrite_node_directories<'a>(
         &self,
         nodes: impl IntoIterator<Item = &'a NodeAddress>,
     ) -> Result<()> {
@@ -203,8 +228,7 @@ impl OperatorDirectory {
 
     /// Excludes other commands and rereads the files, so that two cannot fork the operator's chain.
     fn lock(&mut self) -> Result<File> {
-        let lock = File::open(&self.path).and_then(|file| file.lock().map(|()| file));
-        let lock = lock.with_context(|| format!("cannot lock {}", self.path.display()))?;
+        let lock = lock_directory(&self.path)?;
         *self = Self::open(&self.path)?;
         Ok(lock)
     }
@@ -229,6 +253,7 @@ impl OperatorDirectory {
     fn save_cluster(&mut self, cluster: Cluster) -> Result<()> {
         write_cluster(&self.path.join(CLUSTER_FILE), &cluster)?;
         self.cluster = cluster;
+        record_token_lifetimes(&self.path, &self.cluster)?;
         write_backup(&self.path)
     }
 

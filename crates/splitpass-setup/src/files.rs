@@ -16,6 +16,9 @@ use zeroize::Zeroizing;
 /// The `format_version` of every file that this crate writes.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 64 << 20;
+/// The name of a file that is being written has this prefix and [`RANDOM_NAME_LENGTH`] characters.
+const TEMPORARY_PREFIX: &str = ".tmp";
+const RANDOM_NAME_LENGTH: usize = 6;
 
 /// Who may read a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,12 +86,51 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
 /// Creates the directory `path`, which must be absent or empty.
 pub(crate) fn create_empty_directory(path: &Path) -> Result<()> {
     create_private_directory(path)?;
-    ensure!(
-        splitpass_store::list_entries(path).with_context(|| path.display().to_string())?.is_empty(),
-        "{} is not empty; existing keys are never replaced",
-        path.display()
-    );
+    ensure_replaceable(path, list_names(path)?.is_empty())
+}
+
+/// Fails unless `is_replaceable`, with the error for a directory `path` that may hold other keys.
+pub(crate) fn ensure_replaceable(path: &Path, is_replaceable: bool) -> Result<()> {
+    ensure!(is_replaceable, "{} is not empty; existing keys are never replaced", path.display());
     Ok(())
+}
+
+/// Excludes other commands from the operator directory `path`, until the result is dropped.
+///
+/// Deletes the files that interrupted writes have left in it and in its nodes' directories, because
+/// they may hold keys that a later command erases.
+pub(crate) fn lock_directory(path: &Path) -> Result<File> {
+    let lock = File::open(path).and_then(|file| file.lock().map(|()| file));
+    let lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
+    let node_paths = list_names(path)?.into_iter().filter(|name| name.starts_with("node-"));
+    for directory in node_paths.map(|name| path.join(name)).chain([path.to_owned()]) {
+        if directory.is_dir() {
+            for name in list_names(&directory)?.iter().filter(|name| is_temporary_name(name)) {
+                remove_file(&directory.join(name))?;
+            }
+        }
+    }
+    Ok(lock)
+}
+
+/// Durably deletes the file `path`.
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    let remove = || {
+        std::fs::remove_file(path)?;
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+    };
+    remove().with_context(|| format!("cannot delete {}", path.display()))
+}
+
+pub(crate) fn list_names(path: &Path) -> Result<Vec<String>> {
+    let names = splitpass_store::list_entries(path).with_context(|| path.display().to_string())?;
+    Ok(names.iter().map(|name| name.to_string_lossy().into_owned()).collect())
+}
+
+fn is_temporary_name(name: &str) -> bool {
+    name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|suffix| {
+        suffix.len() == RANDOM_NAME_LENGTH && suffix.bytes().all(|it| it.is_ascii_alphanumeric())
+    })
 }
 
 fn read_bounded_text(path: &Path) -> Result<String> {
@@ -108,6 +150,8 @@ fn write_atomically(
         let directory = absolute_path.parent().unwrap_or(&absolute_path);
         let mode = if access == Access::Private { 0o600 } else { 0o644 };
         let mut file = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .rand_bytes(RANDOM_NAME_LENGTH)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
         file.write_all(text.as_bytes())?;

@@ -171,24 +171,27 @@ impl Proposal {
         Ok(())
     }
 
+    /// Returns whether `cluster` holds the update.
+    pub fn is_applied(&self, cluster: &Cluster) -> bool {
+        match &self.update {
+            Update::Settings(update) => {
+                cluster.get_document().settings_updates.iter().any(|it| it.update == *update)
+            }
+            Update::Replacement(update) => {
+                cluster.has_link(update.operator, &update.compute_digest())
+            }
+        }
+    }
+
     /// Returns `cluster` with the update, which it may already hold.
     pub fn apply(&self, cluster: &Cluster) -> Result<Cluster> {
         let signatures = self.signatures.clone();
-        let document = cluster.get_document();
         Ok(match &self.update {
-            Update::Settings(update)
-                if !document.settings_updates.iter().any(|signed| signed.update == *update) =>
-            {
-                cluster
-                    .append_settings_update(SignedUpdate { update: update.clone(), signatures })?
-            }
-            Update::Replacement(update)
-                if !cluster.has_link(update.operator, &update.compute_digest()) =>
-            {
-                cluster
-                    .append_operator_update(SignedUpdate { update: update.clone(), signatures })?
-            }
-            _ => cluster.clone(),
+            _ if self.is_applied(cluster) => cluster.clone(),
+            Update::Settings(update) => cluster
+                .append_settings_update(SignedUpdate { update: update.clone(), signatures })?,
+            Update::Replacement(update) => cluster
+                .append_operator_update(SignedUpdate { update: update.clone(), signatures })?,
         })
     }
 

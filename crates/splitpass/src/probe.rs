@@ -14,7 +14,7 @@ use splitpass_server::{AdminRequest, AdminResponse, PeerClient};
 const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_QUERIES: usize = 128;
 /// Nodes pass updates on within seconds, so a few of each operator are enough to find them all.
-const SAMPLED_NODE_COUNT: usize = 3;
+pub const SAMPLED_NODE_COUNT: usize = 3;
 
 /// An error that may end by itself, because nodes did not answer.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,9 @@ pub struct Unavailable(pub String);
 
 /// A node of any operator.
 pub type Target<'a> = (OperatorIndex, &'a NodeAddress);
+
+/// The verified `cluster.json` of one node of an operator.
+pub type View = (OperatorIndex, Cluster);
 
 /// How the nodes' copies of `cluster.json` are fetched.
 pub enum DocumentSource {
@@ -96,11 +99,7 @@ impl DocumentSource {
     }
 
     /// Returns the valid `cluster.json` of each of the first `limit` nodes of each operator that replies.
-    pub async fn fetch_views(
-        &self,
-        cluster: &Cluster,
-        limit: usize,
-    ) -> Vec<(OperatorIndex, Cluster)> {
+    pub async fn fetch_views(&self, cluster: &Cluster, limit: usize) -> Vec<View> {
         let targets = list_targets(cluster, limit);
         let mut documents: Vec<_> =
             std::iter::zip(&targets, self.fetch_documents(cluster, &targets).await)
@@ -118,22 +117,9 @@ impl DocumentSource {
     /// Returns `cluster` with every update that chains from it, even if only one node holds it.
     ///
     /// Also returns the nodes' documents. Fails if no node replies.
-    pub async fn fetch_updates(
-        &self,
-        cluster: &Cluster,
-    ) -> Result<(Cluster, Vec<(OperatorIndex, Cluster)>)> {
+    pub async fn fetch_updates(&self, cluster: &Cluster) -> Result<(Cluster, Vec<View>)> {
         let views = self.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
-        let message = "no node of any operator is reachable; if the nodes in cluster.json have been \
-                       replaced, get a newer copy from an operator and pass it as --cluster";
-        ensure!(!views.is_empty(), Unavailable(message.to_owned()));
-        let mut merged = cluster.merge_reports(&select_reports(&views)).unwrap_or(cluster.clone());
-        for (operator, view) in &views {
-            match merged.merge(view.get_document()) {
-                Ok(update) => merged = update.unwrap_or(merged),
-                Err(error) => eprintln!("warning: operator {operator}: {error}"),
-            }
-        }
-        Ok((merged, views))
+        Ok((merge_views(cluster, &views)?, views))
     }
 
     /// Returns `cluster` as three operators hold it. Fails if fewer reply.
@@ -149,8 +135,23 @@ impl DocumentSource {
     }
 }
 
+/// Returns `cluster` with every update in `views` that chains from it. Fails if `views` is empty.
+pub fn merge_views(cluster: &Cluster, views: &[View]) -> Result<Cluster> {
+    let message = "no node of any operator is reachable; if the nodes in cluster.json have been \
+                       replaced, get a newer copy from an operator and pass it as --cluster";
+    ensure!(!views.is_empty(), Unavailable(message.to_owned()));
+    let mut merged = cluster.merge_reports(&select_reports(views)).unwrap_or(cluster.clone());
+    for (operator, view) in views {
+        match merged.merge(view.get_document()) {
+            Ok(update) => merged = update.unwrap_or(merged),
+            Err(error) => eprintln!("warning: operator {operator}: {error}"),
+        }
+    }
+    Ok(merged)
+}
+
 /// Returns the newest of each operator's `views`.
-pub fn select_reports(views: &[(OperatorIndex, Cluster)]) -> Reports<'_> {
+pub fn select_reports(views: &[View]) -> Reports<'_> {
     Reports(OperatorIndex::ALL.map(|operator| {
         let own_views = views.iter().filter(|view| view.0 == operator).map(|view| &view.1);
         own_views.max_by_key(|cluster| cluster.get_revision())

@@ -2,13 +2,14 @@
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_crypto::Digest;
+use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
 use splitpass_protocol::message::{Refusal, Reply, Request, Response};
 use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
 use splitpass_setup::files::write_cluster;
 
 use crate::arguments::ClusterFile;
-use crate::probe::{DocumentSource, list_targets, query_nodes};
+use crate::probe::{DocumentSource, Target, list_targets, query_nodes};
 
 /// The options of `splitpass status`.
 #[derive(clap::Args)]
@@ -116,11 +117,19 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
         query_nodes(cluster, &targets, &Request::GetShareStatus)
     );
     let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
+    let outdated_digests = list_outdated_digests(cluster, &targets, &replies).await;
     let mut replies = std::iter::zip(replies, share_replies);
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {
         let entry = cluster.get_operator(index);
-        let nodes: Vec<_> =
-            std::iter::zip(entry.iter_nodes(), &mut replies).map(describe_node).collect();
+        let describe = |(node, replies): (_, (Result<Reply>, _))| {
+            let defect = replies.0.as_ref().ok().and_then(|reply| {
+                let is_outdated = outdated_digests.contains(&reply.cluster_digest);
+                (entry.is_forked().then(|| ClusterError::ForkedOperator(index).to_string()))
+                    .or(is_outdated.then(|| "lacks the current settings or operators".to_owned()))
+            });
+            describe_node(node, replies, defect)
+        };
+        let nodes: Vec<_> = entry.iter_nodes().zip(&mut replies).map(describe).collect();
         let is_spare = |id| entry.get_shard_map().get_ranges().iter().all(|range| range.node != id);
         let ready = nodes.iter().all(|node| node.ready || is_spare(node.id));
         OperatorStatus { index, ready, key_epoch: entry.get_key_epoch(), nodes }
@@ -130,8 +139,34 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
     (ClusterStatus { cluster_id, revision, ready, operators }, newest_revision.unwrap_or(0))
 }
 
+/// Returns the digests in `replies` whose documents lack a settings update or a replacement of `cluster`.
+async fn list_outdated_digests(
+    cluster: &Cluster,
+    targets: &[Target<'_>],
+    replies: &[Result<Reply>],
+) -> Vec<Digest> {
+    let (mut digests, mut holders) = (vec![*cluster.get_digest()], Vec::new());
+    for (target, reply) in targets.iter().zip(replies) {
+        if let Some(reply) = reply.as_ref().ok().filter(|it| !digests.contains(&it.cluster_digest))
+        {
+            digests.push(reply.cluster_digest);
+            holders.push(*target);
+        }
+    }
+    let documents = DocumentSource::ClientPorts.fetch_documents(cluster, &holders).await;
+    let views = documents.into_iter().filter_map(|it| cluster.verify_report(*it.ok()?).ok());
+    let document = cluster.get_document();
+    views
+        .filter(|view| view.lacks_quorum_updates(document) || view.has_competing_update(document))
+        .map(|view| *view.get_digest())
+        .collect()
+}
+
+/// `defect` says why a node that replied is in no quorum, whatever it reports.
 fn describe_node(
-    (node, (reply, share_reply)): (&NodeAddress, (Result<Reply>, Result<Reply>)),
+    node: &NodeAddress,
+    (reply, share_reply): (Result<Reply>, Result<Reply>),
+    defect: Option<String>,
 ) -> NodeStatus {
     let read_status = || {
         let Response::Status { is_ready, version } = reply?.result? else {
@@ -149,6 +184,7 @@ fn describe_node(
     let (version, missing_share_percent, error) = match read_status() {
         Ok((is_ready, version, percent)) => {
             let error = match percent {
+                _ if defect.is_some() => defect,
                 _ if !is_ready => Some("running, but not ready".to_owned()),
                 Some(percent @ 1..) => {
                     Some(format!("lacks its share of {percent}% of the accounts"))

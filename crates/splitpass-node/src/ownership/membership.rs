@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use splitpass_protocol::cluster::{
-    Cluster, ClusterDocument, ClusterError, NodeAddress, Reports, SignatureError,
-};
+use splitpass_protocol::cluster::{Cluster, ClusterDocument, ClusterError, NodeAddress, Reports};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use splitpass_protocol::{OperatorIndex, Partition};
 
 use super::{PeerRequest, PeerResponse, call};
 use crate::peer::build_variant_error;
@@ -21,15 +20,51 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Membership {
     update_lock: Mutex<()>,
-    /// Each operator's last document of which this node could not take every update.
-    reports: Mutex<[Option<Cluster>; OPERATOR_COUNT]>,
+    /// Is held during [`follow_majority`], which all heartbeats of a round may call for.
+    poll_lock: futures::lock::Mutex<()>,
 }
 
 impl Node {
-    /// Accepts the updates in `document` that chain from the current `cluster.json`, and persists
-    /// them.
+    /// Accepts the updates in an administrator's `document` that chain from the current
+    /// `cluster.json`, and persists them.
+    ///
+    /// It refuses a fork of this operator's chain, so that the second of two copies of an operator
+    /// directory publishes no proof of one.
     pub fn update_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
-        self.advance_cluster(|cluster| cluster.merge(document))
+        self.advance_cluster(|cluster| {
+            cluster.check_same_branch(self.operator, document)?;
+            cluster.merge(document)
+        })
+    }
+
+    /// As [`Self::update_cluster`], for the configured file, whose updates may be superseded.
+    pub fn reload_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
+        self.advance_cluster(|cluster| {
+            cluster.check_same_branch(self.operator, document)?;
+            merge_acceptable_updates(cluster, document)
+        })
+    }
+
+    /// Merges a peer's `document`, and keeps the proof of any fork between it and this node's.
+    pub fn merge_peer_document(&self, mut document: ClusterDocument) -> Result<(), Refusal> {
+        self.advance_cluster(|cluster| {
+            cluster.attach_fork_proofs(&mut document);
+            merge_acceptable_updates(cluster, &document)
+        })
+    }
+
+    /// Returns whether the node answers for all its partitions, under keys that clients accept.
+    pub fn can_join_quorum(&self) -> bool {
+        self.is_ready() && self.check_signing_keys().is_ok()
+    }
+
+    /// Fails if no client would count this node's signature in a quorum.
+    pub fn check_signing_keys(&self) -> Result<(), ClusterError> {
+        let cluster = self.get_cluster();
+        if cluster.get_operator(self.operator).is_forked() {
+            return Err(ClusterError::ForkedOperator(self.operator));
+        }
+        self.get_keys().validate(&cluster)
     }
 
     fn advance_cluster(
@@ -77,10 +112,11 @@ fn log_update(cluster: &Cluster) {
     tracing::info!(target: "audit", revision = cluster.get_revision(), "cluster.json updated");
 }
 
-/// Returns the `configured` `cluster.json` with the updates that `store` holds.
+/// Returns the `configured` `cluster.json` of a node of `operator`, with the updates that `store` holds.
 pub(crate) fn load_cluster(
     store: &dyn Store,
     configured: &Arc<Cluster>,
+    operator: OperatorIndex,
 ) -> Result<Arc<Cluster>, StoreError> {
     let Some(document) = store.read(Table::Metadata, CLUSTER_KEY)? else {
         return Ok(Arc::clone(configured));
@@ -88,10 +124,11 @@ pub(crate) fn load_cluster(
     // The stored document is the pinned one: it was verified when it was accepted, possibly under
     // keys that are retired by now, and the configured file must not replace it with a fork.
     let cluster = Cluster::verify(document).and_then(|stored| {
-        match stored.merge(configured.get_document()) {
-            Err(ClusterError::Fork(_) | ClusterError::Signature(_)) => Ok(stored),
-            result => Ok(result?.unwrap_or(stored)),
+        let configured = configured.get_document();
+        if stored.check_same_branch(operator, configured).is_err() {
+            return Ok(stored);
         }
+        Ok(merge_acceptable_updates(&stored, configured)?.unwrap_or(stored))
     });
     cluster.map(Arc::new).map_err(|error| {
         StoreError::Unavailable(format!(
@@ -112,9 +149,10 @@ pub(crate) async fn exchange_cluster(
     else {
         return Err(build_variant_error());
     };
-    merge_peer_document(node, (*document).clone())?;
-    if node.get_cluster().lacks_quorum_updates(&document) {
-        record_report(node, operator, *document)?;
+    node.merge_peer_document((*document).clone())?;
+    let cluster = node.get_cluster();
+    if cluster.lacks_quorum_updates(&document) || cluster.has_competing_update(&document) {
+        follow_majority(node).await?;
     }
     Ok(())
 }
@@ -123,34 +161,37 @@ pub(crate) fn answer_exchange(
     node: &Node,
     document: ClusterDocument,
 ) -> Result<PeerResponse, Refusal> {
-    merge_peer_document(node, document)?;
+    node.merge_peer_document(document)?;
     Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
 }
 
-/// Merges a peer's document, and keeps the proof of any fork between it and this node's.
-fn merge_peer_document(node: &Node, mut document: ClusterDocument) -> Result<(), Refusal> {
-    node.advance_cluster(|cluster| {
-        cluster.attach_fork_proofs(&mut document);
-        match cluster.merge(&document) {
-            Err(
-                ClusterError::Fork(_)
-                | ClusterError::Signature(SignatureError::RetiredKeyEpoch(..)),
-            ) => Ok(None),
-            result => result,
-        }
-    })
+/// As [`Cluster::merge`], but an update that is superseded or needs three holders is no error.
+fn merge_acceptable_updates(
+    cluster: &Cluster,
+    document: &ClusterDocument,
+) -> Result<Option<Cluster>, ClusterError> {
+    match cluster.merge(document) {
+        Err(ClusterError::Fork(_) | ClusterError::Signature(_)) => Ok(None),
+        result => result,
+    }
 }
 
-/// Takes the refused updates once three operators hold them. A signer could otherwise make this node
-/// refuse one for ever, by showing it the retirement of the signing key first.
-fn record_report(
-    node: &Node,
-    operator: OperatorIndex,
-    document: ClusterDocument,
-) -> Result<(), Refusal> {
-    node.advance_cluster(|cluster| {
-        let mut reports = node.ownership.membership.reports.lock();
-        reports[operator.to_offset()] = Some(cluster.verify_report(document)?);
-        Ok(cluster.merge_reports(&Reports(reports.each_ref().map(Option::as_ref))))
-    })
+/// Takes the settings updates and replacements that three operators hold, although this node has
+/// seen a signer's retirement first or holds a competing one.
+///
+/// The owner of partition 0 answers for each operator, so that all nodes count the same five votes.
+async fn follow_majority(node: &Node) -> Result<(), Refusal> {
+    let Some(_poll_guard) = node.ownership.membership.poll_lock.try_lock() else { return Ok(()) };
+    let cluster = &node.get_cluster();
+    let fetch_report = |operator| async move {
+        let address = cluster.get_owner(operator, Partition(0));
+        if (operator, address.id) == (node.operator, node.id) {
+            return Some(Cluster::clone(cluster));
+        }
+        let document = node.fetch_peer_document(operator, address, EXCHANGE_TIMEOUT).await.ok()?;
+        cluster.verify_report(*document).ok()
+    };
+    let reports = join_all(OperatorIndex::ALL.map(fetch_report)).await;
+    let reports = Reports(std::array::from_fn(|offset| reports[offset].as_ref()));
+    node.advance_cluster(|cluster| Ok(cluster.merge_reports(&reports)))
 }

@@ -160,6 +160,7 @@ impl Cluster {
     /// As [`Self::merge`], for the updates that three operators hold.
     ///
     /// Their signers' keys may be retired by now: an honest operator took them while they were not.
+    /// They also replace as many other settings updates or replacements of this cluster.
     pub fn merge_reports(&self, reports: &Reports<'_>) -> Option<Self> {
         reports.iter_confirmed_documents().fold(None, |latest: Option<Self>, document| {
             let current = latest.as_ref().unwrap_or(self);
@@ -173,6 +174,27 @@ impl Cluster {
             std::iter::zip(&document.operator_updates, &self.document.operator_updates);
         document.settings_updates.len() > self.document.settings_updates.len()
             || chains.any(|(other, own)| count_replacements(other) > count_replacements(own))
+    }
+
+    /// Returns whether `document` has a settings update or a replacement in place of one of this
+    /// cluster's.
+    pub fn has_competing_update(&self, document: &ClusterDocument) -> bool {
+        let has_replacements = |(own, other): (&Vec<_>, &Vec<_>)| {
+            let length = count_common_updates(own, other);
+            count_replacements(&own[length..]) > 0 && count_replacements(&other[length..]) > 0
+        };
+        let (own, other) = (&self.document.settings_updates, &document.settings_updates);
+        count_common_updates(own, other) < own.len().min(other.len())
+            || std::iter::zip(&self.document.operator_updates, &document.operator_updates)
+                .any(has_replacements)
+    }
+
+    /// Returns whether `document` has every link of this cluster's chains.
+    pub fn is_contained_in(&self, document: &ClusterDocument) -> bool {
+        let own = &self.document.settings_updates;
+        count_common_updates(own, &document.settings_updates) == own.len()
+            && std::iter::zip(&self.document.operator_updates, &document.operator_updates)
+                .all(|(own, other)| count_common_updates(own, other) == own.len())
     }
 
     /// Verifies `document` by itself, and that it has this cluster's genesis.

@@ -39,6 +39,18 @@ pub enum ClusterError {
     /// The named chain contradicts the pinned one.
     #[error("the updates to {0} fork from those in the pinned cluster.json")]
     Fork(String),
+    /// The operator's own document contradicts the updates that it has published.
+    #[error(
+        "operator {0} has published other updates to its entry, from another copy of the operator \
+         directory or with a stolen key; delete this copy and continue with that one"
+    )]
+    OwnFork(OperatorIndex),
+    /// The document proves that the operator has forked its chain.
+    #[error(
+        "operator {0} has signed contradicting updates of cluster.json, and is in no quorum until \
+         three others replace its entry"
+    )]
+    ForkedOperator(OperatorIndex),
     /// The private keys do not belong to the operator's entry.
     #[error("the private keys of operator {operator} lack key epoch {key_epoch} of cluster.json")]
     MissingPrivateKey {

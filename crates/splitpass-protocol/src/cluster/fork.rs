@@ -9,8 +9,12 @@
 use splitpass_crypto::{PublicSigningKey, Signature, VerifyingKey};
 
 use super::entry::parse_keys;
-use super::merge::{MAX_PART_BYTES, count_common_updates, needs_quorum, validate_size};
-use super::{Cluster, ClusterDocument, KeyPolicy, OperatorChange, OperatorUpdate, SignedUpdate};
+use super::merge::{
+    MAX_PART_BYTES, count_common_updates, count_replacements, needs_quorum, validate_size,
+};
+use super::{
+    Cluster, ClusterDocument, ClusterError, KeyPolicy, OperatorChange, OperatorUpdate, SignedUpdate,
+};
 use crate::OperatorIndex;
 use crate::statement::Signable;
 
@@ -83,6 +87,22 @@ impl Cluster {
         let forks = others.into_iter().filter(|other| other.id == self.id).filter_map(find_fork);
         (forks.filter(|index| !is_superseded(index)).min())
             .map_or(self.get_operator(operator).head, |index| chain[index].update.predecessor)
+    }
+
+    /// Fails if `document` forks from this cluster's chain of `operator`, and no replacement
+    /// supersedes either branch.
+    pub fn check_same_branch(
+        &self,
+        operator: OperatorIndex,
+        document: &ClusterDocument,
+    ) -> Result<(), ClusterError> {
+        let [own, other] =
+            [&self.document, document].map(|it| &it.operator_updates[operator.to_offset()]);
+        let length = count_common_updates(own, other);
+        let is_fork = [&own[length..], &other[length..]]
+            .iter()
+            .all(|branch| !branch.is_empty() && count_replacements(branch) == 0);
+        if is_fork { Err(ClusterError::OwnFork(operator)) } else { Ok(()) }
     }
 
     /// Returns whether `source` adds a key that this cluster lacks and has room for.

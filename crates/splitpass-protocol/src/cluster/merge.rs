@@ -125,7 +125,8 @@ impl Cluster {
             let offset = operator.to_offset();
             let (chain, candidate) =
                 (&mut merged.operator_updates[offset], &document.operator_updates[offset]);
-            let result = merge_chain(name_chain(operator), chain, candidate, needs_quorum, |new| {
+            let name = name_chain(operator);
+            let result = merge_chain(name, chain, candidate, vouching, needs_quorum, |new| {
                 let mut replacements = new.iter().filter(|signed| needs_quorum(&signed.update));
                 replacements.try_for_each(|signed| reject_retired_keys(&signed.signatures))
             });
@@ -141,18 +142,26 @@ impl Cluster {
         // The last update vouches for those before it. A node that saw a signer's retirement before
         // an update catches up at the next one, or once three operators hold it.
         let signers = cluster.as_ref().unwrap_or(self);
+        // A replacement may since have superseded the rotation that added a signer's key.
+        let policy = match vouching {
+            Vouching::Nobody => KeyPolicy::Listed,
+            Vouching::ThreeOperators => KeyPolicy::Historical,
+        };
         let check_signers = |new: &[SignedUpdate<SettingsUpdate>]| {
             new.last().map_or(Ok(()), |SignedUpdate { update, signatures }| {
                 reject_retired_keys(signatures)?;
-                Ok(signers.verify_distinct_signatures(update, signatures, KeyPolicy::Listed)?)
+                Ok(signers.verify_distinct_signatures(update, signatures, policy)?)
             })
         };
         let (chain, candidate) = (&mut merged.settings_updates, &document.settings_updates);
-        let result =
-            merge_chain(SETTINGS_CHAIN.to_owned(), chain, candidate, |_| true, check_signers);
+        let name = SETTINGS_CHAIN.to_owned();
+        let result = merge_chain(name, chain, candidate, vouching, |_| true, check_signers);
         if merged.settings_updates != self.document.settings_updates {
             let verified = Self::verify(merged)?;
-            self.settings.validate_successor(&verified.settings)?;
+            // Clients write under no Argon2 profile of a branch that fewer than three operators hold.
+            if vouching == Vouching::Nobody {
+                self.settings.validate_successor(&verified.settings)?;
+            }
             cluster = Some(verified);
         }
         match cluster.filter(|cluster| cluster.digest != self.digest) {
@@ -337,6 +346,7 @@ fn merge_chain<T: Clone + PartialEq>(
     name: String,
     pinned: &mut Vec<SignedUpdate<T>>,
     candidate: &[SignedUpdate<T>],
+    vouching: Vouching,
     needs_quorum: impl Fn(&T) -> bool,
     check_signers: impl FnOnce(&[SignedUpdate<T>]) -> Result<(), ClusterError>,
 ) -> Result<(), ClusterError> {
@@ -348,7 +358,10 @@ fn merge_chain<T: Clone + PartialEq>(
     let count_quorums = |branch: &[SignedUpdate<T>]| {
         branch.iter().filter(|signed| needs_quorum(&signed.update)).count()
     };
-    if !old_branch.is_empty() && count_quorums(new_branch) <= count_quorums(old_branch) {
+    let (old_count, new_count) = (count_quorums(old_branch), count_quorums(new_branch));
+    // Two proposals can both have three signatures, but only one can have three holders.
+    let wins_tie = vouching == Vouching::ThreeOperators && new_count == old_count && new_count > 0;
+    if !old_branch.is_empty() && new_count <= old_count && !wins_tie {
         return Err(ClusterError::Fork(name));
     }
     check_signers(new_branch)?;

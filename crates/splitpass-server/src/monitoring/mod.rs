@@ -113,6 +113,6 @@ impl Monitored for Server {
 
 impl Server {
     pub(crate) fn is_ready(&self) -> bool {
-        self.node.is_ready() && !self.shutdown.is_draining()
+        self.node.can_join_quorum() && !self.shutdown.is_draining()
     }
 }

@@ -1,5 +1,6 @@
 //! `splitpass operator`: commands that an administrator runs in the operator's directory.
 
+mod apply;
 mod attempts;
 mod data_loss;
 mod registrar;
@@ -116,12 +117,7 @@ enum OperatorCommand {
         share_loss: ShareLossOption,
     },
     /// Publish a proposal that three operators have signed
-    Apply {
-        /// The proposal file
-        proposal: PathBuf,
-        #[command(flatten)]
-        share_loss: ShareLossOption,
-    },
+    Apply(apply::ApplyArguments),
 }
 
 /// Runs the command in `arguments`, and prints its result.
@@ -146,6 +142,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         OperatorCommand::Rotate(options) => rotate::run(&arguments.dir, options).await,
         OperatorCommand::Upgrade => {
             let mut session = open_session().await?;
+            session.confirm_cluster().await?;
             session.directory.add_transport_keys()?;
             session.propagate_cluster().await?;
             println!("cluster.json lists the transport key of each active key epoch.");
@@ -153,7 +150,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         }
         OperatorCommand::RenewCertificates => {
             // It works without any node, because expired certificates leave none reachable.
-            let directory = match open_directory(&arguments.dir).await {
+            let mut directory = match open_directory(&arguments.dir).await {
                 Ok(directory) => directory,
                 Err(error) => {
                     let directory = OperatorDirectory::open(&arguments.dir)?;
@@ -211,17 +208,8 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             }
             sign_proposal(&directory, proposal, &path, yes)
         }
-        OperatorCommand::Apply { proposal, share_loss } => {
-            let proposal = Proposal::read(&proposal)?;
-            let mut session = open_session().await?;
-            let cluster = proposal.apply(session.directory.get_cluster())?;
-            if cluster.get_digest() != session.directory.get_cluster().get_digest() {
-                check_replacement(&session.directory, &proposal, &share_loss).await?;
-            }
-            session.directory.merge_document(cluster.get_document())?;
-            session.propagate_cluster().await?;
-            println!("Published revision {} of cluster.json.", cluster.get_revision());
-            Ok(())
+        OperatorCommand::Apply(options) => {
+            apply::apply_proposal(open_session().await?, options).await
         }
     }
 }

@@ -39,7 +39,7 @@ pub(super) async fn limit_registrar(
         hourly_cap: hourly_cap.unwrap_or(old_limits.hourly_cap),
     };
     if limits != old_limits {
-        session.directory.change_entry(OperatorChange::LimitRegistrar(limits))?;
+        session.change_entry(OperatorChange::LimitRegistrar(limits)).await?;
     }
     session.propagate_cluster().await?;
     println!(

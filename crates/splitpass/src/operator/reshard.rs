@@ -14,6 +14,7 @@ use splitpass_setup::{OperatorDirectory, parse_node_address};
 
 use super::session::{AdminSession, POLL_INTERVAL};
 use super::shares::{ShareLossOption, wait_for_recovery};
+use crate::probe::Unavailable;
 
 /// The interval of progress lines where standard error is not a terminal.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -63,11 +64,18 @@ pub(super) async fn add_nodes(mut session: AdminSession, addresses: &[String]) -
     }
     let new_nodes = known_nodes.split_off(listed_count);
     if !new_nodes.is_empty() {
+        session.confirm_cluster().await?;
         session.directory.change_entry(OperatorChange::PutNodes(new_nodes))?;
     }
-    session.directory.write_node_directories(&requested_nodes)?;
     // The new nodes' own cluster.json has the update, so it spreads even if no other node runs.
-    session.broadcast_request(&known_nodes, &session.build_update_request()).await;
+    match session.publish_cluster().await {
+        Err(error) if error.is::<Unavailable>() => eprintln!(
+            "warning: no node has the update until a new one starts; use no other copy of the \
+             operator directory before then"
+        ),
+        result => result?,
+    }
+    session.directory.write_node_directories(&requested_nodes)?;
     println!(
         "Copy each directory to its machine and run `splitpass serve` there, without `node init`:"
     );
@@ -92,7 +100,7 @@ pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArgumen
         for status in session.fetch_statuses(&owners).await {
             status.context("every node of the new shard map must be running")?;
         }
-        session.directory.change_entry(OperatorChange::SetShardMap(shard_map))?;
+        session.change_entry(OperatorChange::SetShardMap(shard_map)).await?;
         println!("Moving {moved_count} partitions. If this command is interrupted, repeat it.");
     }
     session.publish_cluster().await?;
@@ -109,7 +117,7 @@ pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArgumen
     }
     for id in leaving_ids {
         if session.directory.get_entry().get_node(id).is_some() {
-            session.directory.change_entry(OperatorChange::RemoveNode(id))?;
+            session.change_entry(OperatorChange::RemoveNode(id)).await?;
         }
         let path = session.directory.get_node_path(id);
         println!("Node {} is removed. Stop it, and delete its data and {}.", id.0, path.display());

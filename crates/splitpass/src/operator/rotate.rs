@@ -72,6 +72,8 @@ async fn run_step(directory_path: &Path, command: &RotateCommand) -> Result<()> 
 }
 
 async fn prepare_keys(session: &mut AdminSession) -> Result<()> {
+    session.find_running_node().await?;
+    session.confirm_cluster().await?;
     let key_epoch = session.directory.prepare_next_keys()?;
     session.publish_cluster().await?;
     println!("Announced key epoch {key_epoch}.");
@@ -99,7 +101,7 @@ async fn activate_keys(session: &mut AdminSession) -> Result<()> {
                 session.directory.get_node_path(node.id).display()
             );
         }
-        session.directory.change_entry(OperatorChange::ActivateKeys(key_epoch))?;
+        session.change_entry(OperatorChange::ActivateKeys(key_epoch)).await?;
     }
     session.propagate_cluster().await?;
     println!("Key epoch {key_epoch} is in use. Accounts move to it as they log in.");
@@ -116,8 +118,9 @@ fn compute_retirement_delay(session: &mut AdminSession) -> Result<Duration> {
     let elapsed = session.directory.record_activation()?;
     let settings = session.directory.get_cluster().get_settings();
     // A token's lifetime starts at its login's timestamp, which may be ahead of the operator's time.
-    let validity = settings.get_context_lifetime() + settings.get_token_lifetime();
-    Ok((validity + DEFAULT_CLOCK_TOLERANCE).saturating_sub(elapsed))
+    let margin = settings.get_context_lifetime() + DEFAULT_CLOCK_TOLERANCE;
+    let delay = (settings.get_token_lifetime() + margin).saturating_sub(elapsed);
+    Ok(delay.max(session.directory.measure_earlier_token_validity(margin)?))
 }
 
 async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<()> {
@@ -140,7 +143,7 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
             println!("Waiting {delay_s} s for the tokens signed with the old key to expire.");
             tokio::time::sleep(delay).await;
         }
-        session.directory.change_entry(change)?;
+        session.change_entry(change).await?;
     }
     session.propagate_cluster().await?;
     session.directory.update_keys(|keys, cluster| Ok(keys.without_retired_keys(cluster)?))?;

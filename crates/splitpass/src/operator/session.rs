@@ -4,15 +4,19 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::TryFutureExt;
 use futures::future::{join, join_all, select_ok};
-use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryFutureExt};
+use splitpass_protocol::cluster::{Cluster, NodeAddress, OperatorChange};
 use splitpass_protocol::subsets::OperatorSet;
-use splitpass_protocol::{OperatorIndex, THRESHOLD};
+use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
 use splitpass_server::{AdminError, AdminRequest, AdminResponse, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
-use crate::probe::{DocumentSource, Unavailable, list_targets, select_reports};
+use crate::probe::{
+    DocumentSource, SAMPLED_NODE_COUNT, Unavailable, View, list_targets, merge_views,
+    select_reports,
+};
 
 /// How long a command waits for all reachable nodes to learn of an update.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,18 +24,21 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// the connections under that root.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const COMPETING_UPDATE_MESSAGE: &str = "another proposal was applied first, which voids this one";
 
 /// An operator's directory and a client that holds its administrator's certificate.
 pub(super) struct AdminSession {
     pub(super) directory: OperatorDirectory,
+    /// What the nodes held when the session began.
+    pub(super) views: Vec<View>,
     client: PeerClient,
 }
 
 impl AdminSession {
     /// Calls [`open_directory`], and loads the administrator's certificate.
     pub(super) async fn open(path: &Path) -> Result<Self> {
-        let directory = open_directory(path).await?;
-        Ok(Self { client: create_client(&directory, directory.get_cluster())?, directory })
+        let (directory, views) = update_directory(path).await?;
+        Ok(Self { client: create_client(&directory, directory.get_cluster())?, directory, views })
     }
 
     /// Trusts only the TLS roots in `cluster` from now on.
@@ -105,41 +112,122 @@ impl AdminSession {
 
     /// Returns the request that gives a node the operator's `cluster.json`.
     pub(super) fn build_update_request(&self) -> AdminRequest {
-        AdminRequest::UpdateCluster(Box::new(self.directory.get_cluster().get_document().clone()))
+        build_update_request(self.directory.get_cluster())
+    }
+
+    /// Fails unless three operators confirm that the directory has every update to its own entry.
+    ///
+    /// A directory from a backup would otherwise sign a fork of the operator's chain.
+    pub(super) async fn confirm_cluster(&self) -> Result<()> {
+        let (cluster, operator) = (self.directory.get_cluster(), self.directory.get_operator());
+        let (views, informed_operators) = survey_operators(&self.directory).await;
+        for (_, view) in &views {
+            let entry = view.get_operator(operator);
+            if entry.get_revision() >= self.directory.get_entry().get_revision() {
+                view.check_same_branch(operator, cluster.get_document())?;
+                let message = "the operator's entry has changed meanwhile; repeat the command";
+                ensure!(cluster.has_link(operator, entry.get_head()), Unavailable(message.into()));
+            }
+        }
+        let count = informed_operators.count();
+        ensure!(
+            count >= THRESHOLD,
+            Unavailable(format!(
+                "only {count} operators confirm that this cluster.json is the latest; repeat the \
+                 command when {THRESHOLD} are reachable"
+            ))
+        );
+        Ok(())
+    }
+
+    /// Signs and stores `change` to the operator's own entry, if a node can publish it.
+    pub(super) async fn change_entry(&mut self, change: OperatorChange) -> Result<()> {
+        self.find_running_node().await?;
+        self.confirm_cluster().await?;
+        self.directory.change_entry(change)
+    }
+
+    /// Returns the lowest-numbered of the operator's nodes that answers.
+    pub(super) async fn find_running_node(&self) -> Result<NodeAddress> {
+        let mut probes: FuturesOrdered<_> = (self.directory.get_entry().iter_nodes())
+            .map(|node| {
+                self.client.administer(node, &AdminRequest::GetStatus).map_ok(move |_| node)
+            })
+            .collect();
+        while let Some(result) = probes.next().await {
+            if let Ok(node) = result {
+                return Ok(node.clone());
+            }
+        }
+        bail!(Unavailable(
+            "no node of this operator answers; repeat the command when one is running".into()
+        ))
     }
 
     /// Gives `cluster.json` to the operator's nodes, which pass it on. One must accept it.
     pub(super) async fn publish_cluster(&self) -> Result<()> {
-        let responses =
-            self.broadcast_request(&self.list_nodes(), &self.build_update_request()).await;
+        self.publish_update(self.directory.get_cluster()).await
+    }
+
+    /// One node gets `cluster` first, and so decides between two copies of the operator directory.
+    async fn publish_update(&self, cluster: &Cluster) -> Result<()> {
+        let (first_node, request) =
+            (self.find_running_node().await?, build_update_request(cluster));
+        let response = self.send_request(&first_node, &request).await;
+        if response.is_err()
+            && let Ok(AdminResponse::Cluster(document)) =
+                self.send_request(&first_node, &AdminRequest::GetCluster).await
+        {
+            cluster.check_same_branch(self.directory.get_operator(), &document)?;
+            ensure!(!cluster.has_competing_update(&document), COMPETING_UPDATE_MESSAGE);
+        }
+        let mut nodes = self.list_nodes();
+        nodes.retain(|node| node.id != first_node.id);
+        let mut responses = self.broadcast_request(&nodes, &request).await;
+        responses.insert(0, response);
         let message =
             "no node accepted the operator's cluster.json; repeat the command when one is running";
         ensure!(report_failures(responses) > 0, Unavailable(message.to_owned()));
         Ok(())
     }
 
-    /// Publishes `cluster.json`, and waits until every reachable node of every operator has it.
+    /// Calls [`Self::propagate_update`] with the operator's `cluster.json`.
+    pub(super) async fn propagate_cluster(&self) -> Result<()> {
+        self.propagate_update(self.directory.get_cluster()).await
+    }
+
+    /// Publishes `cluster`, and waits until every reachable node of every operator has it.
     ///
     /// After [`PROPAGATION_TIMEOUT`] three operators suffice, so that two cannot block the rest.
-    pub(super) async fn propagate_cluster(&self) -> Result<()> {
-        self.publish_cluster().await?;
-        let (cluster, start) = (self.directory.get_cluster(), Instant::now());
+    pub(super) async fn propagate_update(&self, cluster: &Cluster) -> Result<()> {
+        self.publish_update(cluster).await?;
+        let start = Instant::now();
         let mut targets = list_targets(cluster, usize::MAX);
         let (mut updated_operators, mut failed_targets) = (Vec::new(), Vec::new());
         let source = select_source(&self.directory).await;
         loop {
-            let mut lagging_targets = Vec::new();
+            let (mut lagging_targets, mut competing_nodes) = (Vec::new(), Vec::new());
             for (&target, document) in
                 targets.iter().zip(source.fetch_documents(cluster, &targets).await)
             {
                 match document {
-                    Ok(document) if self.has_own_updates(&document) => {
+                    Ok(document) if cluster.is_contained_in(&document) => {
                         updated_operators.push(target.0)
                     }
-                    Ok(_) => lagging_targets.push(target),
+                    Ok(document) => {
+                        lagging_targets.push(target);
+                        if cluster.has_competing_update(&document) {
+                            competing_nodes.push((target.0, target.1.id));
+                        }
+                    }
                     Err(_) => failed_targets.push(target),
                 }
             }
+            // Nodes follow the update that three of these five hold.
+            let competing_operators = OperatorSet::from_fn(|operator| {
+                competing_nodes.contains(&(operator, cluster.get_owner(operator, Partition(0)).id))
+            });
+            ensure!(competing_operators.count() < THRESHOLD, COMPETING_UPDATE_MESSAGE);
             targets = lagging_targets;
             let has_quorum =
                 updated_operators.iter().copied().collect::<OperatorSet>().count() >= THRESHOLD;
@@ -165,33 +253,70 @@ impl AdminSession {
         );
         Ok(())
     }
-
-    /// Returns whether `document` has every link of the operator's copy.
-    fn has_own_updates(&self, document: &ClusterDocument) -> bool {
-        let own = self.directory.get_cluster().get_document();
-        document.settings_updates.len() >= own.settings_updates.len()
-            && std::iter::zip(&document.operator_updates, &own.operator_updates).all(
-                |(chain, own)| {
-                    chain
-                        .iter()
-                        .map(|signed| &signed.update)
-                        .take(own.len())
-                        .eq(own.iter().map(|signed| &signed.update))
-                },
-            )
-    }
 }
 
 /// Opens an operator's directory and merges the nodes' updates into it.
-///
-/// A directory from an old backup would otherwise sign a fork of the operator's chain.
 pub(super) async fn open_directory(path: &Path) -> Result<OperatorDirectory> {
+    Ok(update_directory(path).await?.0)
+}
+
+/// As [`open_directory`], and also returns the nodes' documents.
+async fn update_directory(path: &Path) -> Result<(OperatorDirectory, Vec<View>)> {
     let mut directory = OperatorDirectory::open(path)?;
-    let (cluster, views) =
-        select_source(&directory).await.fetch_updates(directory.get_cluster()).await?;
+    let (views, _) = survey_operators(&directory).await;
+    let cluster = merge_views(directory.get_cluster(), &views)?;
     directory.merge_reports(&select_reports(&views))?;
     directory.merge_document(cluster.get_document())?;
-    Ok(directory)
+    Ok((directory, views))
+}
+
+/// Returns the documents of some nodes of each operator, and the operators whose answers include
+/// every update that they have taken.
+///
+/// This operator is one of those only if a node that serves partitions has answered. A node with an
+/// empty disk knows no more than the directory from which it was installed.
+async fn survey_operators(directory: &OperatorDirectory) -> (Vec<View>, OperatorSet) {
+    let (cluster, operator) = (directory.get_cluster(), directory.get_operator());
+    let list_others = |views: &[View]| -> OperatorSet {
+        views.iter().map(|view| view.0).filter(|other| *other != operator).collect()
+    };
+    let source = select_source(directory).await;
+    let mut views = source.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
+    let mut has_own_view = false;
+    if let DocumentSource::OwnNode(client, _) = &source
+        && list_others(&views).count() < THRESHOLD
+    {
+        let own_view = fetch_serving_view(client, directory).await.ok();
+        has_own_view = own_view.is_some();
+        views.extend(own_view.map(|view| (operator, view)));
+        if list_others(&views).count() + usize::from(has_own_view) < THRESHOLD {
+            views
+                .extend(DocumentSource::ClientPorts.fetch_views(cluster, SAMPLED_NODE_COUNT).await);
+        }
+    }
+    let operators = list_others(&views).iter().chain(has_own_view.then_some(operator)).collect();
+    (views, operators)
+}
+
+/// Returns the `cluster.json` of the first of the operator's nodes to report that it serves partitions.
+async fn fetch_serving_view(client: &PeerClient, directory: &OperatorDirectory) -> Result<Cluster> {
+    let fetch_view = async |node| {
+        let status = client.administer(node, &AdminRequest::GetStatus).await?;
+        match (status, client.administer(node, &AdminRequest::GetCluster).await?) {
+            (AdminResponse::Status(status), AdminResponse::Cluster(document))
+                if status.served_partition_count > 0 =>
+            {
+                Ok(directory.get_cluster().verify_report(*document)?)
+            }
+            _ => bail!("the node serves no partition"),
+        }
+    };
+    let probes = directory.get_entry().iter_nodes().map(|node| Box::pin(fetch_view(node)));
+    Ok(select_ok(probes).await?.0)
+}
+
+fn build_update_request(cluster: &Cluster) -> AdminRequest {
+    AdminRequest::UpdateCluster(Box::new(cluster.get_document().clone()))
 }
 
 /// Returns the first of the operator's nodes to answer. Without one, as after its certificates have

@@ -16,10 +16,12 @@ mod maintenance;
 mod monitoring;
 mod node_check;
 mod operations;
+mod outdated_files;
 mod peer_port;
 #[cfg(target_os = "linux")] // It needs `setsid --ctty`.
 mod prompt;
 mod proxies;
+mod publication;
 mod raw_http;
 mod raw_packets;
 mod recovery;

@@ -81,7 +81,9 @@ fn the_key_backup_follows_rotations_and_restores_a_lost_operator() {
         let mut command = build_command(&["setup", "restore-keys", &backup, "--password-stdin"]);
         run_command(command.arg("--dir").arg(cluster.get_operator_path(1)), passphrase)
     };
-    restore(BACKUP_PASSPHRASE).assert_error("existing keys are never replaced");
+    let mut command = build_command(&["setup", "restore-keys", &backup, "--password-stdin"]);
+    run_command(command.arg("--dir").arg(cluster.get_operator_path(2)), BACKUP_PASSPHRASE)
+        .assert_error("existing keys are never replaced");
 
     cluster.kill_operator(1);
     cluster.kill_operator(5);

@@ -193,6 +193,10 @@ fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
 
     // Only operators 1 and 2 learn of the new node.
     (3..=5).for_each(|operator| cluster.kill_operator(operator));
+    // The command itself signs nothing without a third operator.
+    let nodes = vec![splitpass_setup::parse_node_address(NodeId(2), &address).unwrap()];
+    let change = splitpass_protocol::cluster::OperatorChange::PutNodes(nodes);
+    cluster.open_operator(1).change_entry(change).unwrap();
     cluster.run_operator(1, &["add-node", &address]).assert_success();
     wait_until("the node has the update", || {
         read_metric(&cluster, "splitpass_cluster_revision") > 0.0

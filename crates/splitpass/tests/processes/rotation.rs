@@ -154,8 +154,8 @@ fn a_client_that_missed_four_rotations_still_connects() {
 #[test]
 fn a_rotation_waits_for_a_third_operator_that_is_briefly_unreachable() {
     let cluster = TestCluster::start();
-    (3..=5).for_each(|operator| cluster.kill_operator(operator));
     administer(&cluster, 1, &["rotate", "prepare"]);
+    (3..=5).for_each(|operator| cluster.kill_operator(operator));
     cluster
         .run_operator(1, &["rotate", "activate", "--timeout=0"])
         .assert_error("only 2 operators");

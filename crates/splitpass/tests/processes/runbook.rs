@@ -223,5 +223,5 @@ fn setup_accepts_a_new_volume_as_the_operator_directory() {
     fs::create_dir_all(machine.get_path("operator/lost+found")).unwrap();
     let line = "setup init --dir operator --operator 1 --node a.invalid:443";
     machine.run(line, "").assert_success();
-    machine.run(line, "").assert_error("is not empty");
+    machine.run(&line.replace("443", "444"), "").assert_error("is not empty");
 }

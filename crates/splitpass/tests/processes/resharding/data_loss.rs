@@ -59,11 +59,13 @@ fn operator_that_lost_the_address_of_its_node_accepts_a_loss() {
         cluster.run_operator(5, &["status"]).stdout.contains(" 1 records")
     });
     (1..=3).for_each(|operator| cluster.wipe_node(operator, 1));
-    add_node(&cluster);
-    for (operator, node) in [(1, 2), (2, 1), (3, 1)] {
-        cluster.spawn_node(operator, node);
+    for operator in [2, 3] {
+        cluster.spawn_node(operator, 1);
         wait_until_running(&cluster, operator, 1);
     }
+    add_node(&cluster);
+    cluster.spawn_node(1, 2);
+    wait_until_running(&cluster, 1, 1);
     cluster.run_operator(1, &["accept-data-loss", "--yes"]).assert_error("reshard --replace");
 
     // The resharding waits for the consent, so the administrator interrupts it.
