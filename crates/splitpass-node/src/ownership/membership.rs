@@ -1,5 +1,6 @@
 //! Accepting, storing and spreading updates of `cluster.json`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +17,18 @@ use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long after a key's retirement a peer's update may still be signed with it. That peer may have
+/// taken the update just before it saw the retirement, and a refusal would split the nodes.
+const RETIREMENT_GRACE_PERIOD: Duration = Duration::from_secs(60);
+/// Bounds the memory of [`Membership::earlier_clusters`].
+const MAX_EARLIER_CLUSTER_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Membership {
     update_lock: Mutex<()>,
+    /// The documents before the latest retirements, oldest first, each with the monotonic time at
+    /// which its grace period ends.
+    earlier_clusters: Mutex<VecDeque<(Duration, Arc<Cluster>)>>,
     /// Is held during [`follow_majority`], which all heartbeats of a round may call for.
     poll_lock: futures::lock::Mutex<()>,
 }
@@ -41,7 +50,7 @@ impl Node {
     pub fn reload_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
-            merge_acceptable_updates(cluster, document)
+            ignore_refused_updates(cluster.merge(document))
         })
     }
 
@@ -49,7 +58,11 @@ impl Node {
     pub fn merge_peer_document(&self, mut document: ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.attach_fork_proofs(&mut document);
-            merge_acceptable_updates(cluster, &document)
+            let mut earlier_clusters = self.ownership.membership.earlier_clusters.lock();
+            earlier_clusters
+                .retain(|(end_time, _)| self.environment.get_monotonic_time() < *end_time);
+            let earlier = earlier_clusters.front().map_or(cluster, |(_, earlier)| earlier);
+            ignore_refused_updates(cluster.merge_since(earlier, &document))
         })
     }
 
@@ -80,9 +93,26 @@ impl Node {
             batch.put(Table::Metadata, CLUSTER_KEY, merged.get_document());
             self.store.write(batch)?;
             log_update(&merged);
+            self.start_grace_period(&merged);
             *self.cluster.write() = Arc::new(merged);
         }
         Ok(())
+    }
+
+    /// Keeps the current `cluster.json` for [`RETIREMENT_GRACE_PERIOD`] if `next` retires a key.
+    fn start_grace_period(&self, next: &Cluster) {
+        let list_epochs = |cluster: &Cluster| {
+            OperatorIndex::ALL.map(|it| cluster.get_operator(it).get_oldest_active_epoch())
+        };
+        let (current, mut earlier_clusters) =
+            (self.get_cluster(), self.ownership.membership.earlier_clusters.lock());
+        if list_epochs(&current) != list_epochs(next) {
+            if earlier_clusters.len() == MAX_EARLIER_CLUSTER_COUNT {
+                earlier_clusters.pop_front();
+            }
+            let end_time = self.environment.get_monotonic_time() + RETIREMENT_GRACE_PERIOD;
+            earlier_clusters.push_back((end_time, current));
+        }
     }
 }
 
@@ -128,7 +158,7 @@ pub(crate) fn load_cluster(
         if stored.check_same_branch(operator, configured).is_err() {
             return Ok(stored);
         }
-        Ok(merge_acceptable_updates(&stored, configured)?.unwrap_or(stored))
+        Ok(ignore_refused_updates(stored.merge(configured))?.unwrap_or(stored))
     });
     cluster.map(Arc::new).map_err(|error| {
         StoreError::Unavailable(format!(
@@ -165,12 +195,11 @@ pub(crate) fn answer_exchange(
     Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
 }
 
-/// As [`Cluster::merge`], but an update that is superseded or needs three holders is no error.
-fn merge_acceptable_updates(
-    cluster: &Cluster,
-    document: &ClusterDocument,
+/// Turns the error of a merge for an update that is superseded, or needs three holders, into no change.
+fn ignore_refused_updates(
+    result: Result<Option<Cluster>, ClusterError>,
 ) -> Result<Option<Cluster>, ClusterError> {
-    match cluster.merge(document) {
+    match result {
         Err(ClusterError::Fork(_) | ClusterError::Signature(_)) => Ok(None),
         result => result,
     }

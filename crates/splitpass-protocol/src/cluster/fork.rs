@@ -22,6 +22,8 @@ use crate::statement::Signable;
 pub(super) const MAX_FORKED_KEY_COUNT: usize = 8;
 /// The most unknown keys of one operator that one merge examines.
 const MAX_CANDIDATE_COUNT: usize = 3 * MAX_FORKED_KEY_COUNT;
+/// The room for own updates that a replacement frees, because a thief may have filled the chain.
+const SUCCESSOR_RESERVE_BYTES: usize = MAX_PART_BYTES / 8;
 
 /// One operator's forked keys, each added by a listed key or by an earlier forked one.
 #[derive(Clone, Debug, Default)]
@@ -70,7 +72,8 @@ impl ForkedKeys {
 impl Cluster {
     /// Returns the last link of the chain of `operator` from which none of `others` forks.
     ///
-    /// Operators on different branches can all sign a replacement that follows this link.
+    /// Operators on different branches can all sign a replacement that follows this link. It
+    /// precedes the updates that leave the new entry less than an eighth of the size limit.
     pub fn find_common_link<'a>(
         &self,
         operator: OperatorIndex,
@@ -85,8 +88,34 @@ impl Cluster {
             chain[*index..].iter().any(|it| matches!(it.update.change, OperatorChange::Replace(_)))
         };
         let forks = others.into_iter().filter(|other| other.id == self.id).filter_map(find_fork);
-        (forks.filter(|index| !is_superseded(index)).min())
+        (forks.filter(|index| !is_superseded(index)).chain(self.find_excess_update(operator)).min())
             .map_or(self.get_operator(operator).head, |index| chain[index].update.predecessor)
+    }
+
+    /// Returns the index of the first update of `operator` that uses the successor's reserve, and
+    /// that a replacement can supersede.
+    fn find_excess_update(&self, operator: OperatorIndex) -> Option<usize> {
+        let chain = &self.document.operator_updates[operator.to_offset()];
+        // Another operator's replacement verifies only while its signers' keys are on their chains.
+        let replacements = self.document.iter_updates().filter(|it| needs_quorum(&it.update));
+        let signatures = replacements.flat_map(|signed| &signed.signatures);
+        let needed_keys: Vec<_> = (signatures.filter(|it| it.operator == operator))
+            .filter_map(|it| self.get_verifying_key(it, KeyPolicy::Listed).ok())
+            .map(VerifyingKey::get_public_key)
+            .collect();
+        let (mut length, mut excess_index) = (0, None);
+        for (index, signed) in chain.iter().enumerate() {
+            if !needs_quorum(&signed.update) {
+                length += borsh::object_length(signed).unwrap_or(0);
+            }
+            excess_index = match &signed.update.change {
+                OperatorChange::Replace(_) => None,
+                OperatorChange::AddKeys(keys) if needed_keys.contains(&keys.signing_key) => None,
+                _ => excess_index
+                    .or((length > MAX_PART_BYTES - SUCCESSOR_RESERVE_BYTES).then_some(index)),
+            };
+        }
+        excess_index
     }
 
     /// Fails if `document` forks from this cluster's chain of `operator`, and no replacement

@@ -28,9 +28,10 @@ const _: () = assert!(
 const SETTINGS_CHAIN: &str = "the settings";
 
 /// Who states that a document's updates were signed while their keys were active.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Vouching {
-    Nobody,
+#[derive(Clone, Copy)]
+pub(super) enum Vouching<'a> {
+    /// The keys must not be retired in this cluster.
+    Nobody(&'a Cluster),
     ThreeOperators,
 }
 
@@ -97,7 +98,16 @@ impl Cluster {
     /// updates, and is an error if nothing else is new. The keys of both branches are kept. A key that
     /// this cluster has retired, or a forked one, cannot sign a new update, whatever `document` claims.
     pub fn merge(&self, document: &ClusterDocument) -> Result<Option<Self>, ClusterError> {
-        self.merge_vouched(document, Vouching::Nobody)
+        self.merge_since(self, document)
+    }
+
+    /// As [`Self::merge`], and also accepts the keys that were retired after `earlier`.
+    pub fn merge_since(
+        &self,
+        earlier: &Self,
+        document: &ClusterDocument,
+    ) -> Result<Option<Self>, ClusterError> {
+        self.merge_vouched(document, Vouching::Nobody(earlier))
     }
 
     pub(super) fn check_genesis(&self, document: &ClusterDocument) -> Result<(), ClusterError> {
@@ -111,12 +121,12 @@ impl Cluster {
     pub(super) fn merge_vouched(
         &self,
         document: &ClusterDocument,
-        vouching: Vouching,
+        vouching: Vouching<'_>,
     ) -> Result<Option<Self>, ClusterError> {
         self.check_genesis(document)?;
         validate_format_version(document)?;
         let reject_retired_keys = |signatures: &[OperatorSignature]| match vouching {
-            Vouching::Nobody => self.reject_retired_keys(signatures),
+            Vouching::Nobody(cluster) => cluster.reject_retired_keys(signatures),
             Vouching::ThreeOperators => Ok(()),
         };
         let mut merged = self.document.clone();
@@ -144,7 +154,7 @@ impl Cluster {
         let signers = cluster.as_ref().unwrap_or(self);
         // A replacement may since have superseded the rotation that added a signer's key.
         let policy = match vouching {
-            Vouching::Nobody => KeyPolicy::Listed,
+            Vouching::Nobody(_) => KeyPolicy::Listed,
             Vouching::ThreeOperators => KeyPolicy::Historical,
         };
         let check_signers = |new: &[SignedUpdate<SettingsUpdate>]| {
@@ -159,7 +169,7 @@ impl Cluster {
         if merged.settings_updates != self.document.settings_updates {
             let verified = Self::verify(merged)?;
             // Clients write under no Argon2 profile of a branch that fewer than three operators hold.
-            if vouching == Vouching::Nobody {
+            if let Vouching::Nobody(_) = vouching {
                 self.settings.validate_successor(&verified.settings)?;
             }
             cluster = Some(verified);
@@ -346,7 +356,7 @@ fn merge_chain<T: Clone + PartialEq>(
     name: String,
     pinned: &mut Vec<SignedUpdate<T>>,
     candidate: &[SignedUpdate<T>],
-    vouching: Vouching,
+    vouching: Vouching<'_>,
     needs_quorum: impl Fn(&T) -> bool,
     check_signers: impl FnOnce(&[SignedUpdate<T>]) -> Result<(), ClusterError>,
 ) -> Result<(), ClusterError> {
@@ -360,7 +370,8 @@ fn merge_chain<T: Clone + PartialEq>(
     };
     let (old_count, new_count) = (count_quorums(old_branch), count_quorums(new_branch));
     // Two proposals can both have three signatures, but only one can have three holders.
-    let wins_tie = vouching == Vouching::ThreeOperators && new_count == old_count && new_count > 0;
+    let wins_tie =
+        matches!(vouching, Vouching::ThreeOperators) && new_count == old_count && new_count > 0;
     if !old_branch.is_empty() && new_count <= old_count && !wins_tie {
         return Err(ClusterError::Fork(name));
     }

@@ -214,6 +214,34 @@ fn a_full_chain_can_still_be_replaced() {
 }
 
 #[test]
+fn a_replacement_of_a_full_chain_leaves_its_successor_room() {
+    let mut fixture = Fixture::new(19);
+    let operator = OperatorIndex::ALL[4];
+    let mut cluster = fixture.rotate_keys(&fixture.genesis.clone(), 4);
+    assert_eq!(cluster.find_common_link(operator, []), cluster.operators[4].head);
+    let build_change = |node_count| {
+        let build_node = |id| NodeAddress::build_placeholder(operator, NodeId(id));
+        OperatorChange::PutNodes((1..=node_count).map(build_node).collect())
+    };
+    for node_count in [4000, 400, 40, 4, 1] {
+        while let Ok(next) = cluster.change_own_entry(&fixture.keys[4], build_change(node_count)) {
+            cluster = next;
+        }
+    }
+    let epoch_keys = EpochKeys::generate(&mut fixture.rng);
+    let mut entry = cluster.get_document().genesis.operators[4].clone();
+    entry.keys = epoch_keys.build_public_keys(vec![9]);
+    let (predecessor, change) =
+        (cluster.find_common_link(operator, []), OperatorChange::Replace(entry));
+    let signed =
+        fixture.sign(&cluster, OperatorUpdate { operator, predecessor, change }, &[0, 1, 2]);
+    let replaced = cluster.append_operator_update(signed).unwrap();
+    assert_eq!(replaced.operators[4].count_forked_keys(), 0);
+    let keys = fixture.keys[4].with_epoch(10_000, epoch_keys);
+    replaced.change_own_entry(&keys, build_change(400)).unwrap();
+}
+
+#[test]
 fn an_operator_lists_at_most_4096_nodes() {
     let fixture = Fixture::new(18);
     let build_node = |id| NodeAddress::build_placeholder(OperatorIndex::ALL[0], NodeId(id));
