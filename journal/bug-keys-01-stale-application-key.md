@@ -6,12 +6,14 @@
 
 **Cause.** The login took the key before its first request, and never looked at the document that it adopted meanwhile.
 
-**Fix.** For an unknown audience the client first fetches the operators' documents. After the signatures it waits for an update that three
-operators may hold, compares the key, and logs in again if that has changed.
+**Fix.** For an unknown audience, and after the signatures if three operators may hold a newer document, the client asks for the key with the new
+request `GetApplicationKey`. It takes three equal answers, or the newer document if that arrives first, and logs in again if the key has changed.
 
-**Cost.** After any update of `cluster.json`, a client's first login without a challenge waits for the download, and after a replaced key it
-runs Argon2id twice. An unknown audience costs a round trip, and is `unavailable` without a quorum. Logins with a challenge are unchanged.
+**Cost.** While its `cluster.json` is outdated, a client's login without a challenge takes one more round trip, and after a replaced key it runs Argon2id
+twice. Nodes of earlier releases refuse the request, so the client then needs the document. An unknown audience is `unavailable` without a quorum.
+
+**What failed.** The first fix always waited for the document. A model that reviewed it showed that a client with only UDP, which cannot download one,
+then failed after every update. `login_that_cannot_download_cluster_json_uses_the_current_application_key` covers that.
 
 **Tests.** `login_uses_an_application_key_that_was_added_or_replaced_since_its_cluster_json` and `login_for_a_removed_application_is_refused`
-failed before the fix. The reproduction no longer shows the bug. Two older tests need a login that ends before the document arrives, and now
-pass the application's key themselves.
+failed before the fix. The reproduction no longer shows the bug.

@@ -1,16 +1,22 @@
 //! A login whose session key is agreed with the application's current key.
 
-use splitpass_crypto::{KeyExchange, SymmetricKey};
-use splitpass_protocol::Nonce;
-use splitpass_protocol::message::Purpose;
+use std::time::Duration;
+
+use splitpass_crypto::{Element, KeyExchange, SymmetricKey};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{Purpose, Request, Response};
 use splitpass_protocol::session::derive_session_key;
 use splitpass_protocol::statement::{SessionClaims, Statement};
+use splitpass_protocol::{Nonce, OPERATOR_COUNT, THRESHOLD};
 
-use super::cluster_update::wait_for_cluster_update;
 use super::device::Device;
+use super::exchange::{Event, Exchange, OperatorReply};
 use super::login::{Handshake, Proof, prove_password};
 use super::operation::Operation;
 use super::{ClientError, InputError, SessionRequest, Ticket};
+
+/// How often a login checks whether a `cluster.json` has arrived, which causes no event.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Proves the password in `oprf_input` for `request`. Also returns the claims and the session key.
 ///
@@ -23,13 +29,11 @@ pub(super) async fn create_session(
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
 ) -> Result<(Proof, SessionClaims, SymmetricKey), ClientError> {
-    if let Err(InputError::UnknownAudience(_)) = request.select_application_key(&operation.cluster)
-    {
-        operation.client.update_cluster().await?;
-        operation.adopt_cluster();
-    }
+    let mut application_key = match request.select_application_key(&operation.cluster) {
+        Err(InputError::UnknownAudience(_)) => fetch_application_key(operation, request).await?,
+        result => result?,
+    };
     loop {
-        let application_key = request.select_application_key(&operation.cluster)?;
         let (handshake, exchange) =
             Handshake::start_with_exchange(operation, oprf_input, Some(&application_key))?;
         let KeyExchange { public_key: client_key, shared_secret } =
@@ -38,10 +42,11 @@ pub(super) async fn create_session(
             request.nonce.unwrap_or_else(|| Nonce(operation.get_platform().generate_bytes()));
         let purpose = Purpose::Session { audience: request.audience.clone(), nonce, client_key };
         let proof = prove_password(operation, handshake, purpose, device, ticket).await?;
+        let used_key = application_key;
         if request.application_key.is_none() {
-            wait_for_cluster_update(operation).await?;
+            application_key = fetch_application_key(operation, request).await?;
         }
-        if request.select_application_key(&operation.cluster)? == application_key {
+        if application_key == used_key {
             let Statement::Session(claims) = proof.certified.statement.clone() else {
                 return Err(ClientError::build_wrong_statement_error());
             };
@@ -49,4 +54,52 @@ pub(super) async fn create_session(
             return Ok((proof, claims, session_key));
         }
     }
+}
+
+/// Returns the key that the operators list for the audience of `request`.
+///
+/// It is the one in the client's `cluster.json` once no three operators can hold a newer document.
+/// Until then three equal answers suffice, because a client may have no carrier for that document.
+async fn fetch_application_key(
+    operation: &mut Operation,
+    request: &SessionRequest,
+) -> Result<Element, ClientError> {
+    let is_current = |operation: &Operation| {
+        operation.has_quorum_without(operation.list_silent_operators())
+            && !operation.awaits_cluster_update()
+    };
+    if !is_current(operation) {
+        let mut exchange = Exchange::new(operation.clone());
+        let query = encode(&Request::GetApplicationKey(request.audience.clone()));
+        let (mut answers, mut event) = ([None; OPERATOR_COUNT], Some(Event::Retry));
+        let answer = loop {
+            match event {
+                Some(Event::Retry) => {
+                    exchange.list_due().iter().for_each(|operator| exchange.send(operator, &query));
+                }
+                Some(Event::Reply(OperatorReply {
+                    operator,
+                    result: Ok(Response::ApplicationKey(key)),
+                    ..
+                })) => {
+                    answers[operator.to_offset()] = Some(key);
+                    if answers.iter().filter(|it| **it == Some(key)).count() >= THRESHOLD {
+                        break Some(key);
+                    }
+                }
+                Some(Event::Deadline) => return Err(exchange.build_unavailable_error()),
+                _ => {}
+            }
+            if is_current(&exchange.operation) {
+                break None;
+            }
+            event = exchange.wait_for_event_until(exchange.get_time() + POLL_INTERVAL).await;
+        };
+        exchange.linger();
+        if let Some(key) = answer {
+            return Ok(key.ok_or_else(|| InputError::UnknownAudience(request.audience.clone()))?);
+        }
+    }
+    operation.adopt_cluster();
+    Ok(request.select_application_key(&operation.cluster)?)
 }

@@ -234,6 +234,9 @@ impl Node {
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }
+            Request::GetApplicationKey(audience) => Ok(Response::ApplicationKey(
+                self.get_cluster().get_settings().applications.get(&audience).copied(),
+            )),
             Request::GetShareStatus => {
                 Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
             }

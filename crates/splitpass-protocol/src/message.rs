@@ -56,6 +56,9 @@ pub enum Request {
     Reserve(StartRequest),
     /// Answered by [`Response::ShareStatus`]. Release 0.2.0 refuses it as invalid.
     GetShareStatus,
+    /// Asks for the key of this audience in `cluster.json`, which itself fits no datagram. Answered
+    /// by [`Response::ApplicationKey`]. Release 0.2.0 refuses it as invalid.
+    GetApplicationKey(String),
 }
 
 /// What a login is for.
@@ -226,6 +229,8 @@ pub enum Response {
         /// The part of its accounts whose share it lacks, rounded up.
         missing_percent: u8,
     },
+    /// See [`Request::GetApplicationKey`]. `None` if the settings list no such application.
+    ApplicationKey(Option<Element>),
 }
 
 /// The answer to a [`StartRequest`].
@@ -359,7 +364,10 @@ impl Request {
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),
             Self::CheckSession(certified) => Some(certified.statement.account),
-            Self::GetCluster | Self::GetStatus | Self::GetShareStatus => None,
+            Self::GetCluster
+            | Self::GetStatus
+            | Self::GetShareStatus
+            | Self::GetApplicationKey(_) => None,
         }
     }
 }

@@ -141,7 +141,7 @@ impl From<&Request> for RequestKind {
             Request::Authorize(_) => Self::Authorize,
             Request::Write(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
-            Request::GetCluster => Self::GetCluster,
+            Request::GetCluster | Request::GetApplicationKey(_) => Self::GetCluster,
             Request::GetStatus | Request::GetShareStatus => Self::GetStatus,
         }
     }

@@ -168,7 +168,9 @@ fn invalid_input_is_refused_before_any_request() {
     let request = SessionRequest { audience: "unlisted".to_owned(), ..SessionRequest::default() };
     let result = fixture.block_on(client.login(USERNAME, PASSWORD, &request, Default::default()));
     assert_eq!(result.unwrap_err(), InputError::UnknownAudience(request.audience).into());
-    assert!(fixture.requests.lock().iter().all(|(_, request)| *request == Request::GetCluster));
+    assert!(
+        fixture.requests.lock().iter().all(|(_, it)| matches!(it, Request::GetApplicationKey(_)))
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use splitpass_client_core::InputError;
 use splitpass_crypto::{Argon2Profile, ExchangeKey};
 use splitpass_protocol::cluster::{Cluster, Settings, SignedUpdate};
+use splitpass_protocol::message::Refusal;
 use splitpass_verifier::OfflineVerifier;
 
 use super::*;
@@ -95,6 +96,51 @@ fn login_uses_an_application_key_that_was_added_or_replaced_since_its_cluster_js
         let request = SessionRequest { audience: audience.to_owned(), ..Default::default() };
         let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
         verify_session(&fixture, &fixture.block_on(login).unwrap(), audience, &key);
+    }
+}
+
+#[test]
+fn login_that_cannot_download_cluster_json_uses_the_current_application_key() {
+    for audience in [None, Some(Settings::DEFAULT_AUDIENCE), Some("shop")] {
+        let fixture = Fixture::new(8);
+        let mut key = fixture.application_key.clone();
+        fixture.publish_cluster(sign_settings(&fixture, |settings| {
+            settings.min_password_length += 1;
+            if let Some(audience) = audience {
+                key = fixture.scheduler.sample(ExchangeKey::generate);
+                settings.applications.insert(audience.to_owned(), key.get_public_key());
+            }
+        }));
+        fixture.delay_requests(|_, request| delay_if(*request == Request::GetCluster, NEVER));
+        let audience = audience.unwrap_or(Settings::DEFAULT_AUDIENCE);
+        let request = SessionRequest { audience: audience.to_owned(), ..Default::default() };
+        let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+        verify_session(&fixture, &fixture.block_on(login).unwrap(), audience, &key);
+    }
+}
+
+#[test]
+fn login_takes_the_application_key_from_cluster_json_unless_three_operators_name_one() {
+    for is_refused in [false, true] {
+        let fixture = Fixture::new(9);
+        let [key, false_key] = [(); 2].map(|()| fixture.scheduler.sample(ExchangeKey::generate));
+        let audience = Settings::DEFAULT_AUDIENCE;
+        fixture.publish_cluster(sign_settings(&fixture, |settings| {
+            settings.applications.insert(audience.to_owned(), key.get_public_key());
+        }));
+        fixture.intercept(
+            |_, request| delay_if(*request == Request::GetCluster, SECOND / 2),
+            move |operator, reply| match &mut reply.result {
+                Ok(Response::ApplicationKey(named)) if operator <= 2 => {
+                    *named = Some(false_key.get_public_key());
+                }
+                result @ Ok(Response::ApplicationKey(_)) if is_refused => {
+                    *result = Err(Refusal::InvalidRequest("an earlier release".to_owned()));
+                }
+                _ => {}
+            },
+        );
+        verify_session(&fixture, &fixture.log_in(PASSWORD).0.unwrap(), audience, &key);
     }
 }
 
