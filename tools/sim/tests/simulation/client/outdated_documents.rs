@@ -185,3 +185,30 @@ fn login_accepts_no_key_that_only_its_owner_holds() {
     fixture.edit_replies(|_, reply| reply.accepted_epochs.0.fill((0, u32::MAX)));
     assert!(matches!(fixture.log_in(PASSWORD).0, Err(ClientError::Unavailable(_))));
 }
+
+#[test]
+#[should_panic(expected = "three operators refuse a login, because two lack the third one's key")]
+fn login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation() {
+    let fixture = Fixture::new(10);
+    fixture.partition(&[get_name(4), get_name(5)]);
+    let [_, activated, _] = fixture.prepare_rotation(get_operator(3));
+    for operator in 1..=3 {
+        fixture.get_node(get_name(operator)).update_cluster(activated.get_document()).unwrap();
+    }
+    [1, 2].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    assert!(
+        fixture.log_in(PASSWORD).0.is_ok(),
+        "three operators refuse a login, because two lack the third one's key"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an operator that lacks a signer's key checks no session")]
+fn session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation() {
+    let fixture = Fixture::new(11);
+    let [_, activated, _] = fixture.prepare_rotation(get_operator(3));
+    publish_without_fifth_operator(&fixture, activated);
+    let session = fixture.log_in(PASSWORD).0.unwrap();
+    let result = fixture.block_on(fixture.client.check_session(&session.certified));
+    assert_eq!(result, Ok(true), "an operator that lacks a signer's key checks no session");
+}
