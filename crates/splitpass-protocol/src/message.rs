@@ -185,7 +185,6 @@ pub struct Reply {
 
 /// A successful outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "the authorization exceeds the limit by a few bytes")]
 pub enum Response {
     /// See [`Request::Start`].
     Start(Box<StartResponse>),
