@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::corruption::{ROW_COUNT, build_checkpointed_fixture, build_key, build_value};
 use super::*;
+use crate::guard::{Guard, GuardRecord};
 
 /// The database file of a closed store, whose table `Records` has one branch page.
 struct DatabaseImage {
@@ -137,18 +138,77 @@ fn start_after_a_corrupt_page_keeps_the_rows_of_the_other_pages_and_of_the_log()
     }
 }
 
-#[test]
-fn corrupt_last_group_with_a_record_is_suspect_after_a_power_loss() {
-    let fixture = Fixture::new();
+/// Writes one row of `table`, and corrupts its group as a power loss ends the process.
+fn corrupt_last_group_in_power_loss(fixture: &Fixture, table: Table) {
     let store = fixture.open_expecting(Intact);
-    put_durably(&store, b"a", b"value of a").unwrap();
+    // Without the threads that would sync the guard file a second later.
+    store.engine.shutdown.request();
+    let position = store.write(WriteBatch::default().put(table, b"a", b"value of a").clone());
+    block_on(store.wait_until_durable(position.unwrap())).unwrap();
     let synced_mark = store.engine.guard.get_synced_mark();
     drop(store);
     // The power loss discards what the guard file had not synced.
-    let mut record = crate::guard::GuardRecord::read(&fixture.options.guard_path).unwrap().unwrap();
-    record.high_water_mark = synced_mark;
-    let file = crate::guard::Guard::lock_file(&fixture.options).unwrap();
-    crate::guard::Guard::create(file, &fixture.options.guard_path, record).unwrap();
+    let path = &fixture.options.guard_path;
+    let record = GuardRecord::read(path).unwrap().unwrap();
+    let file = Guard::lock_file(&fixture.options).unwrap();
+    Guard::create(file, path, GuardRecord { high_water_mark: synced_mark, ..record }).unwrap();
     fixture.corrupt_pattern("log", b"value of a");
+}
+
+#[test]
+fn corrupt_last_group_with_a_record_is_suspect_after_a_power_loss() {
+    let fixture = Fixture::new();
+    corrupt_last_group_in_power_loss(&fixture, Table::Records);
     fixture.open_expecting(Suspect);
+}
+
+#[test]
+#[should_panic(expected = "a synced attempt is lost unnoticed")]
+fn known_issue_corrupt_last_group_of_attempts_passes_for_a_torn_one() {
+    let fixture = Fixture::new();
+    corrupt_last_group_in_power_loss(&fixture, Table::Attempts);
+    let origin = DiskStore::open(&fixture.options).unwrap().get_origin();
+    assert!(origin == Suspect, "a synced attempt is lost unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the rows in the remaining pages are lost")]
+fn known_issue_truncation_that_takes_the_root_keeps_no_row() {
+    let fixture = build_checkpointed_fixture();
+    let image = DatabaseImage::read(&fixture);
+    assert!(image.find_leaf(0) < image.find_leaf(ROW_COUNT / 2));
+    let length = image.find_branch().min(image.find_leaf(ROW_COUNT / 2));
+    fs::write(&image.path, &image.bytes[..length]).unwrap();
+    let rows = fixture.open_expecting(Suspect).scan_remaining(Table::Records, &[], &[0xff]);
+    assert!(!rows.unwrap().is_empty(), "the rows in the remaining pages are lost");
+}
+
+#[test]
+#[should_panic(expected = "an outdated row is returned")]
+fn known_issue_older_version_of_a_page_passes_the_checks() {
+    let fixture = build_checkpointed_fixture();
+    let old_image = DatabaseImage::read(&fixture);
+    let store = fixture.open_expecting(Intact);
+    write_row(&store, &build_key(900), Some(&build_value(99_999))).unwrap();
+    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+    drop(store);
+    // The page's number, in its first 8 bytes, stays.
+    let image = DatabaseImage::read(&fixture);
+    let old_page = &old_image.bytes[old_image.find_leaf(900)..][8..image.page_bytes];
+    image.write_with(image.find_leaf(99_999) + 8, old_page);
+    let result = fixture.open_expecting(Intact).get(Table::Records, &build_key(900));
+    assert!(result != Ok(Some(build_value(900))), "an outdated row is returned");
+}
+
+#[test]
+#[should_panic(expected = "a wrong row is returned")]
+fn known_issue_damage_that_is_one_bit_from_another_valid_row_is_miscorrected() {
+    let fixture = build_checkpointed_fixture();
+    let (image, value) = (DatabaseImage::read(&fixture), build_value(900));
+    let offset = image.bytes.windows(value.len()).position(|found| found == value).unwrap();
+    let wrong_value = build_value(99_999);
+    let checksum = crc32fast::hash(&[build_key(900), wrong_value.clone()].concat()) ^ 1;
+    image.write_with(offset, &[&wrong_value[..], &checksum.to_le_bytes()].concat());
+    let result = fixture.open_expecting(Intact).get(Table::Records, &build_key(900));
+    assert!(result != Ok(Some(wrong_value)), "a wrong row is returned");
 }

@@ -147,3 +147,17 @@ fn line_of_a_write_that_a_full_queue_drops_is_written_when_the_log_recovers() {
     reload();
     wait_until("the log has the write", || count_write_lines(&path) == 1);
 }
+
+#[test]
+#[should_panic(expected = "the line of the first start is lost")]
+fn known_issue_crash_loses_unwritten_lines_that_record_no_write() {
+    let cluster = TestCluster::create(Default::default());
+    let path = start_with_full_audit_log(&cluster);
+    cluster.kill_node(1, 1);
+    fs::remove_file(&path).unwrap();
+    cluster.start_node(1, 1);
+    assert!(cluster.stop_node(1, 1).success());
+    let start_count = fs::read_to_string(path).unwrap().matches("node started").count();
+    drop(cluster);
+    assert!(start_count == 2, "the line of the first start is lost");
+}
