@@ -63,3 +63,15 @@ fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
         assert!(is_cut_off || duration.is_zero(), "{duration:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the token works twice")]
+fn known_issue_used_token_is_refused_after_the_restart_of_a_verifier_without_a_store() {
+    let fixture = Fixture::new(3);
+    let session = fixture.log_in(PASSWORD).0.unwrap();
+    let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+    verify_request(&fixture, &create_verifier(&fixture), &request).unwrap();
+    fixture.advance_time(60 * SECOND);
+    let result = verify_request(&fixture, &create_verifier(&fixture), &request);
+    assert!(result.is_err(), "the token works twice");
+}

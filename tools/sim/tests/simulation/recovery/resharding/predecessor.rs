@@ -139,3 +139,22 @@ fn approval_of_a_reset_and_its_withdrawal_survive_a_resharding() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the approval is lost")]
+fn known_issue_approval_of_a_reset_survives_a_rebuild() {
+    let simulation = &start_with_account(6);
+    let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+    let code = simulation.scheduler.sample(RecoveryCode::generate);
+    let reset_key = code.derive_key(&account).get_public_key();
+    simulation.block_on(async {
+        for node in [1, 2, 3].map(|operator| simulation.get_node(get_name(operator))) {
+            node.approve_reset(account, reset_key, 60 * MINUTE).await.expect("the node serves");
+        }
+        wipe_nodes(simulation, &[1]);
+        simulation.wait_until_ready().await;
+        let client = simulation.create_client();
+        let reset = client.reset(USERNAME, &code, NEW_PASSWORD, Default::default());
+        assert_eq!(get_code(reset.await), "ok", "the approval is lost");
+    });
+}
