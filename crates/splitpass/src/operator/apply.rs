@@ -38,6 +38,11 @@ pub(super) async fn apply_proposal(
         }
         super::check_replacement(&session.directory, &proposal, &arguments.share_loss).await?;
         session.confirm_cluster().await?;
+        // A command that the first count refuses blocks no other replacement.
+        if let Some(operator) = proposal.get_replaced_operator() {
+            arguments.share_loss.reserve_replacement(&session.directory, operator).await?;
+            super::check_replacement(&session.directory, &proposal, &arguments.share_loss).await?;
+        }
     }
     session.propagate_update(&cluster).await?;
     session.directory.merge_document(cluster.get_document())?;

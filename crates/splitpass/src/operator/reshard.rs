@@ -121,6 +121,7 @@ pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArgumen
         }
         let path = session.directory.get_node_path(id);
         println!("Node {} is removed. Stop it, and delete its data and {}.", id.0, path.display());
+        println!("Keep its backups until `splitpass node backup` has run on the remaining nodes.");
     }
     session.publish_cluster().await
 }

@@ -163,6 +163,7 @@ async fn erase_sealing_keys(
     if erased_epochs.is_empty() {
         println!("No retired HPKE key is left to erase.");
     } else {
+        share_loss.catch_up(session).await?;
         // The counts of a node that is not ready omit some accounts.
         let statuses = fetch_all_statuses(session).await?;
         let mut used_epochs = statuses.iter().flat_map(|it| it.account_counts_by_key_epoch.keys());

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
-use splitpass_node::shares::ShareCounts;
-use splitpass_protocol::OperatorIndex;
+use splitpass_node::shares::{RESERVATION_LIFETIME, ShareCounts};
 use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::{OperatorIndex, Partition};
 use splitpass_server::{AdminRequest, AdminResponse};
 use splitpass_setup::OperatorDirectory;
 
@@ -28,6 +28,55 @@ pub struct ShareLossOption {
 }
 
 impl ShareLossOption {
+    /// Keeps other operators from being replaced until the replacement of `replaced` is published.
+    /// Count the shares afterwards.
+    ///
+    /// An operator that does not answer fails that count, and one of an earlier release has no part.
+    pub(super) async fn reserve_replacement(
+        &self,
+        directory: &OperatorDirectory,
+        replaced: OperatorIndex,
+    ) -> Result<()> {
+        let DocumentSource::OwnNode(client, own_node) = select_source(directory).await else {
+            return Ok(());
+        };
+        let (cluster, is_forced) = (directory.get_cluster(), self.accept_share_loss == Some(None));
+        // In ascending order, so that one of two commands gets all its reservations.
+        for operator in replaced.iter_peers() {
+            let target = (operator, cluster.get_owner(operator, Partition(0)).id);
+            let revision = cluster.get_revision();
+            let request = AdminRequest::ReserveReplacement { target, replaced, revision };
+            let response = client.administer(&own_node, &request).await;
+            ensure!(
+                is_forced
+                    || !matches!(response, Ok(AdminResponse::Reservation { is_granted: false })),
+                Unavailable(format!(
+                    "replacing operator {replaced} could lose passwords: operator {operator} reports that another operator is being replaced. Repeat the command when `splitpass status` shows all ready. A failed command blocks others for {} s",
+                    RESERVATION_LIFETIME.as_secs()
+                ))
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails unless the operator's nodes have fetched every acknowledged record. They could not open
+    /// one that arrives after its key is erased.
+    pub(super) async fn catch_up(&self, session: &AdminSession) -> Result<()> {
+        let nodes = session.list_nodes();
+        for response in session.broadcast_request(&nodes, &AdminRequest::CatchUp).await {
+            match response {
+                Ok(_) => {}
+                Err(error) if self.accept_share_loss == Some(None) => {
+                    eprintln!("warning: {error:#}")
+                }
+                Err(error) => bail!(Unavailable(format!(
+                    "erasing the keys could lose shares: {error:#}. Repeat the command when three operators are ready, or add --accept-share-loss"
+                ))),
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless each of `operators` reports that it has its share of every account. The error
     /// says that `action` is refused.
     pub(super) async fn check_operators(

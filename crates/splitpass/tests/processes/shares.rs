@@ -124,6 +124,39 @@ fn a_node_is_not_removed_before_its_successor_has_the_shares() {
     cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
 }
 
+#[test]
+fn only_one_of_two_simultaneous_replacements_is_applied() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    let paths = [4, 5].map(|operator| {
+        propose_replacement(&cluster, operator, &[]).assert_success();
+        let path = cluster.build_path(&format!("proposal-{operator}.json"));
+        std::fs::rename(cluster.build_path("proposal.json"), &path).unwrap();
+        std::fs::remove_dir_all(cluster.build_path("new")).unwrap();
+        [2, 3].into_iter().for_each(|it| _ = administer(&cluster, it, &["sign", &path, "--yes"]));
+        path
+    });
+    let outputs = std::thread::scope(|scope| {
+        let spawn = |(operator, path): (u8, &String)| {
+            let mut command = cluster.build_operator_command(operator, &["apply", path]);
+            scope.spawn(move || run_command(&mut command, ""))
+        };
+        [(1, &paths[0]), (2, &paths[1])].map(spawn).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(outputs.iter().filter(|it| it.code == Some(0)).count(), 1, "{outputs:?}");
+}
+
+/// Only operators 1 to 3 may hold a record that is sealed to the key.
+#[test]
+fn a_key_is_not_erased_before_its_nodes_have_fetched_every_acknowledged_record() {
+    let cluster = TestCluster::start();
+    ROTATION_STEPS.iter().for_each(|step| _ = administer(&cluster, 5, step));
+    (1..=3).for_each(|operator| cluster.kill_operator(operator));
+    cluster.run_operator(5, &["rotate", "erase", "--timeout=0"]).assert_error("may lack records");
+    cluster.start_node(3, 1);
+    administer(&cluster, 5, &["rotate", "erase"]);
+}
+
 /// Returns the results of the registrations, once all operators have the records.
 fn register_accounts(cluster: &TestCluster) -> [CommandOutput; 3] {
     let outputs =
