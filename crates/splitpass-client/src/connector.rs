@@ -78,8 +78,8 @@ pub(crate) async fn connect(
 
 async fn connect_tcp(uri: Uri, source: Option<IpAddr>) -> io::Result<TokioIo<TcpStream>> {
     let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
-    let addresses = tokio::net::lookup_host((get_host(&uri), port)).await?;
-    Ok(TokioIo::new(race_addresses(addresses.collect(), source).await?))
+    let addresses = splitpass_resolver::resolve_host(get_host(&uri), port).await?;
+    Ok(TokioIo::new(race_addresses(addresses, source).await?))
 }
 
 /// Returns the first connection. Each address gets its attempt after a failure or [`ATTEMPT_DELAY`].
@@ -234,6 +234,20 @@ mod tests {
         let stream = race_addresses(vec![silent_address, open_address], None).await.unwrap();
         assert_eq!(stream.peer_addr().unwrap(), open_address);
         assert!((ATTEMPT_DELAY..8 * ATTEMPT_DELAY).contains(&start_time.elapsed()));
+    }
+
+    /// The blocked task stands for the lookups of a name whose name server is down.
+    #[test]
+    fn name_resolves_while_the_blocking_threads_are_busy() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://localhost:{}", listener.local_addr().unwrap().port());
+            let connection = connect_tcp(url.parse().unwrap(), None);
+            tokio::time::timeout(Duration::from_secs(10), connection).await.unwrap().unwrap();
+        });
     }
 
     #[tokio::test]

@@ -1,35 +1,28 @@
-//! One operation's datagrams, and the resolution of the names that it sends to.
+//! One operation's datagrams, and its choice among the addresses of a host name.
 
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::transport::{RequestId, RequestPacket};
+use splitpass_resolver::{get_cached_addresses, resolve_host};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use crate::sockets::{Receiver, SharedSocket, SocketPool};
 
 /// The most received datagrams that wait for one operation.
 const MAX_QUEUE_LENGTH: usize = 64;
-/// How long a resolved name is used.
-const NAME_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a datagram waits for the first lookup of its host name. A retry has replaced it by then.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most addresses of one name that get a datagram.
 const MAX_ADDRESS_COUNT: usize = 4;
 /// The most reply sources that one operation remembers.
 const MAX_SOURCE_COUNT: usize = 32;
 
-/// Recently resolved names, with the time of their resolution.
-#[derive(Default)]
-pub(crate) struct NameCache(Mutex<HashMap<String, Resolution>>);
-
-type Resolution = (Instant, Arc<[SocketAddr]>);
-
 pub(crate) struct Datagrams {
-    names: Arc<NameCache>,
     pool: Arc<SocketPool>,
     /// For IPv4 and IPv6, each selected at its first use.
     sockets: [OnceLock<Option<Arc<SharedSocket>>>; 2],
@@ -42,26 +35,27 @@ pub(crate) struct Datagrams {
 }
 
 impl Datagrams {
-    pub fn new(names: Arc<NameCache>, pool: Arc<SocketPool>) -> Self {
+    pub fn new(pool: Arc<SocketPool>) -> Self {
         let (sender, queue) = mpsc::channel(MAX_QUEUE_LENGTH);
         let (sockets, ids, named_addresses) = Default::default();
-        Self { names, pool, sockets, ids, sender, queue: Mutex::new(queue), named_addresses }
+        Self { pool, sockets, ids, sender, queue: Mutex::new(queue), named_addresses }
     }
 
     pub fn send(self: &Arc<Self>, address: &str, datagram: &[u8]) {
         if let Ok(address) = address.parse() {
             self.send_to(address, datagram);
-        } else if let Some(addresses) = self.names.get(address) {
-            self.send_to_name(&addresses, datagram);
-        } else {
-            let (datagrams, name, datagram) =
-                (Arc::clone(self), address.to_owned(), datagram.to_vec());
-            tokio::spawn(async move {
-                if let Some(addresses) = datagrams.names.resolve(name).await {
-                    datagrams.send_to_name(&addresses, &datagram);
-                }
-            });
+            return;
         }
+        let Ok((host, port)) = NodeAddress::split_host_and_port(address) else { return };
+        if let Some(addresses) = get_cached_addresses(host, port) {
+            return self.send_to_name(&addresses, datagram);
+        }
+        let (datagrams, host, datagram) = (Arc::clone(self), host.to_owned(), datagram.to_vec());
+        tokio::spawn(tokio::time::timeout(LOOKUP_TIMEOUT, async move {
+            if let Ok(addresses) = resolve_host(&host, port).await {
+                datagrams.send_to_name(&addresses, &datagram);
+            }
+        }));
     }
 
     pub async fn receive(self: Arc<Self>) -> Vec<u8> {
@@ -83,6 +77,7 @@ impl Datagrams {
     /// Sends to an address that has replied. Before any has, the first datagram goes to the first
     /// address that has a route, and later ones to all: the first may drop packets.
     fn send_to_name(&self, addresses: &[SocketAddr], datagram: &[u8]) {
+        let addresses = &addresses[..addresses.len().min(MAX_ADDRESS_COUNT)];
         let mut used = self.named_addresses.lock();
         if let Some(address) = addresses.iter().find(|it| used.contains(&(**it, true))) {
             self.send_to(*address, datagram);
@@ -120,23 +115,6 @@ impl Drop for Datagrams {
             let mut receivers = socket.receivers.lock();
             self.ids.lock().iter().for_each(|id| drop(receivers.remove(id)));
         }
-    }
-}
-
-impl NameCache {
-    fn get(&self, name: &str) -> Option<Arc<[SocketAddr]>> {
-        let names = self.0.lock();
-        let (time, addresses) = names.get(name)?;
-        (time.elapsed() < NAME_LIFETIME).then(|| Arc::clone(addresses))
-    }
-
-    async fn resolve(&self, name: String) -> Option<Arc<[SocketAddr]>> {
-        let addresses = tokio::net::lookup_host(&name).await.ok()?;
-        let addresses: Arc<[_]> = addresses.take(MAX_ADDRESS_COUNT).collect();
-        let mut names = self.0.lock();
-        names.retain(|_, (time, _)| time.elapsed() < NAME_LIFETIME);
-        names.insert(name, (Instant::now(), Arc::clone(&addresses)));
-        Some(addresses)
     }
 }
 
@@ -187,7 +165,7 @@ mod tests {
         let ((server, address), pool) = (bind_server().await, Arc::new(SocketPool::new(None)));
         let (mut operations, mut sources) = (Vec::new(), HashSet::new());
         for counter in 0..2000 {
-            let datagrams = Arc::new(Datagrams::new(Arc::default(), Arc::clone(&pool)));
+            let datagrams = Arc::new(Datagrams::new(Arc::clone(&pool)));
             datagrams.send(&address.to_string(), &build_request(counter));
             sources.insert(answer_request(&server).await.1);
             operations.push(datagrams);
@@ -210,8 +188,7 @@ mod tests {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_all().event_interval(1).build().unwrap().block_on(async {
             let server = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-            let datagrams =
-                Arc::new(Datagrams::new(Arc::default(), Arc::new(SocketPool::new(None))));
+            let datagrams = Arc::new(Datagrams::new(Arc::new(SocketPool::new(None))));
             datagrams.send(&server.local_addr().unwrap().to_string(), &build_request(7));
             tokio::spawn(async move {
                 let mut bytes = [0; 64];
@@ -226,7 +203,7 @@ mod tests {
     #[tokio::test]
     async fn receiver_that_waits_before_the_first_send_gets_the_reply() {
         let (server, address) = bind_server().await;
-        let datagrams = Arc::new(Datagrams::new(Arc::default(), Arc::new(SocketPool::new(None))));
+        let datagrams = Arc::new(Datagrams::new(Arc::new(SocketPool::new(None))));
         let counter = tokio::spawn(receive_counter(Arc::clone(&datagrams)));
         tokio::task::yield_now().await;
         datagrams.send(&address.to_string(), &build_request(7));
@@ -238,16 +215,13 @@ mod tests {
     async fn name_whose_first_address_drops_packets_is_reached_by_its_second() {
         let ((silent, silent_address), (server, address)) =
             (bind_server().await, bind_server().await);
-        let names = Arc::new(NameCache::default());
-        let entry = (Instant::now(), [silent_address, address].into());
-        names.0.lock().insert("node.test:1".to_owned(), entry);
-        let datagrams = Arc::new(Datagrams::new(names, Arc::new(SocketPool::new(None))));
+        let datagrams = Arc::new(Datagrams::new(Arc::new(SocketPool::new(None))));
 
-        datagrams.send("node.test:1", &build_request(0));
-        datagrams.send("node.test:1", &build_request(1));
+        datagrams.send_to_name(&[silent_address, address], &build_request(0));
+        datagrams.send_to_name(&[silent_address, address], &build_request(1));
         assert_eq!(answer_request(&server).await.0, 1);
         assert_eq!(receive_counter(Arc::clone(&datagrams)).await, 1);
-        datagrams.send("node.test:1", &build_request(2));
+        datagrams.send_to_name(&[silent_address, address], &build_request(2));
         assert_eq!(answer_request(&server).await.0, 2);
 
         for expected in [0, 1] {

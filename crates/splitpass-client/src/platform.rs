@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::FileStorage;
 use crate::carriers::NativeCarriers;
-use crate::datagrams::{Datagrams, NameCache};
+use crate::datagrams::Datagrams;
 use crate::https::{Pool, RequestLimits};
 use crate::sockets::SocketPool;
 
@@ -28,7 +28,6 @@ pub struct NativePlatform {
     start_time: Instant,
     source_address: Option<IpAddr>,
     max_response_bytes: usize,
-    names: Arc<NameCache>,
     sockets: Arc<SocketPool>,
     pool: Arc<Pool>,
     limits: Arc<RequestLimits>,
@@ -67,7 +66,6 @@ impl NativePlatform {
             options,
             start_time: Instant::now(),
             max_response_bytes: MAX_REPLY_BYTES,
-            names: Arc::default(),
             sockets: Arc::new(SocketPool::new(None)),
             pool: Arc::new(Pool::new(None)),
             source_address: None,
@@ -133,7 +131,7 @@ impl Platform for NativePlatform {
 
     fn open_carriers(&self) -> Box<dyn Carriers> {
         let source_address = self.source_address;
-        let datagrams = Datagrams::new(Arc::clone(&self.names), Arc::clone(&self.sockets));
+        let datagrams = Datagrams::new(Arc::clone(&self.sockets));
         let pool = match self.options.connections {
             ConnectionMode::Fresh => Arc::new(Pool::new(source_address)),
             ConnectionMode::Reused => Arc::clone(&self.pool),

@@ -1,15 +1,33 @@
 import * as http from "node:http";
 import * as https from "node:https";
+import type { Socket } from "node:net";
+import type { Duplex } from "node:stream";
 
 import type { Carriers } from "../host.js";
+import { connectTcp } from "./connector.js";
 import { UdpSocket } from "./datagram-socket.js";
 import { loadPackage } from "./load-package.js";
+import { lookUpAddresses } from "./resolver.js";
+
+/** The most requests in progress to one origin, so that a paused node cannot use up descriptors. */
+const MAX_REQUEST_COUNT = 128;
+
+/** Node.js passes a request's options to its agent, except for `signal`. */
+interface ConnectOptions extends http.RequestOptions {
+  connectSignal: AbortSignal;
+}
 
 /** Nodes close an idle connection after 60 s. */
-const agentOptions = { keepAlive: true, timeout: 50_000, maxSockets: 128 };
-const httpAgent = new http.Agent(agentOptions);
-const httpsAgent = new https.Agent(agentOptions);
+const agentOptions = { keepAlive: true, timeout: 50_000 };
+const httpAgent = connectDirectly(new http.Agent(agentOptions), (_, socket) => socket);
+const httpsAgent = connectDirectly(new https.Agent(agentOptions), (options, socket) => {
+  const tlsOptions = { ...options, socket };
+  return https.Agent.prototype.createConnection.call(httpsAgent, tlsOptions);
+});
 let proxyAgent: http.Agent | undefined;
+
+/** By origin. An agent's `maxSockets` would not count the connections that are being opened. */
+const origins = new Map<string, { requestCount: number; waiters: Set<() => void> }>();
 
 export const carriers: Carriers = {
   async post(url, body, signal) {
@@ -18,14 +36,61 @@ export const carriers: Carriers = {
       : [http, httpAgent];
     // Messages are sealed to the keys in `cluster.json`, so a certificate would prove nothing more.
     // The option is the request's, so it does not apply to a proxy's own certificate.
-    const options = { method: "POST", agent, signal, rejectUnauthorized: false };
+    const options = {
+      method: "POST",
+      agent,
+      signal,
+      connectSignal: signal,
+      rejectUnauthorized: false,
+    };
+    const releasePermit = await acquirePermit(new URL(url).origin, signal);
     return new Promise((resolve, reject) => {
-      client.request(url, options, resolve).on("error", reject).end(body);
+      client
+        .request(url, options, resolve)
+        .on("error", reject)
+        .on("close", releasePermit)
+        .end(body);
     });
   },
 
   openSocket: () => new UdpSocket(),
 };
+
+/** Waits until `origin` has room for a request. Returns the function that ends the request. */
+async function acquirePermit(origin: string, signal: AbortSignal): Promise<() => void> {
+  signal.throwIfAborted();
+  const state = origins.get(origin) ?? { requestCount: 0, waiters: new Set() };
+  origins.set(origin, state);
+  if (state.requestCount < MAX_REQUEST_COUNT) state.requestCount += 1;
+  else {
+    await new Promise<void>((resolve, reject) => {
+      state.waiters.add(resolve);
+      const cancel = () => state.waiters.delete(resolve) && reject(signal.reason as Error);
+      signal.addEventListener("abort", cancel);
+    });
+  }
+  return () => {
+    const [waiter] = state.waiters;
+    if (waiter && state.waiters.delete(waiter)) waiter();
+    else if (--state.requestCount === 0) origins.delete(origin);
+  };
+}
+
+function connectDirectly(
+  agent: http.Agent,
+  wrapSocket: (options: ConnectOptions, socket: Socket) => Duplex | null | undefined,
+): http.Agent {
+  return Object.assign(agent, {
+    createConnection(
+      options: ConnectOptions,
+      callback: (error: unknown, stream?: unknown) => void,
+    ) {
+      connectTcp(String(options.host), Number(options.port), options.connectSignal)
+        .then((socket) => wrapSocket(options, socket))
+        .then((stream) => callback(null, stream), callback);
+    },
+  });
+}
 
 /** Follows `HTTPS_PROXY` and `NO_PROXY`. A process without a proxy loads neither package. */
 async function getProxyAgent(url: string): Promise<http.Agent | undefined> {
@@ -36,5 +101,17 @@ async function getProxyAgent(url: string): Promise<http.Agent | undefined> {
     loadPackage<typeof import("https-proxy-agent")>("https-proxy-agent", reason),
   ]);
   const proxyUrl = getProxyForUrl(url);
-  return proxyUrl ? (proxyAgent ??= new HttpsProxyAgent(proxyUrl, agentOptions)) : undefined;
+  if (!proxyUrl) return undefined;
+  // The socket to the proxy takes its options from the constructor, so only an agent of the
+  // request's own lets the request's signal close an unanswered CONNECT.
+  const connect = (request: http.ClientRequest, options: ConnectOptions) => {
+    const socketOptions = {
+      ...agentOptions,
+      signal: options.connectSignal,
+      lookup: lookUpAddresses,
+      autoSelectFamily: true,
+    };
+    return new HttpsProxyAgent(proxyUrl, socketOptions).connect(request, options as never);
+  };
+  return (proxyAgent ??= Object.assign(new HttpsProxyAgent(proxyUrl, agentOptions), { connect }));
 }

@@ -1,17 +1,12 @@
 import { createSocket, type Socket } from "node:dgram";
-import type { LookupAddress } from "node:dns";
-import { lookup } from "node:dns/promises";
 
 import type { DatagramSocket } from "../host.js";
+import { getCachedAddresses, resolveHost } from "./resolver.js";
 
 /** For each address family. */
 const MAX_SOCKET_COUNT = 16;
 const MAX_QUEUE_LENGTH = 64;
 const MAX_DATAGRAM_BYTES = 1200;
-const LOOKUP_LIFETIME_MS = 30_000;
-
-/** One entry per host name in `cluster.json`. */
-const lookups = new Map<string, Promise<LookupAddress[]>>();
 
 /** By address family and index. */
 const sockets = new Map<string, SharedSocket>();
@@ -67,7 +62,7 @@ export class UdpSocket implements DatagramSocket {
   /** Until one of the host's addresses has replied, each datagram goes to the next. */
   async #resolveAndSend(address: string, datagram: Uint8Array): Promise<void> {
     const [, host = "", port] = /^\[?(.*?)\]?:(\d+)$/.exec(address) ?? [];
-    const candidates = await resolveHost(host);
+    const candidates = getCachedAddresses(host) ?? (await resolveHost(host));
     const sendCount = this.#sendCounts.get(address) ?? 0;
     this.#sendCounts.set(address, sendCount + 1);
     const target =
@@ -111,18 +106,6 @@ function readRequestId(packet: Uint8Array): string {
   const keyOffset = priorityOffset + (packet[priorityOffset] ? 81 : 1) + 9;
   const counter = packet.subarray(keyOffset + 32, keyOffset + 36);
   return `${packet.subarray(keyOffset, keyOffset + 8).join()},${counter.join()}`;
-}
-
-function resolveHost(host: string): Promise<LookupAddress[]> {
-  let addresses = lookups.get(host);
-  if (!addresses) {
-    lookups.set(host, (addresses = lookup(host, { all: true })));
-    addresses.then(
-      () => setTimeout(() => lookups.delete(host), LOOKUP_LIFETIME_MS).unref(),
-      () => lookups.delete(host),
-    );
-  }
-  return addresses;
 }
 
 /** An error is a lost datagram: the core retransmits, and then changes the route. */

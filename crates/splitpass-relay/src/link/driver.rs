@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::transport::link::{
     BATCH_CAPACITY_BYTES, ForwardedPacket, LinkReply, LinkReplyBody, group_packets, measure_packet,
 };
@@ -124,8 +125,9 @@ impl Link {
     }
 
     async fn resolve_addresses(self: &Arc<Self>) {
+        let Ok((host, port)) = NodeAddress::split_host_and_port(&self.address) else { return };
         loop {
-            match tokio::net::lookup_host(&self.address).await {
+            match splitpass_resolver::resolve_host(host, port).await {
                 Ok(addresses) => self.state.lock().path.set_addresses(addresses),
                 Err(error) => tracing::debug!(address = self.address, %error, "cannot resolve"),
             }

@@ -5,12 +5,14 @@ use std::net::IpAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use http::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::dns::GaiResolver;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Matcher;
 use splitpass_protocol::cluster::NodeAddress;
+use splitpass_resolver::resolve_host;
 use tokio::net::TcpStream;
 use tower::{BoxError, ServiceExt};
 
@@ -32,7 +34,9 @@ async fn connect_through(address: &str, proxies: &Matcher) -> Result<TcpStream, 
     let (host, _) = NodeAddress::split_host_and_port(address)?;
     let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
     let uri = Uri::try_from(format!("https://{address}"))?;
-    let connector = build_connector(GaiResolver::new());
+    let connector = build_connector(tower::service_fn(|name: Name| {
+        async move { resolve_host(name.as_str(), 0).await.map(Vec::into_iter) }.boxed()
+    }));
     let stream = match proxies.intercept(&uri).filter(|_| !is_loopback) {
         Some(proxy) if proxy.uri().scheme_str() != Some("http") => {
             return Err("peers need an HTTPS_PROXY that starts with http://; see NO_PROXY".into());
@@ -82,6 +86,20 @@ mod tests {
         let uri = format!("https://peer.test:{}", open_address.port()).parse().unwrap();
         let stream = build_connector(resolver).oneshot(uri).await.unwrap().into_inner();
         assert_eq!(stream.peer_addr().unwrap(), open_address);
+    }
+
+    /// The blocked task stands for the lookups of a name whose name server is down.
+    #[test]
+    fn peer_name_resolves_while_the_blocking_threads_are_busy() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = format!("localhost:{}", listener.local_addr().unwrap().port());
+            let connection = tokio::time::timeout(Duration::from_secs(10), connect_tcp(&address));
+            connection.await.unwrap().unwrap();
+        });
     }
 
     #[tokio::test]

@@ -1,0 +1,118 @@
+// Node.js's connections: name servers that do not answer, distant dual-stack hosts, frozen proxies.
+
+import assert from "node:assert/strict";
+import dns from "node:dns";
+import { once } from "node:events";
+import { syncBuiltinESMExports } from "node:module";
+import net from "node:net";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client } from "splitpass";
+
+import { PASSWORD, TestCluster, TIMEOUT_MS, waitUntil } from "./support/processes.js";
+
+const LOOPBACK = { address: "127.0.0.1", family: 4 };
+let cluster, relay;
+
+before(async () => {
+  cluster = await TestCluster.start("--argon2=minimal");
+  cluster.runClient(["register", "alice"], PASSWORD);
+  relay = await cluster.startRelay();
+});
+after(() => Promise.all([relay.stop(), cluster.stop()]));
+
+function createClient(options) {
+  const storage = new Map();
+  return Client.create({ cluster: cluster.document, timeoutMs: TIMEOUT_MS, storage, ...options });
+}
+
+async function logInThroughRelay(host, timeoutMs = 10_000) {
+  const url = `http://${host}:${cluster.relayPort}`;
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs });
+  return client.login("alice", PASSWORD);
+}
+
+/** Replaces the system's resolver, and the direct queries, for names that end in `.test`. */
+function mockResolver(context, lookUp, query = () => Promise.reject(new Error("no reply"))) {
+  const { lookup } = dns;
+  const findAddresses = async (host) => (host.endsWith(".test") ? lookUp(host) : [LOOPBACK]);
+  context.mock.method(dns.promises, "lookup", findAddresses);
+  context.mock.method(dns, "lookup", (host, options, callback) => {
+    if (!host.endsWith(".test")) return lookup(host, options, callback);
+    findAddresses(host).then((addresses) => callback(null, addresses), callback);
+  });
+  context.mock.method(dns.promises.Resolver.prototype, "resolve4", query);
+  context.mock.method(dns.promises.Resolver.prototype, "resolve6", async () => []);
+  syncBuiltinESMExports();
+  context.after(() => {
+    context.mock.restoreAll();
+    syncBuiltinESMExports();
+  });
+}
+
+test("concurrent calls share one lookup of a name that gets no answer", async (context) => {
+  let lookupCount = 0;
+  mockResolver(context, () => new Promise(() => (lookupCount += 1)));
+  const logins = [1, 2, 3].map(() => logInThroughRelay("down.test", 1500));
+  await Promise.all(logins.map((login) => assert.rejects(login, { code: "unavailable" })));
+  assert.equal(lookupCount, 1);
+});
+
+test("a name resolves while other names occupy the system's resolver", async (context) => {
+  mockResolver(
+    context,
+    () => new Promise(() => {}),
+    async () => [LOOPBACK.address],
+  );
+  await logInThroughRelay("queued.test");
+});
+
+test("a name keeps its last address while its name server is down", async (context) => {
+  let isDown = false;
+  mockResolver(context, () => (isDown ? new Promise(() => {}) : [LOOPBACK]));
+  const url = `http://flaky.test:${cluster.basePort + 21}`;
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 200 });
+  await assert.rejects(client.login("alice", PASSWORD), { code: "unavailable" });
+  isDown = true;
+  await sleep(1100);
+  await logInThroughRelay("flaky.test");
+});
+
+test("a distant IPv4 address connects although the IPv6 address fails at once", async (context) => {
+  // The relay does not listen on ::1.
+  mockResolver(context, () => [LOOPBACK, { address: "::1", family: 6 }]);
+  const probe = net.connect(cluster.relayPort, LOOPBACK.address);
+  await once(probe, "connect");
+  const prototype = Object.getPrototypeOf(probe._handle);
+  probe.destroy();
+  const { connect } = prototype;
+  context.mock.method(prototype, "connect", function (request, ...args) {
+    const { oncomplete } = request;
+    request.oncomplete = (...result) => setTimeout(() => oncomplete.apply(request, result), 400);
+    return connect.call(this, request, ...args);
+  });
+  await logInThroughRelay("distant.test");
+});
+
+test("a failed call closes the connections that a proxy has not answered", async (context) => {
+  const sockets = new Set();
+  let connectionCount = 0;
+  const proxy = net.createServer((socket) => {
+    connectionCount += 1;
+    sockets.add(socket.resume().on("close", () => sockets.delete(socket)));
+  });
+  await once(proxy.listen(0, LOOPBACK.address), "listening");
+  const environment = process.env;
+  process.env = { HTTPS_PROXY: `http://${LOOPBACK.address}:${proxy.address().port}` };
+  context.after(() => {
+    process.env = environment;
+    for (const socket of sockets) socket.destroy();
+    proxy.close();
+  });
+  const client = await createClient({ transport: "https", timeoutMs: 2000 });
+  await assert.rejects(client.login("alice", PASSWORD), { code: "unavailable" });
+  const startTime = performance.now();
+  await waitUntil("the client closes", () => connectionCount > 0 && sockets.size === 0);
+  assert.ok(performance.now() - startTime < 20_000);
+});
