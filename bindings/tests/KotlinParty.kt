@@ -15,6 +15,7 @@ fun main(arguments: Array<String>) {
     try {
         when (arguments[0]) {
             "register" -> client.register(arguments[1], arguments[2])
+            "surrogate" -> client.login("\uD800", "password")
             "login" -> {
                 val session = client.login(arguments[1], arguments[2])
                 println("${session.sessionKey.toHexString()} ${session.login}")
@@ -23,5 +24,7 @@ fun main(arguments: Array<String>) {
         }
     } catch (_: SplitpassException.InvalidCredentials) {
         println("invalid_credentials")
+    } catch (_: SplitpassException.InvalidInput) {
+        println("invalid_input")
     }
 }

@@ -9,6 +9,7 @@ A party is a function that runs one command and returns its output, or "invalid_
 
 import json
 import os
+import pickle
 import random
 import re
 import socket
@@ -299,6 +300,24 @@ class BindingsTest(unittest.TestCase):
         self.assertRaisesRegex(ERRORS.InvalidInput, "shop", client.login, "erin", PASSWORD, challenge)
         self.assertRaisesRegex(ERRORS.InvalidInput, "cluster_json", Client, "{}", ClientOptions())
         self.assertRaisesRegex(ERRORS.InvalidCredentials, "JSON", create_verifier().verify, "{")
+
+    def test_lone_surrogate_is_invalid_input(self) -> None:
+        self.assertRaises(ERRORS.InvalidInput, create_client().login, "\ud800", PASSWORD)
+        self.assertRaises(ERRORS.InvalidInput, create_client().login, "erin", PASSWORD, "\udc00")
+        self.assertEqual(build_party("java", "KotlinPartyKt")("surrogate"), "invalid_input")
+
+    def test_error_survives_pickling(self) -> None:
+        error = ERRORS.InvalidInput("the password is common", ErrorSubcode.WEAK_PASSWORD)
+        copy = pickle.loads(pickle.dumps(error))
+        self.assertEqual((type(copy), str(copy), vars(copy)), (type(error), str(error), vars(error)))
+
+    def test_callback_may_make_another_call(self) -> None:
+        class ReentrantStore(DictionaryStore):
+            def add(self, key: str, value: str, lifetime_ms: int) -> bool:
+                create_verifier().create_challenge()
+                return super().add(key, value, lifetime_ms)
+
+        create_verifier(ReentrantStore()).create_challenge()
 
     def test_forked_process_refuses_its_parents_verifier(self) -> None:
         verifier = create_verifier()

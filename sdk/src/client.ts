@@ -2,6 +2,7 @@ import { checkOptionalText, checkText } from "./arguments.js";
 import { SplitpassError } from "./error.js";
 import type { Operation } from "./generated/splitpass.js";
 import { createRuntime, type Environment, type Runtime } from "./runtime.js";
+import { limitDuration } from "./timeout.js";
 import type {
   Challenge,
   ClientOptions,
@@ -78,15 +79,15 @@ export abstract class BaseClient {
 
   /** Logs in through the first three operators that agree. */
   async login(username: string, password: string, options?: LoginOptions): Promise<Session> {
-    const challenge = options?.challenge;
+    const challenge = options?.challenge ?? undefined;
     const session = await this.#runOperation<Session>(username, options, (ticket) =>
       this.#runtime.core.login(
         username,
         checkText("password", password),
         checkOptionalText("recoveryCode", options?.recoveryCode),
         selectAudience(options?.audience ?? this.#audience, challenge),
-        challenge && checkText("challenge.nonce", challenge.nonce),
-        challenge && checkText("challenge.publicKey", challenge.publicKey),
+        challenge === undefined ? undefined : checkText("challenge.nonce", challenge.nonce),
+        challenge === undefined ? undefined : checkText("challenge.publicKey", challenge.publicKey),
         ticket,
       ),
     );
@@ -192,11 +193,15 @@ export abstract class BaseClient {
 
   async #runOperation<T>(
     username: string,
-    { signal, ticket }: TicketOptions = {},
+    options: TicketOptions | undefined,
     start: (ticket: string | undefined) => Operation,
   ): Promise<T> {
     const { core, host, workers } = this.#runtime;
+    const { signal, ticket } = options ?? {};
     checkText("username", username);
+    if (signal != null && typeof signal.throwIfAborted !== "function") {
+      throw new SplitpassError("invalid_input", "signal must be an AbortSignal");
+    }
     signal?.throwIfAborted();
     const ticketText = typeof ticket === "function" ? await ticket() : ticket;
     await this.#runtime.waitForTimeSlice?.();
@@ -222,7 +227,8 @@ export abstract class BaseClient {
   /** The stored items can be obtained again, so a storage failure must not fail an operation. */
   async #loadItem(name: string): Promise<Uint8Array | undefined> {
     try {
-      return await this.#storage.get(`${this.#runtime.core.getClusterId()}/${name}`);
+      const value = this.#storage.get(`${this.#runtime.core.getClusterId()}/${name}`);
+      return await limitDuration(value, "the storage", this.#runtime.host.timeoutMs);
     } catch (error) {
       console.warn(`splitpass: cannot load ${name}:`, error);
       return undefined;
@@ -231,7 +237,8 @@ export abstract class BaseClient {
 
   async #saveItem(name: string, value: Uint8Array): Promise<void> {
     try {
-      await this.#storage.set(`${this.#runtime.core.getClusterId()}/${name}`, value);
+      const result = this.#storage.set(`${this.#runtime.core.getClusterId()}/${name}`, value);
+      await limitDuration(result, "the storage", this.#runtime.host.timeoutMs);
     } catch (error) {
       console.warn(`splitpass: cannot save ${name}:`, error);
     }
@@ -239,7 +246,8 @@ export abstract class BaseClient {
 }
 
 /** The core asks for another ticket if a write has voided the first. */
-function createTicketSource({ ticket }: TicketOptions = {}) {
+function createTicketSource(options?: TicketOptions) {
+  const ticket = options?.ticket;
   return typeof ticket === "function" ? { fetchTicket: async () => ticket() } : undefined;
 }
 
@@ -259,17 +267,18 @@ function selectAudience(audience = "default", challenge?: Challenge): string {
 }
 
 async function waitForOutcome<T>(operation: Operation, signal?: AbortSignal): Promise<Outcome<T>> {
-  const listener = new AbortController();
+  let cancel = () => {};
   try {
     return await new Promise<Outcome<T>>((resolve, reject) => {
-      const cancel = () => {
+      cancel = () => {
         if (operation.cancel()) reject(signal?.reason as Error);
       };
-      signal?.addEventListener("abort", cancel, { signal: listener.signal });
+      // Node.js may forget a listener's `signal` option in a garbage collection.
+      signal?.addEventListener("abort", cancel);
       operation.outcome.then(resolve, reject);
     });
   } finally {
-    listener.abort();
+    signal?.removeEventListener("abort", cancel);
     operation.free();
   }
 }

@@ -40,6 +40,7 @@ export class Host {
   constructor(
     private readonly carriers: Carriers,
     private readonly workers: WorkerPool,
+    readonly timeoutMs?: number,
     private readonly onReply?: (reply: OperatorReply) => void,
   ) {}
 
@@ -121,7 +122,7 @@ export class Host {
   stretch(bytes: Uint8Array<ArrayBuffer>, ...profile: Profile): Task<Uint8Array> {
     return startTask(async (signal) => {
       try {
-        return await this.workers.run({ bytes, profile }, signal);
+        return await this.workers.run({ bytes, profile }, signal, this.timeoutMs);
       } catch (error) {
         const advice = "The worker option locates a copy of splitpass/worker.js on this origin";
         const message = `the Argon2 worker failed: ${describeError(error)}. ${advice}`;

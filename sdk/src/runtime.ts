@@ -32,13 +32,16 @@ export async function createRuntime(
   environment: Environment,
   options: ClientOptions,
 ): Promise<Runtime> {
-  const { cluster, operators, passwordPolicy } = options;
+  const { cluster, operators, passwordPolicy } = Object(options) as ClientOptions;
   if (!cluster)
     throw new SplitpassError("invalid_input", "cluster must be the parsed cluster.json");
-  operators?.forEach((operator) => checkInteger("each of operators", operator, 1, 5));
-  if (operators && new Set(operators).size < 3) {
+  if (
+    operators != null &&
+    (typeof operators.forEach !== "function" || new Set(operators).size < 3)
+  ) {
     throw new SplitpassError("invalid_input", "operators must list at least three operators");
   }
+  operators?.forEach((operator) => checkInteger("each of operators", operator, 1, 5));
   const routes = selectRoutes(environment.carriers, options);
 
   const workers = await (sharedWorkers ??= loadModule(environment, options).catch(
@@ -48,7 +51,7 @@ export async function createRuntime(
     },
   ));
   workers.source = options.worker ?? workers.source;
-  const host = new Host(environment.carriers, workers, options.onReply);
+  const host = new Host(environment.carriers, workers, options.timeoutMs, options.onReply);
   host.passwordCheck = passwordPolicy?.check;
   const clusterJson = typeof cluster === "string" ? cluster : JSON.stringify(cluster, null, 1);
   try {
@@ -139,5 +142,5 @@ async function compileModule(
   if (wasm === undefined || typeof wasm === "string" || wasm instanceof URL) {
     return environment.compileModule(wasm);
   }
-  return wasm instanceof WebAssembly.Module ? wasm : WebAssembly.compile(wasm);
+  return wasm instanceof WebAssembly.Module ? wasm : WebAssembly.compile(wasm as BufferSource);
 }

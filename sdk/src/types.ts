@@ -1,5 +1,8 @@
-/** The WebAssembly module, or its bytes or location. */
-export type WasmSource = WebAssembly.Module | BufferSource | URL | string;
+/**
+ * A `WebAssembly.Module`, its bytes, or its location as a `URL` or a string. The first two have
+ * types only in the DOM library, which a back end lacks.
+ */
+export type WasmSource = object | string;
 
 /** The options of both a client and a verifier. */
 export interface CommonOptions {
@@ -54,6 +57,7 @@ export type PasswordCheck = (
 /**
  * Holds device keys, updates to `cluster.json` and encrypted backups of new recovery codes.
  * A write that must back up a code writes nothing unless `set` succeeds. No other failure stops a call.
+ * A method that takes longer than `timeoutMs`, and than 5 s, has failed.
  */
 export interface DeviceStorage {
   /** `key` has the form `HEX/NAME.EXTENSION`. */

@@ -205,6 +205,11 @@ for (const [module, resolution] of [
   });
 }
 
+test("the server's entry point type-checks without the DOM library", () => {
+  writeFileSync(join(cwd, "server-types.ts"), `export { Verifier } from "splitpass/server";`);
+  checkTypes("server-types.ts", "--module nodenext --lib es2022");
+});
+
 function checkTypes(name, options) {
   const typeRoots = join(SDK_DIRECTORY, "node_modules/@types");
   const args = `--noEmit --strict ${options} --types node --typeRoots`.split(" ");

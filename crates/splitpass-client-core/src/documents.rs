@@ -104,6 +104,14 @@ impl Documents {
 
     /// Records the digest in an authenticated reply of `operator`.
     pub fn record_digest(&mut self, operator: OperatorIndex, digest: Digest) {
+        // The digest authenticates an unsealed document, which spares a second download.
+        let unsealed =
+            self.unsealed.iter().flatten().find(|it| *it.get_digest() == digest).cloned();
+        if let Some(cluster) = unsealed.filter(|_| self.find_document(&digest).is_none())
+            && self.record_document(operator, digest, cluster.get_document()).is_ok()
+        {
+            return;
+        }
         self.sources[operator.to_offset()].unknown_digest = Some(digest);
         if self.resolve_digests() {
             self.adopt_confirmed_updates();

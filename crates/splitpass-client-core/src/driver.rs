@@ -1,5 +1,7 @@
 //! Connects a [`Scheduler`] to an operation's keys and to the platform's carriers and clock.
 
+mod downloads;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -16,6 +18,8 @@ use splitpass_protocol::transport::{
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 
+pub(crate) use self::downloads::DownloadKind;
+use self::downloads::Downloads;
 use crate::delivery::{
     Conditions, Delivery, Mode, Output, PerCarrier, RequestKind, Scheduler, Transmit,
 };
@@ -40,8 +44,7 @@ pub(crate) struct Driver {
     next_datagram: Option<PlatformFuture<Vec<u8>>>,
     posts: Vec<Post>,
     timer: Option<(Duration, PlatformFuture<()>)>,
-    /// How often nodes other than the account's owners were asked for `cluster.json`.
-    discovery_count: usize,
+    downloads: Downloads,
 }
 
 pub(crate) enum DriverEvent {
@@ -57,6 +60,7 @@ pub(crate) enum DriverEvent {
 struct Post {
     carrier: Carrier,
     requests: Vec<(OperatorIndex, RequestId)>,
+    has_only_downloads: bool,
     response: PlatformFuture<Result<Vec<u8>, CarrierError>>,
 }
 
@@ -79,7 +83,7 @@ impl Driver {
             next_datagram: None,
             posts: Vec::new(),
             timer: None,
-            discovery_count: 0,
+            downloads: Downloads::default(),
         }
     }
 
@@ -103,8 +107,7 @@ impl Driver {
         request: &[u8],
         kind: RequestKind,
     ) -> Option<RequestId> {
-        let target @ (_, node) =
-            (operator, node.unwrap_or_else(|| operation.get_owner(operator).id));
+        let target = (operator, node.unwrap_or_else(|| operation.get_owner(operator).id));
         let sealed =
             operation.channels.lock().seal_request(operation, self.operators, target, request);
         let packet = sealed.map(|sealed| {
@@ -114,15 +117,19 @@ impl Driver {
             packet
         });
         let id = packet.as_ref().map(RequestPacket::get_id);
-        let is_large = request.len() > MAX_DATAGRAM_REQUEST_BYTES
-            || request.len() == 2 && request == encode(&Request::GetCluster);
+        let is_download = request.len() == 2 && request == encode(&Request::GetCluster);
+        let is_large = is_download || request.len() > MAX_DATAGRAM_REQUEST_BYTES;
         let (now, Scheduler { deliveries, conditions, .. }) =
             (operation.get_monotonic_time(), &mut self.scheduler);
         let delivery = &mut deliveries[operator.to_offset()];
         delivery.submit_request(now, kind, packet, is_large, conditions);
-        if id.is_none() {
-            delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
-            self.fetch_document(operation, (operator, node));
+        match id {
+            Some(id) if is_download => delivery.mark_download(id),
+            Some(_) => {}
+            None => {
+                delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
+                self.queue_download(operation, target, DownloadKind::Unsealed);
+            }
         }
         self.scheduler.update_conditions(now);
         id
@@ -147,7 +154,9 @@ impl Driver {
                 return Poll::Ready(Some(event));
             }
             self.scheduler.conditions.mode = mode;
-            let (now, wake_time) = (operation.get_monotonic_time(), get_wake_time(self));
+            let now = operation.get_monotonic_time();
+            let download_time = self.advance_downloads(operation, now);
+            let wake_time = get_wake_time(self);
             // The caller may act on its timer, and then needs no retransmission.
             if wake_time <= now && mode == Mode::Blocked {
                 self.scheduler.conditions.mode = Mode::Idle;
@@ -158,6 +167,7 @@ impl Driver {
                 return Poll::Ready(None);
             }
             let time = wake_time.min(self.scheduler.poll_timeout().unwrap_or(Duration::MAX));
+            let time = time.min(download_time);
             if time == Duration::MAX {
                 return Poll::Pending;
             }
@@ -182,7 +192,6 @@ impl Driver {
             operation.channels.lock().shedding_tag = None;
         }
         let (silent, now) = (operation.list_silent_operators(), operation.get_monotonic_time());
-        let mut has_sent = false;
         for operator in silent.iter().filter(|_| !operation.has_quorum_without(silent)) {
             let Delivery { silence, pending, .. } =
                 &self.scheduler.deliveries[operator.to_offset()];
@@ -190,12 +199,10 @@ impl Driver {
                 && self.scheduler.get_due_time(operator) <= Some(now);
             if (silence.has_connection_failed || has_timed_out)
                 && !silence.is_shed[Carrier::Datagram as usize]
-                && let Some(node) = operation.select_other_node(operator, self.discovery_count)
             {
-                has_sent |= self.fetch_document(operation, (operator, node.id));
+                self.start_search(operation, operator);
             }
         }
-        self.discovery_count += usize::from(has_sent);
     }
 
     /// Returns whether no reply can arrive any more.
@@ -210,26 +217,6 @@ impl Driver {
     pub fn describe_silence(&self, operator: OperatorIndex) -> String {
         let error = self.scheduler.deliveries[operator.to_offset()].silence.error.as_ref();
         error.map_or("no reply".to_owned(), |error| format!("no reply: {error}"))
-    }
-
-    /// Asks `node` for `cluster.json` without a seal, unless the client has just asked its operator.
-    /// Returns whether it did.
-    fn fetch_document(&mut self, operation: &Operation, target: (OperatorIndex, NodeId)) -> bool {
-        let (shared, now) = (&operation.client.shared, operation.get_monotonic_time());
-        let is_due = shared.begin_unsealed_fetch(target.0);
-        if is_due {
-            let id = RequestId { channel: shared.platform.generate_bytes(), counter: 0 };
-            let packet = Some(build_packet(target, RequestBody::GetCluster(id)));
-            let delivery = &mut self.scheduler.deliveries[target.0.to_offset()];
-            delivery.submit_request(
-                now,
-                RequestKind::Document,
-                packet,
-                true,
-                &self.scheduler.conditions,
-            );
-        }
-        is_due
     }
 
     /// Sends the packets that are due. Returns whether there is a new future to poll.
@@ -255,9 +242,13 @@ impl Driver {
                 }
             };
             let requests = packets.iter().map(|it| (it.operator, it.get_id())).collect();
+            let has_only_downloads = packets.iter().all(|packet| {
+                self.scheduler.deliveries[packet.operator.to_offset()].is_download(packet.get_id())
+            });
             self.posts.push(Post {
                 carrier,
                 requests,
+                has_only_downloads,
                 response: self.connections.post(&url, body),
             });
         }
@@ -298,6 +289,9 @@ impl Driver {
             _ => error.to_string(),
         });
         let (mut has_reply, now) = (false, operation.get_monotonic_time());
+        for &(operator, id) in &post.requests {
+            self.scheduler.deliveries[operator.to_offset()].finish_post(post.carrier, id);
+        }
         // A relay could otherwise have the client verify any number of documents.
         for packet in packets.unwrap_or_default().into_iter().take(post.requests.len()) {
             has_reply |= self.handle_packet(operation, post.carrier, packet);
@@ -333,20 +327,23 @@ impl Driver {
             Some(Output::Reply(id, duration, reply)) => {
                 operation.get_platform().report_reply(operator, duration, None);
                 self.events.push_back(DriverEvent::Reply(operator, id, reply));
+                self.cancel_unsealed_downloads(operator);
                 return true;
             }
             Some(Output::Hint(_, hint @ (Hint::Overloaded | Hint::RateLimited))) => {
                 self.events.push_back(DriverEvent::Shed(operator, hint));
             }
             Some(Output::Hint(node, Hint::UnknownKey)) if !self.detect_new_route(operation) => {
-                self.fetch_document(operation, (operator, node));
+                self.queue_download(operation, (operator, node), DownloadKind::Unsealed);
             }
             Some(Output::Document(id, bytes)) => {
                 if let Ok(document) = decode(&bytes) {
                     operation.client.shared.record_unsealed_document(operator, &document);
                 }
+                let is_new = self.detect_new_route(operation);
+                self.handle_document(operator, is_new, now);
                 // A relay may serve an old document.
-                if self.detect_new_route(operation) || carrier != Carrier::Relay {
+                if is_new || carrier != Carrier::Relay {
                     self.scheduler.deliveries[operator.to_offset()].cancel_request(id);
                 }
             }

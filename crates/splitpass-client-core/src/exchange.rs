@@ -17,7 +17,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use super::delivery::timers::LINGER_DURATION;
 use super::delivery::{Delivery, Mode, RequestKind};
-use super::driver::{Driver, DriverEvent};
+use super::driver::{DownloadKind, Driver, DriverEvent};
 use super::error::sanitize_text;
 use super::operation::{Failure, Operation};
 use super::{Carrier, ClientError, PlatformFuture};
@@ -83,15 +83,17 @@ impl Exchange {
     /// Fetches the `cluster.json` of `operator` if it differs and was not requested recently.
     pub fn request_cluster_update(&mut self, operator: OperatorIndex) {
         let operation = &self.operation;
-        if operation.has_cluster_update(operator)
-            && operation.client.shared.begin_cluster_update(operator)
-        {
-            self.driver.send(
-                operation,
-                (operator, None),
-                &encode(&Request::GetCluster),
-                RequestKind::Document,
-            );
+        if operation.has_cluster_update(operator) {
+            let target = (operator, operation.get_owner(operator).id);
+            self.driver.queue_download(operation, target, DownloadKind::Sealed);
+        }
+    }
+
+    /// As [`Self::send`], for a request for the `cluster.json` of `operator`.
+    pub fn send_cluster_request(&mut self, operator: OperatorIndex) {
+        self.send(operator, &encode(&Request::GetCluster));
+        if let Some(&(_, Some(id))) = self.ids.last() {
+            self.driver.track_download(&self.operation, operator, id);
         }
     }
 

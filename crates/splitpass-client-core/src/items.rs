@@ -8,6 +8,7 @@ use splitpass_protocol::ClusterId;
 use splitpass_protocol::encoding::{decode, encode};
 use zeroize::Zeroizing;
 
+use super::timed_storage::TimedStorage;
 use super::{Client, PlatformFuture, Storage, StorageError};
 
 /// The items `CLUSTER_ID/NAME.EXTENSION`.
@@ -20,7 +21,8 @@ pub(super) struct Items {
 impl Items {
     /// Returns `None` if `client` has no storage.
     pub fn open(client: &Client) -> Option<Self> {
-        Some(Self { storage: client.storage.clone()?, cluster_id: *client.get_cluster().get_id() })
+        let storage = Arc::new(TimedStorage::new(client, client.storage.clone()?));
+        Some(Self { storage, cluster_id: *client.get_cluster().get_id() })
     }
 
     /// An item that does not decode counts as absent.

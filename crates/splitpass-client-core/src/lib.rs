@@ -32,6 +32,7 @@ mod session_login;
 mod shared;
 mod storage;
 mod ticket;
+mod timed_storage;
 mod unicode;
 mod write;
 
@@ -68,7 +69,7 @@ pub use ticket::{Ticket, TicketSource};
 use self::code_backup::Backups;
 use self::delivery::Route;
 use self::device::Device;
-use self::exchange::{Event, Exchange};
+use self::exchange::Exchange;
 use self::operation::Operation;
 use self::session_login::create_session;
 use self::shared::Shared;
@@ -84,6 +85,8 @@ pub struct Client {
     config: Arc<ClientConfig>,
     routes: Arc<Mutex<[Route; OPERATOR_COUNT]>>,
     storage: Option<Arc<dyn Storage>>,
+    /// After a call to `storage` has timed out, further calls fail at once until this monotonic time.
+    storage_retry_time: Arc<Mutex<Duration>>,
     password_check: Option<Arc<dyn PasswordCheck>>,
     /// See `for_legacy_accounts`.
     is_legacy: bool,
@@ -94,7 +97,8 @@ pub struct Client {
 pub struct ClientConfig {
     /// The operators to contact. Default: all five.
     pub operators: Vec<OperatorIndex>,
-    /// The longest that one operation waits for operators. Default: 10 s.
+    /// The longest that one operation waits for operators. Default: 10 s. A call to its [`Storage`]
+    /// fails after the same time, or after 5 s if that is longer.
     ///
     /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
     /// An operation is extended at most three times. A write that replaces a password waits up to
@@ -200,6 +204,7 @@ impl Client {
             config: Arc::new(config),
             routes: Arc::default(),
             storage,
+            storage_retry_time: Arc::default(),
             password_check: None,
             is_legacy: false,
         }
@@ -220,7 +225,7 @@ impl Client {
     /// platform's. With `None`, every login is a new device's, and a code is lost if the program
     /// ends during its write.
     pub fn with_storage(&self, storage: Option<Arc<dyn Storage>>) -> Self {
-        Self { storage, ..self.clone() }
+        Self { storage, storage_retry_time: Arc::default(), ..self.clone() }
     }
 
     /// Returns the client that `splitpass-import` uses. **Its passwords must be random keys**,
@@ -280,33 +285,11 @@ impl Client {
     /// Fetches the operators' `cluster.json` and adopts the updates that three of them hold.
     ///
     /// Other operations do this by themselves when a reply names another document.
-    /// Fails if fewer than three operators reply.
+    /// Fails if fewer than three operators reply within the timeout.
     pub async fn update_cluster(&self) -> Result<Arc<Cluster>, ClientError> {
         let account = AccountId(self.shared.platform.generate_bytes());
-        let mut exchange = Exchange::new(Operation::new(self, account));
-        loop {
-            let view = self.shared.get_view();
-            exchange.operation.adopt_cluster();
-            for operator in exchange.operation.list_silent_operators().iter() {
-                exchange.send(operator, &encode(&Request::GetCluster));
-            }
-            while let Event::Reply(_) | Event::Retry = exchange.wait_for_event().await {}
-            // One reply may have shown the others' keys, or where their nodes are now.
-            let operation = &exchange.operation;
-            if operation.has_quorum_without(operation.list_silent_operators())
-                || Arc::ptr_eq(&view, &self.shared.get_view())
-                || operation.get_monotonic_time() >= operation.deadline
-            {
-                break;
-            }
-        }
-        let operation = &exchange.operation;
-        let result = match operation.has_quorum_without(operation.list_silent_operators()) {
-            true => Ok(self.get_cluster()),
-            false => Err(exchange.build_unavailable_error()),
-        };
-        exchange.linger();
-        result
+        cluster_update::fetch_documents(Operation::new(self, account)).await?;
+        Ok(self.get_cluster())
     }
 
     /// Sends a status request to the nodes of `username`, which opens the connections that a login

@@ -148,15 +148,6 @@ impl Operation {
         (self.get_operators() - excluded).count() >= THRESHOLD
     }
 
-    /// Returns a node of `operator` that does not own the account. Successive values of `index`
-    /// give all such nodes, starting at one that depends on the account.
-    pub fn select_other_node(&self, operator: OperatorIndex, index: usize) -> Option<&NodeAddress> {
-        let owner = self.get_owner(operator).id;
-        let nodes = self.get_route(operator).get_operator(operator).iter_nodes();
-        let index = (usize::from(self.account.0[31]) + index).checked_rem(nodes.len() - 1)?;
-        nodes.filter(|node| node.id != owner).nth(index)
-    }
-
     /// Returns the operators that have not replied in this operation.
     pub fn list_silent_operators(&self) -> OperatorSet {
         let is_silent = |it: &OperatorIndex| self.reports[it.to_offset()].cluster_digest.is_none();

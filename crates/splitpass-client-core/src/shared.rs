@@ -1,10 +1,10 @@
 //! The state that all clones of a client share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use splitpass_crypto::{Digest, SymmetricKey};
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
@@ -29,8 +29,8 @@ pub(super) struct Shared {
 struct State {
     /// The operators' time minus the wall clock, in milliseconds.
     clock_correction: i64,
-    /// For sealed and for unsealed requests.
-    next_update_times: [[Duration; OPERATOR_COUNT]; 2],
+    /// Each operator's last unsealed and last sealed download.
+    downloads: [[LastDownload; OPERATOR_COUNT]; 2],
     /// The adopted document at the last request. An adoption, which takes three operators, ends
     /// the intervals, because a rotation's next update may follow at once.
     update_digest: Option<Digest>,
@@ -41,6 +41,17 @@ struct State {
     task_count: usize,
     idle_waiters: Vec<oneshot::Sender<()>>,
 }
+
+#[derive(Default)]
+struct LastDownload {
+    start_time: Duration,
+    /// The earliest start of the next one.
+    next_time: Duration,
+    permit: Weak<()>,
+}
+
+/// Excludes further downloads of one operator's `cluster.json` until it is dropped.
+pub(super) type DownloadPermit = Arc<()>;
 
 /// Counts one background task until it is dropped.
 pub(super) struct TaskGuard(Arc<Shared>);
@@ -112,28 +123,39 @@ impl Shared {
         self.documents.read().is_known(operator, digest)
     }
 
-    /// Returns whether to ask `operator` for its `cluster.json` now.
-    pub fn begin_cluster_update(&self, operator: OperatorIndex) -> bool {
-        self.begin_fetch(operator, true)
-    }
-
-    /// As [`Self::begin_cluster_update`], for a request without a seal.
-    pub fn begin_unsealed_fetch(&self, operator: OperatorIndex) -> bool {
-        self.begin_fetch(operator, false)
-    }
-
-    fn begin_fetch(&self, operator: OperatorIndex, is_sealed: bool) -> bool {
+    /// Returns `None` if the last download from `operator` began within [`CLUSTER_UPDATE_INTERVAL`],
+    /// or still runs and began within `restart_delay`.
+    pub fn begin_download(
+        &self,
+        operator: OperatorIndex,
+        is_sealed: bool,
+        restart_delay: Duration,
+    ) -> Option<DownloadPermit> {
         let now = self.platform.get_monotonic_time();
+        let mut state = self.lock_downloads();
+        let entry = &mut state.downloads[usize::from(is_sealed)][operator.to_offset()];
+        let is_running = entry.permit.strong_count() > 0 && now < entry.start_time + restart_delay;
+        let permit = (now >= entry.next_time && !is_running).then(DownloadPermit::default)?;
+        let next_time = now + CLUSTER_UPDATE_INTERVAL;
+        *entry = LastDownload { start_time: now, next_time, permit: Arc::downgrade(&permit) };
+        Some(permit)
+    }
+
+    /// As [`Self::begin_download`], for a sealed download that begins whatever others there are.
+    pub fn renew_download(&self, operator: OperatorIndex) -> DownloadPermit {
+        let (now, permit) = (self.platform.get_monotonic_time(), DownloadPermit::default());
+        let entry =
+            LastDownload { start_time: now, next_time: now, permit: Arc::downgrade(&permit) };
+        self.lock_downloads().downloads[usize::from(true)][operator.to_offset()] = entry;
+        permit
+    }
+
+    fn lock_downloads(&self) -> MutexGuard<'_, State> {
         let (digest, mut state) = (*self.get_cluster().get_digest(), self.state.lock());
         if state.update_digest.replace(digest) != Some(digest) {
-            state.next_update_times = Default::default();
+            state.downloads = Default::default();
         }
-        let next_time = &mut state.next_update_times[usize::from(is_sealed)][operator.to_offset()];
-        let is_due = *next_time <= now;
-        if is_due {
-            *next_time = now + CLUSTER_UPDATE_INTERVAL;
-        }
-        is_due
+        state
     }
 
     /// Records that an authenticated reply of `operator` names its `cluster.json` by `digest`.

@@ -6,6 +6,7 @@
 
 mod client;
 mod error;
+mod executor;
 mod runtime;
 mod ticket;
 mod verifier;

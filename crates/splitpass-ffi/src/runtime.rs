@@ -38,7 +38,7 @@ impl BlockingRuntime {
                 .to_owned(),
             subcode: None,
         })?;
-        runtime.block_on(future).map_err(Into::into)
+        crate::executor::block_on(runtime, future).map_err(Into::into)
     }
 }
 

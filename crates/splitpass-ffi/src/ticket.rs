@@ -7,6 +7,7 @@ use splitpass_client::{Action, Cluster, PlatformFuture, SigningKey, Ticket, User
 use splitpass_protocol::cluster::parse_registrar_key;
 
 use crate::SplitpassError;
+use crate::executor::defer_callback;
 use crate::runtime::parse_cluster;
 
 /// Issues tickets in a provider's back end. It contacts no operator.
@@ -70,9 +71,12 @@ impl TicketIssuer {
 /// The call blocks only the caller's own thread, which runs the client's future.
 impl splitpass_client::TicketSource for SourceAdapter {
     fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>> {
-        let result =
-            self.0.fetch_ticket().and_then(|text| Ok(Ticket::parse(&Zeroizing::new(text))?));
-        Box::pin(std::future::ready(result.map_err(|error| error.to_string())))
+        let source = Arc::clone(&self.0);
+        defer_callback(move || {
+            let result =
+                source.fetch_ticket().and_then(|text| Ok(Ticket::parse(&Zeroizing::new(text))?));
+            result.map_err(|error| error.to_string())
+        })
     }
 }
 

@@ -10,6 +10,7 @@ use splitpass_verifier::{
 };
 
 use crate::SplitpassError;
+use crate::executor::defer_callback;
 use crate::runtime::{BlockingRuntime, build_config, parse_cluster, parse_duration};
 
 /// Accepts each login once, and never after its password was replaced.
@@ -139,18 +140,26 @@ fn parse_untrusted<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, Spli
 impl splitpass_verifier::ExpiringStore for StoreAdapter {
     fn add(&self, key: &str, value: &str, lifetime: Duration) -> StoreFuture<bool> {
         let lifetime_ms = lifetime.as_millis().try_into().unwrap_or(i64::MAX);
-        convert_result(self.0.add(key.to_owned(), value.to_owned(), lifetime_ms))
+        let value = value.to_owned();
+        self.call_store(key, move |store, key| store.add(key, value, lifetime_ms))
     }
 
     fn get(&self, key: &str) -> StoreFuture<Option<String>> {
-        convert_result(self.0.get(key.to_owned()))
+        self.call_store(key, |store, key| store.get(key))
     }
 
     fn delete(&self, key: &str) -> StoreFuture<bool> {
-        convert_result(self.0.delete(key.to_owned()))
+        self.call_store(key, |store, key| store.delete(key))
     }
 }
 
-fn convert_result<T: Send + 'static>(result: Result<T, SplitpassError>) -> StoreFuture<T> {
-    Box::pin(std::future::ready(result.map_err(|error| StoreError(error.to_string()))))
+impl StoreAdapter {
+    fn call_store<T: Send + 'static>(
+        &self,
+        key: &str,
+        call: impl FnOnce(&dyn ExpiringStore, String) -> Result<T, SplitpassError> + 'static,
+    ) -> StoreFuture<T> {
+        let (store, key) = (Arc::clone(&self.0), key.to_owned());
+        defer_callback(move || call(&*store, key).map_err(|error| StoreError(error.to_string())))
+    }
 }

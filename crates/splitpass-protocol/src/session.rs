@@ -1,10 +1,13 @@
 //! The session token, and the session key and proof that a client and an application derive.
 
+use std::marker::PhantomData;
 use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use serde::{Deserialize, Serialize};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use splitpass_crypto::{Digest, Element, Signature, SymmetricKey};
 
 use crate::encoding::encode_with_domain;
@@ -34,8 +37,7 @@ pub struct Challenge {
 /// A JWS in general JSON serialization (RFC 7515) with three operators' EdDSA signatures.
 ///
 /// Operators see tokens, so a token proves nothing without the proof of [`compute_proof`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Token {
     /// The base64url JSON of the [`SessionClaims`].
     pub payload: String,
@@ -44,8 +46,7 @@ pub struct Token {
 }
 
 /// One signature of a [`Token`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TokenSignature {
     /// The base64url of `{"alg":"EdDSA","kid":"OPERATOR.KEY_EPOCH"}`.
     pub protected: String,
@@ -101,6 +102,49 @@ impl Token {
             .ok_or(MalformedToken("payload"))?;
         let [first, second, third] = self.signatures.each_ref().map(TokenSignature::decode);
         Ok(Certified { statement, signatures: [first?, second?, third?] })
+    }
+}
+
+impl<'de> Deserialize<'de> for Token {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Members {
+            payload: String,
+            signatures: [TokenSignature; THRESHOLD],
+        }
+        let Members { payload, signatures } =
+            deserializer.deserialize_map(ObjectVisitor(PhantomData))?;
+        Ok(Self { payload, signatures })
+    }
+}
+
+impl<'de> Deserialize<'de> for TokenSignature {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Members {
+            protected: String,
+            signature: String,
+        }
+        let Members { protected, signature } =
+            deserializer.deserialize_map(ObjectVisitor(PhantomData))?;
+        Ok(Self { protected, signature })
+    }
+}
+
+/// Reads the struct `T` only from an object. Its derived implementation also accepts an array.
+struct ObjectVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(map))
     }
 }
 

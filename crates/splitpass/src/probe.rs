@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use splitpass_client::{ClientConfig, create_client};
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress, Reports};
 use splitpass_protocol::message::{Reply, Request, Response};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, PeerClient};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,18 +120,6 @@ impl DocumentSource {
     pub async fn fetch_updates(&self, cluster: &Cluster) -> Result<(Cluster, Vec<View>)> {
         let views = self.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
         Ok((merge_views(cluster, &views)?, views))
-    }
-
-    /// Returns `cluster` as three operators hold it. Fails if fewer reply.
-    pub async fn fetch_confirmed_updates(&self, cluster: &Cluster) -> Result<Cluster> {
-        let (merged, mut views) = self.fetch_updates(cluster).await?;
-        if merged.get_digest() != cluster.get_digest() {
-            views.extend(self.fetch_views(&merged, SAMPLED_NODE_COUNT).await);
-        }
-        let reports = select_reports(&views);
-        let count = reports.0.iter().flatten().count();
-        ensure!(count >= THRESHOLD, "only {count} operators replied; an update needs {THRESHOLD}");
-        Ok(cluster.follow_reports(&reports, &[0; OPERATOR_COUNT]).unwrap_or(cluster.clone()))
     }
 }
 

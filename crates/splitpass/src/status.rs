@@ -1,7 +1,8 @@
 //! `splitpass status` and `splitpass update-cluster`.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
+use splitpass_client::{ClientConfig, create_client};
 use splitpass_crypto::Digest;
 use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
 use splitpass_protocol::message::{Refusal, Reply, Request, Response};
@@ -101,7 +102,11 @@ fn print_table(status: &ClusterStatus) {
 /// Rewrites `cluster.json` with the updates that three operators hold.
 pub async fn update_cluster(file: ClusterFile) -> Result<()> {
     let pinned = file.load()?;
-    let cluster = DocumentSource::ClientPorts.fetch_confirmed_updates(&pinned).await?;
+    let client = create_client(pinned.clone().into(), ClientConfig::default());
+    let cluster = client.update_cluster().await.context(
+        "fewer than three operators replied; if the nodes in cluster.json have been replaced, get a \
+         newer copy from an operator and pass it as --cluster",
+    )?;
     if cluster.get_digest() != pinned.get_digest() {
         write_cluster(&file.get_path(), &cluster)?;
     }

@@ -1,5 +1,6 @@
 // Runs Argon2id off the calling thread.
 
+import { limitDuration } from "../timeout.js";
 import { MAX_THREAD_COUNT } from "./kernel.js";
 import type { Job, Setup } from "./worker.js";
 
@@ -30,6 +31,8 @@ const IDLE_TIMEOUT_MS = 60_000;
 class WorkerGroup {
   hasFailed = false;
   readonly #threads: Thread[] = [];
+  /** Resolves when the leader's script runs. A hash needs no helper. */
+  readonly #start: Promise<void>;
   #job?: { resolve(bytes: Uint8Array): void; reject(error: Error): void };
 
   constructor(
@@ -40,22 +43,34 @@ class WorkerGroup {
       this.hasFailed = true;
       this.#job?.reject(error);
     };
+    let onStart: () => void;
+    this.#start = new Promise((resolve) => (onStart = resolve));
+    const onOutput = (bytes: Uint8Array) => (bytes.length ? this.#job?.resolve(bytes) : onStart());
     const channels = Array.from({ length: threadCount - 1 }, () => new MessageChannel());
     const portLists = [channels.map(({ port1 }) => port1), ...channels.map(({ port2 }) => [port2])];
     for (const [threadIndex, ports] of portLists.entries()) {
-      const thread = threads.startWorker(source, (bytes) => this.#job?.resolve(bytes), onError);
+      const thread = threads.startWorker(source, onOutput, onError);
       this.#threads.push(thread);
-      thread.postMessage({ module, threadIndex, ports, memoryKib }, ports);
+      thread.postMessage(
+        { module, threadIndex, ports, memoryKib, needsReply: threadIndex === 0 },
+        ports,
+      );
     }
   }
 
-  run(job: Job): Promise<Uint8Array> {
+  async run(job: Job, timeoutMs?: number): Promise<Uint8Array> {
     const leader = this.#threads[0];
     leader?.ref?.();
-    return new Promise<Uint8Array>((resolve, reject) => {
+    const output = new Promise<Uint8Array>((resolve, reject) => {
       this.#job = { resolve, reject };
       leader?.postMessage(job, [job.bytes.buffer]);
-    }).finally(() => leader?.unref?.());
+    });
+    try {
+      await limitDuration(Promise.race([this.#start, output]), "the worker's start", timeoutMs);
+      return await output;
+    } finally {
+      leader?.unref?.();
+    }
   }
 
   terminate(): void {
@@ -95,14 +110,14 @@ export class WorkerPool {
     }
   }
 
-  async run(job: Job, signal: AbortSignal): Promise<Uint8Array> {
+  async run(job: Job, signal: AbortSignal, timeoutMs?: number): Promise<Uint8Array> {
     if (this.#runningCount < this.threads.maxHashCount) this.#runningCount += 1;
     else await new Promise<void>((resolve) => this.#waiters.push(resolve));
     let group;
     try {
       signal.throwIfAborted();
       group = this.#takeGroup(job.profile[0]);
-      const output = await group.run(job);
+      const output = await group.run(job, timeoutMs);
       this.#releaseGroup(group);
       return output;
     } catch (error) {

@@ -15,6 +15,8 @@ export interface Setup {
   threadIndex: number;
   ports: MessagePort[];
   memoryKib: number;
+  /** Whether to answer this message with an empty output. */
+  needsReply?: boolean;
 }
 
 /** Takes the baseline compiler's slow code out of the first hash, and its erasure the page faults. */
@@ -32,7 +34,8 @@ export function handleMessage(
     leader.computeHash(bytes, profile, () => reply(bytes, [bytes.buffer]));
     return;
   }
-  const { module, threadIndex, ports, memoryKib } = message;
+  const { module, threadIndex, ports, memoryKib, needsReply } = message;
+  if (needsReply) reply(new Uint8Array(), []);
   if (threadIndex === 0) {
     leader = new Leader(module, Math.max(memoryKib, WARM_UP_PROFILE[0]), ports);
     leader.computeHash(new Uint8Array(64), WARM_UP_PROFILE);

@@ -166,7 +166,12 @@ export class Verifier {
 }
 
 function encodeToken(token: unknown): string {
-  const json = JSON.stringify(token) as string | undefined;
+  let json;
+  try {
+    json = JSON.stringify(token);
+  } catch {
+    // The value is nested too deeply, or has a cycle or a `BigInt`.
+  }
   if (!json || json.length > MAX_TOKEN_LENGTH) throw createRejection("the token is malformed");
   return json;
 }

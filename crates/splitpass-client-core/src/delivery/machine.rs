@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use splitpass_protocol::transport::{
-    Cookie, Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
+    Cookie, Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket,
 };
 use splitpass_protocol::{NodeId, THRESHOLD};
 
@@ -146,6 +146,8 @@ struct Request {
     packet: RequestPacket,
     /// Whether the request or its reply does not fit a datagram.
     is_large: bool,
+    /// Whether its reply is `cluster.json`, of which a slow link cannot carry several copies.
+    is_download: bool,
     is_superseded: bool,
     submit_time: Duration,
     schedules: PerCarrier<Schedule>,
@@ -159,6 +161,8 @@ struct Schedule {
     /// `None` if the time until the reply is no round trip.
     first_time: Option<Duration>,
     last_time: Duration,
+    /// Whether an HTTP request carries it now.
+    is_in_flight: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -210,21 +214,14 @@ impl Delivery {
             let id = packet.as_ref().map(RequestPacket::get_id);
             self.pending = Some(Pending { id, send_time: Some(now), timeout_count, silent_since });
         }
-        let is_sealed = |it: &RequestPacket| matches!(it.body, RequestBody::Sealed(_));
-        for other in &mut self.requests {
-            other.is_superseded |= match other.kind {
-                // Only a sealed document counts as the operator's report.
-                RequestKind::Document => {
-                    kind == RequestKind::Document
-                        && (packet.as_ref().is_some_and(is_sealed) || !is_sealed(&other.packet))
-                }
-                _ => kind == RequestKind::Awaited,
-            };
+        for other in self.requests.iter_mut().filter(|it| it.kind != RequestKind::Document) {
+            other.is_superseded |= kind == RequestKind::Awaited;
         }
         self.requests.extend(packet.map(|packet| Request {
             kind,
             packet,
             is_large,
+            is_download: false,
             is_superseded: false,
             submit_time: now,
             schedules: Default::default(),
@@ -358,8 +355,9 @@ impl Delivery {
         let (schedule, mut packet) = (&mut schedules[carrier as usize], packet.clone());
         let is_new = schedule.count == 0;
         let first_time = if is_new { Some(now) } else { schedule.first_time };
+        let (count, is_in_flight) = (schedule.count + 1, carrier != Datagram);
         *schedule =
-            Schedule { state: State::Sent, count: schedule.count + 1, first_time, last_time: now };
+            Schedule { state: State::Sent, count, first_time, last_time: now, is_in_flight };
         match carrier {
             Datagram => {
                 packet.cookie =
@@ -411,6 +409,38 @@ impl Delivery {
 
     pub fn cancel_request(&mut self, id: RequestId) {
         self.requests.retain(|request| request.packet.get_id() != id);
+    }
+
+    /// Marks `id` as a request for `cluster.json`. It is not repeated while an HTTP request carries it.
+    pub fn mark_download(&mut self, id: RequestId) {
+        if let Some(index) = self.find_request(id) {
+            self.requests[index].is_download = true;
+        }
+    }
+
+    pub fn is_download(&self, id: RequestId) -> bool {
+        self.find_request(id).is_some_and(|index| self.requests[index].is_download)
+    }
+
+    /// Records that the HTTP request that carried `id` has ended, with or without its reply.
+    pub fn finish_post(&mut self, carrier: Carrier, id: RequestId) {
+        if let Some(index) = self.find_request(id) {
+            self.requests[index].schedules[carrier as usize].is_in_flight = false;
+        }
+    }
+
+    /// Returns whether an HTTP request carries `id`, or will without having failed before.
+    pub fn expects_response(&self, id: RequestId) -> bool {
+        self.find_request(id).map(|index| &self.requests[index]).is_some_and(|request| {
+            self.iter_carriers(request).any(|carrier| {
+                let Schedule { state, is_in_flight, .. } = request.schedules[carrier as usize];
+                let is_planned = matches!(
+                    (carrier, state),
+                    (_, State::Due | State::Late) | (Relay, State::Sent)
+                );
+                is_in_flight || is_planned && !request.is_superseded
+            })
+        })
     }
 
     /// Returns whether the latest awaited request has its reply.
@@ -535,8 +565,13 @@ impl Delivery {
             (conditions.mode == Mode::Blocked, self.is_congested(conditions));
         let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
         let mut timeout = self.get_timeout(carrier, conditions);
+        let relay = request.schedules[Relay as usize];
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
+            (Relay, _) if request.is_download && relay.is_in_flight => return None,
+            (Https, State::Due) if request.is_download && relay.is_in_flight => {
+                return Some(relay.last_time + REQUEST_TIMEOUT.min(conditions.timeout / 3));
+            }
             (Https, _)
                 if (is_congested || self.silence.is_shed[Relay as usize])
                     && !conditions.has_connected

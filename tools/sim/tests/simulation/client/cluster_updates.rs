@@ -10,6 +10,7 @@ use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
+use splitpass_protocol::transport::{ReplyBody, ReplyPacket};
 use splitpass_sim::guesser::Guesser;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
@@ -84,6 +85,20 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
     let config = Simulation::build_client_config(&OperatorIndex::ALL);
     let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
     fixture.rotate_keys();
+    // The unsealed document lacks the last update, so the adoption needs sealed downloads.
+    let (rotated, operator) = (fixture.get_cluster(), OperatorIndex::ALL[0]);
+    let change = OperatorChange::PutNodes(Vec::new());
+    fixture.publish_cluster(rotated.change_own_entry(&fixture.get_keys(operator), change).unwrap());
+    fixture.network.set_packet_interceptor(move |network, transmission| {
+        let document = encode(rotated.get_document());
+        let edit_reply = |mut reply: Option<ReplyPacket>| {
+            if let Some(ReplyPacket { body: ReplyBody::Cluster(bytes), .. }) = &mut reply {
+                *bytes = document;
+            }
+            reply
+        };
+        network.transmit_packet(transmission).map_ok(edit_reply).boxed()
+    });
     Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::WrongEvaluation).install();
     // The liars answer first, and all others during the first Argon2id run.
     for operator in 3..=5 {

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{Either, join, join_all, select};
 use rand::RngExt;
-use splitpass_client_core::{PlatformFuture, Storage, StorageError, WriteOptions, WriteReceipt};
+use splitpass_client_core::{
+    ErrorSubcode, PlatformFuture, Storage, StorageError, WriteOptions, WriteReceipt,
+};
 use splitpass_node::{PeerRequest, paxos};
 use splitpass_sim::Scheduler;
 
@@ -282,4 +284,35 @@ fn rejected_login_keeps_a_device_key_that_it_could_not_read() {
     let result = fixture.log_in_with(&client, "a typo", None).0;
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
     assert_eq!(*storage.items.lock(), items);
+}
+
+#[test]
+fn calls_end_if_the_storage_never_answers() {
+    struct StalledStorage;
+
+    impl Storage for StalledStorage {
+        fn load_item(&self, _: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+            futures::future::pending().boxed()
+        }
+
+        fn save_item(&self, _: &str, _: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+            futures::future::pending().boxed()
+        }
+
+        fn remove_item(&self, _: &str) -> PlatformFuture<Result<(), StorageError>> {
+            futures::future::pending().boxed()
+        }
+    }
+
+    let fixture = Fixture::new(1);
+    let client = fixture.create_client().with_storage(Some(Arc::new(StalledStorage)));
+    let calls = async {
+        client.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await.unwrap();
+        client.register("bob", PASSWORD, Default::default()).await.unwrap_err().get_subcode()
+    };
+    let result = fixture.block_on(
+        select(pin!(calls), pin!(fixture.sleep(2 * TIMEOUT)))
+            .map(|either| matches!(either, Either::Left((Some(ErrorSubcode::StorageFailed), _)))),
+    );
+    assert!(result);
 }

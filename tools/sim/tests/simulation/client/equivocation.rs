@@ -115,6 +115,9 @@ fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
             (**document, reply.cluster_digest) =
                 (genesis.get_document().clone(), *genesis.get_digest());
         }
+        if let (2.., Ok(Response::Status { .. })) = (operator, &reply.result) {
+            reply.cluster_digest = *genesis.get_digest();
+        }
     });
     // With a challenge, no revocation check shows the verifier the other operators' digests.
     let verifier = Verifier::new(verifier_client.clone(), VerifierConfig::default());

@@ -52,6 +52,32 @@ fn client_learns_the_new_owners_from_any_listed_node_that_still_runs() {
 }
 
 #[test]
+fn login_and_update_find_the_only_listed_node_that_runs_among_twelve() {
+    let config = SimulationConfig { node_counts: [1, 1, 1, 12, 1], ..SimulationConfig::default() };
+    let simulation = Simulation::with_config(3, config);
+    simulation.block_on(register_account(&simulation, USERNAME));
+    let (first_cluster, listed_nodes) = (simulation.get_cluster(), simulation.list_nodes());
+    for operator in OperatorIndex::ALL {
+        add_node(&simulation, NodeName { operator, id: NodeId(13) }, &[13]);
+        simulation.block_on(simulation.wait_until_ready());
+        simulation.advance_time(5 * SECOND);
+    }
+    for running_node in (1..=12).map(|id| NodeName::new(4, id)) {
+        simulation.network.heal();
+        for &name in listed_nodes.iter().filter(|name| **name != running_node) {
+            simulation.network.block_link(Host::Client, Host::Node(name));
+        }
+        let create_client = || create_outdated_client(&simulation, &first_cluster);
+        simulation.block_on(async {
+            let (client, request) = (create_client(), SessionRequest::default());
+            client.login(USERNAME, OLD_PASSWORD, &request, Default::default()).await.unwrap();
+            let cluster = create_client().update_cluster().await.unwrap();
+            assert_eq!(cluster.get_digest(), simulation.get_cluster().get_digest());
+        });
+    }
+}
+
+#[test]
 fn client_asks_no_other_node_while_three_operators_reply_or_in_the_first_seconds_of_silence() {
     let config = SimulationConfig { node_counts: [2; 5], ..SimulationConfig::default() };
     let simulation = Simulation::with_config(2, config);

@@ -1,6 +1,7 @@
 //! The sealed transport: routes and timers, untrusted hints and relays, and replayed packets.
 
 mod delays;
+mod downloads;
 mod hints;
 mod relays;
 mod replays;

@@ -1,0 +1,273 @@
+//! Decides which nodes to ask for `cluster.json`, and when.
+//!
+//! The document is large, and concurrent copies share one link. So few downloads run at a time, a
+//! running one is not repeated, and one that is no longer needed is cancelled.
+
+use std::time::Duration;
+
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::Request;
+use splitpass_protocol::transport::{RequestBody, RequestId};
+use splitpass_protocol::{NodeId, OperatorIndex, THRESHOLD};
+
+use super::{Driver, build_packet};
+use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
+use crate::delivery::{Mode, RequestKind};
+use crate::operation::Operation;
+use crate::shared::DownloadPermit;
+
+/// The time between two batches of a search. Each batch is twice as large as the last.
+const SEARCH_INTERVAL: Duration = scale(REQUEST_TIMEOUT, 1, 2);
+const MAX_SEARCH_BATCH_SIZE: usize = 8;
+
+/// One phase's requests for `cluster.json`.
+#[derive(Default)]
+pub(super) struct Downloads {
+    /// In the order of their creation.
+    entries: Vec<Download>,
+    searches: Vec<Search>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DownloadKind {
+    /// The operator's reply has named a document that the client lacks.
+    Sealed,
+    /// The client lacks the operator's transport key.
+    Unsealed,
+    /// Unsealed, and to a node that may no longer exist.
+    Probe,
+}
+
+struct Download {
+    kind: DownloadKind,
+    target: (OperatorIndex, NodeId),
+    /// `None` until it starts.
+    id: Option<RequestId>,
+    /// When it started, or the time before which it must not.
+    start_time: Duration,
+    /// `None` for a probe, and once no response is expected.
+    permit: Option<DownloadPermit>,
+}
+
+/// The nodes of one operator that are still to be probed.
+struct Search {
+    operator: OperatorIndex,
+    nodes: Vec<NodeId>,
+    batch_size: usize,
+    batch_time: Duration,
+    _permit: DownloadPermit,
+}
+
+impl Driver {
+    /// Queues a download from `target`, unless the client has a recent one from its operator.
+    pub fn queue_download(
+        &mut self,
+        operation: &Operation,
+        target: (OperatorIndex, NodeId),
+        kind: DownloadKind,
+    ) {
+        if let Some(permit) = acquire_permit(operation, target.0, kind) {
+            self.cancel_downloads(|it| {
+                (it.target.0, it.kind) == (target.0, kind)
+                    && it.id.and(it.permit.as_ref()).is_none()
+            });
+            let (start_time, permit) = (Duration::ZERO, Some(permit));
+            self.downloads.entries.push(Download { kind, target, id: None, start_time, permit });
+        }
+    }
+
+    /// Counts the awaited request `id` for `cluster.json` as a running download.
+    pub fn track_download(
+        &mut self,
+        operation: &Operation,
+        operator: OperatorIndex,
+        id: RequestId,
+    ) {
+        let (kind, target) = (DownloadKind::Sealed, (operator, operation.get_owner(operator).id));
+        let (start_time, permit) =
+            (operation.get_monotonic_time(), operation.client.shared.renew_download(operator));
+        let download = Download { kind, target, id: Some(id), start_time, permit: Some(permit) };
+        self.downloads.entries.push(download);
+    }
+
+    /// Begins to probe the nodes of `operator` that do not own the account, in a random rotation.
+    pub(super) fn start_search(&mut self, operation: &Operation, operator: OperatorIndex) {
+        let owner = operation.get_owner(operator).id;
+        let entry = operation.get_route(operator).get_operator(operator);
+        let mut nodes: Vec<_> = entry.iter_nodes().map(|it| it.id).collect();
+        nodes.retain(|node| *node != owner);
+        if !nodes.is_empty()
+            && let Some(_permit) = acquire_permit(operation, operator, DownloadKind::Probe)
+        {
+            let random = u16::from_le_bytes(operation.client.shared.platform.generate_bytes());
+            let offset = usize::from(random) % nodes.len();
+            nodes.rotate_left(offset);
+            let (batch_size, batch_time) = (1, Duration::ZERO);
+            self.downloads.searches.retain(|it| it.operator != operator);
+            self.downloads.searches.push(Search {
+                operator,
+                nodes,
+                batch_size,
+                batch_time,
+                _permit,
+            });
+        }
+    }
+
+    /// Handles an unsealed document in the name of `operator`. If it `is_new`, the retry gets time to
+    /// show that the queued downloads are needless. Only a sealed reply cancels them.
+    pub(super) fn handle_document(&mut self, operator: OperatorIndex, is_new: bool, now: Duration) {
+        self.downloads.searches.retain(|it| !is_new && it.operator != operator);
+        for download in self.downloads.entries.iter_mut().filter(|it| is_new && it.id.is_none()) {
+            if download.kind == DownloadKind::Unsealed && download.start_time.is_zero() {
+                download.start_time = now + REQUEST_TIMEOUT;
+            }
+        }
+    }
+
+    /// Handles a sealed reply, which proves that the client has the operator's address and key.
+    pub(super) fn cancel_unsealed_downloads(&mut self, operator: OperatorIndex) {
+        self.downloads.searches.retain(|it| it.operator != operator);
+        self.cancel_downloads(|it| it.target.0 == operator && it.kind != DownloadKind::Sealed);
+    }
+
+    /// Cancels needless downloads and starts those that are due. Returns when to call it next.
+    pub(super) fn advance_downloads(&mut self, operation: &Operation, now: Duration) -> Duration {
+        if self.downloads.entries.is_empty() && self.downloads.searches.is_empty() {
+            return Duration::MAX;
+        }
+        let silent = operation.list_silent_operators();
+        self.cancel_downloads(|it| {
+            it.kind == DownloadKind::Sealed
+                && !silent.contains(it.target.0)
+                && !operation.has_cluster_update(it.target.0)
+        });
+        let mut failed_probes = Vec::new();
+        for download in &mut self.downloads.entries {
+            let delivery = &self.scheduler.deliveries[download.target.0.to_offset()];
+            if download.id.is_some_and(|id| !delivery.expects_response(id)) {
+                download.permit = None;
+                failed_probes.extend(download.id.filter(|_| download.kind == DownloadKind::Probe));
+            }
+        }
+        self.cancel_downloads(|it| it.id.is_some_and(|id| failed_probes.contains(&id)));
+        if operation.has_quorum_without(silent) {
+            self.downloads.searches.clear();
+        }
+        let next_time = self.start_queued_downloads(operation, now);
+        match self.scheduler.conditions.mode {
+            Mode::Blocked => next_time.min(self.send_probes(operation, now)),
+            _ => next_time,
+        }
+    }
+
+    fn start_queued_downloads(&mut self, operation: &Operation, now: Duration) -> Duration {
+        let mut next_time = Duration::MAX;
+        for index in 0..self.downloads.entries.len() {
+            let Download { kind, target, id: None, start_time, .. } = self.downloads.entries[index]
+            else {
+                continue;
+            };
+            let (mut running_count, mut last_time) = (0, Duration::ZERO);
+            for other in &self.downloads.entries {
+                if other.kind == kind && other.id.is_some() && other.permit.is_some() {
+                    (running_count, last_time) =
+                        (running_count + 1, last_time.max(other.start_time));
+                }
+            }
+            // One of three operators is honest. A sealed download may have only the 0.5 s for which
+            // its phase lingers, so three start at once.
+            let step_count = match kind {
+                DownloadKind::Sealed if running_count < THRESHOLD => 0,
+                _ => running_count.min(2) as u32,
+            };
+            let step = REQUEST_TIMEOUT.min(operation.client.config.timeout / 10);
+            let time = start_time.max(last_time + step * step_count);
+            if time > now {
+                next_time = next_time.min(time);
+                continue;
+            }
+            let id = match kind {
+                DownloadKind::Sealed => {
+                    let request = encode(&Request::GetCluster);
+                    self.send(operation, (target.0, None), &request, RequestKind::Document)
+                }
+                _ => Some(self.send_unsealed_request(operation, target)),
+            };
+            let download = &mut self.downloads.entries[index];
+            download.start_time = id.map_or(Duration::MAX, |_| now);
+            download.id = id;
+        }
+        next_time
+    }
+
+    fn send_probes(&mut self, operation: &Operation, now: Duration) -> Duration {
+        let mut targets = Vec::new();
+        for search in self.downloads.searches.iter_mut().filter(|it| it.batch_time <= now) {
+            let count = search.batch_size.min(search.nodes.len());
+            targets.extend(search.nodes.drain(..count).map(|node| (search.operator, node)));
+            search.batch_size = MAX_SEARCH_BATCH_SIZE.min(2 * search.batch_size);
+            search.batch_time = now + SEARCH_INTERVAL;
+        }
+        self.downloads.searches.retain(|search| !search.nodes.is_empty());
+        let (kind, max_age) = (DownloadKind::Probe, get_restart_delay(operation));
+        for target in targets {
+            let is_running = |it: &Download| {
+                (it.kind, it.target) == (kind, target) && now - it.start_time < max_age
+            };
+            if !self.downloads.entries.iter().any(is_running) {
+                let id = Some(self.send_unsealed_request(operation, target));
+                let download = Download { kind, target, id, start_time: now, permit: None };
+                self.downloads.entries.push(download);
+            }
+        }
+        self.downloads.searches.iter().map(|it| it.batch_time).min().unwrap_or(Duration::MAX)
+    }
+
+    fn send_unsealed_request(
+        &mut self,
+        operation: &Operation,
+        target: (OperatorIndex, NodeId),
+    ) -> RequestId {
+        let id =
+            RequestId { channel: operation.client.shared.platform.generate_bytes(), counter: 0 };
+        let packet = Some(build_packet(target, RequestBody::GetCluster(id)));
+        let (now, conditions) = (operation.get_monotonic_time(), &self.scheduler.conditions);
+        let delivery = &mut self.scheduler.deliveries[target.0.to_offset()];
+        delivery.submit_request(now, RequestKind::Document, packet, true, conditions);
+        delivery.mark_download(id);
+        id
+    }
+
+    /// Also drops the HTTP requests that carry nothing else, which frees the link.
+    fn cancel_downloads(&mut self, predicate: impl Fn(&Download) -> bool) {
+        let deliveries = &mut self.scheduler.deliveries;
+        self.downloads.entries.retain(|download| {
+            let is_cancelled = predicate(download);
+            if let Some(id) = download.id.filter(|_| is_cancelled) {
+                deliveries[download.target.0.to_offset()].cancel_request(id);
+                self.posts.retain(|post| {
+                    post.requests.iter().any(|(operator, id)| {
+                        !post.has_only_downloads
+                            || deliveries[operator.to_offset()].find_request(*id).is_some()
+                    })
+                });
+            }
+            !is_cancelled
+        });
+    }
+}
+
+fn acquire_permit(
+    operation: &Operation,
+    operator: OperatorIndex,
+    kind: DownloadKind,
+) -> Option<DownloadPermit> {
+    let is_sealed = kind == DownloadKind::Sealed;
+    operation.client.shared.begin_download(operator, is_sealed, get_restart_delay(operation))
+}
+
+/// Returns the age at which a download may have lost its connection, so that another may join it.
+fn get_restart_delay(operation: &Operation) -> Duration {
+    operation.client.config.timeout / 2
+}
