@@ -14,6 +14,7 @@ release take no part in reservations.
 
 **Tests.** `only_one_of_two_simultaneous_replacements_is_applied`, `a_key_is_not_erased_before_its_nodes_have_fetched_every_acknowledged_record` and
 `share_that_arrives_before_its_key_epoch_is_opened_without_a_login` failed before the fix.
+The reproduction of three simultaneous replacements no longer shows the bug.
 
 **Rejected.** Counting a share under an unknown epoch as missing would let any user raise the alert for good. Share recovery is still not part of
 the random scenarios.

@@ -10,4 +10,4 @@
 
 **Cost.** A forward step of the wall clock by over five minutes ends the open challenges.
 
-**Test.** `challenge_expires_after_five_minutes_in_a_store_that_keeps_it`. It failed before the fix. The reproduction was not run again.
+**Test.** `challenge_expires_after_five_minutes_in_a_store_that_keeps_it`. It failed before the fix. The reproduction no longer shows the bug.
