@@ -1,6 +1,7 @@
 //! One HTTP request: its checks, its round and its response.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,10 +9,12 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use splitpass_protocol::transport::{
-    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,
+    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse, RequestBody,
+    RequestPacket,
 };
 use splitpass_server::service::{Monitored, identify_source};
 
+use crate::link::Link;
 use crate::relay::Relay;
 use crate::round::{Reply, Round};
 use crate::warnings::has_proxy_header;
@@ -75,11 +78,11 @@ async fn run_round(
     }
     let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
     let mut longest_round_trip = Duration::ZERO;
-    for (index, packet) in packets.into_iter().enumerate() {
+    for (index, mut packet) in packets.into_iter().enumerate() {
         let waiter = round.create_waiter(index < awaited_count);
         if !is_admitted {
             waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited));
-        } else if let Some(link) = relay.links.find_link(&packet) {
+        } else if let Some(link) = select_link(relay, &mut packet) {
             // A request for no reply only notifies, and the relay keeps nothing of it.
             let waiter = (reply_count > 0).then_some(waiter);
             let round_trip = relay.links.forward_packet(link, source, packet, waiter);
@@ -87,7 +90,6 @@ async fn run_round(
                 longest_round_trip = longest_round_trip.max(round_trip);
             }
         } else {
-            relay.has_unknown_node.notify_one();
             waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::Unreachable));
         }
     }
@@ -104,6 +106,18 @@ async fn run_round(
     let (packets, permits): (_, Vec<_>) =
         replies.into_iter().map(|reply| (reply.packet, reply.permit)).unzip();
     Ok(Bytes::from_owner(ResponseBody(RelayResponse(packets).encode(), permits)))
+}
+
+/// A client's `cluster.json` may list only removed nodes. No seal binds its request for the current
+/// one to such a node, so that goes to another node of the operator.
+fn select_link(relay: &Relay, packet: &mut RequestPacket) -> Option<Arc<Link>> {
+    relay.links.find_link(packet).or_else(|| {
+        relay.has_unknown_node.notify_one();
+        let is_unsealed = matches!(packet.body, RequestBody::GetCluster(_));
+        let link = is_unsealed.then(|| relay.links.find_working_link(packet.operator))??;
+        packet.node = link.node;
+        Some(link)
+    })
 }
 
 async fn read_request(request: Request<Incoming>) -> Result<RelayRequest, Refusal> {

@@ -95,7 +95,12 @@ impl Driver {
         let owner = operation.get_owner(operator).id;
         let entry = operation.get_route(operator).get_operator(operator);
         let mut nodes: Vec<_> = entry.iter_nodes().map(|it| it.id).collect();
-        nodes.retain(|node| *node != owner);
+        // A relay passes the request for a removed node to a current one, so it needs one request.
+        let is_shed =
+            self.scheduler.deliveries[operator.to_offset()].silence.is_shed.contains(&true);
+        if nodes.len() > 1 || operation.client.config.relay.is_none() || is_shed {
+            nodes.retain(|node| *node != owner);
+        }
         if !nodes.is_empty()
             && let Some(_permit) = acquire_permit(operation, operator, DownloadKind::Probe)
         {

@@ -89,6 +89,13 @@ impl Links {
         self.table.read().by_node.get(&(packet.operator, packet.node)).cloned()
     }
 
+    /// Returns a link to any reachable node of `operator`.
+    pub(crate) fn find_working_link(&self, operator: OperatorIndex) -> Option<Arc<Link>> {
+        let table = self.table.read();
+        let mut links = table.by_node.values().filter(|link| link.operator == operator);
+        links.find(|link| link.state.lock().path.get_route() != Route::Down).cloned()
+    }
+
     /// Forwards `packet` of the client at `source`, and makes `waiter` receive its reply.
     ///
     /// Returns the expected round trip, which is [`Duration::MAX`] unless a datagram carries it.

@@ -185,9 +185,9 @@ fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
 fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
     let cluster = TestCluster::start();
     let relay = cluster.start_relay(&[]);
-    let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
+    // The seal is for node 1, so node 2 answers with `UnknownKey`, which no relay makes up.
     let packets =
-        [RequestPacket { node: NodeId(2), body, ..seal_packet(&cluster, 1, &Request::GetStatus) }];
+        [RequestPacket { node: NodeId(2), ..seal_packet(&cluster, 1, &Request::GetStatus) }];
     let address = cluster.reserve_address();
     let socket = UdpSocket::bind(&address).unwrap();
 
@@ -214,8 +214,19 @@ fn a_relay_forwards_only_to_nodes_that_three_operators_list() {
     cluster.start_operators(&[3, 4, 5]);
     cluster.start_node(1, 2);
     wait_until("the relay reaches the new node", || {
-        matches!(post_packets(&relay, DIRECT, 1, &packets)[..], [ReplyBody::Cluster(_)])
+        post_packets(&relay, DIRECT, 1, &packets) == [ReplyBody::Hint(Hint::UnknownKey)]
     });
+}
+
+#[test]
+fn a_relay_gets_cluster_json_for_a_client_that_names_a_removed_node() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&[]);
+    let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
+    let packets =
+        [RequestPacket { node: NodeId(7), body, ..seal_packet(&cluster, 1, &Request::GetStatus) }];
+    let expected = [ReplyBody::Cluster(encode(cluster.read_cluster().get_document()))];
+    wait_until("the relay answers", || post_packets(&relay, DIRECT, 1, &packets) == expected);
 }
 
 #[test]

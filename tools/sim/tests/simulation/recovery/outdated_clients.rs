@@ -1,9 +1,12 @@
 //! Clients whose `cluster.json` names only removed nodes as the owners of an account.
 
 use parking_lot::Mutex;
+use splitpass_client_core::{Carrier, ClientConfig};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::message::Request;
+use splitpass_protocol::transport::RequestBody;
+use splitpass_sim::RelayBehavior;
 
 use super::*;
 
@@ -75,6 +78,34 @@ fn login_and_update_find_the_only_listed_node_that_runs_among_twelve() {
             assert_eq!(cluster.get_digest(), simulation.get_cluster().get_digest());
         });
     }
+}
+
+#[test]
+fn client_whose_listed_nodes_are_all_gone_learns_the_new_ones_from_its_relay() {
+    let simulation = Simulation::with_config(4, SimulationConfig::default());
+    simulation.block_on(register_account(&simulation, USERNAME));
+    let first_cluster = simulation.get_cluster();
+    for operator in OperatorIndex::ALL {
+        add_node(&simulation, NodeName { operator, id: NodeId(2) }, &[2]);
+        simulation.block_on(simulation.wait_until_ready());
+        simulation.advance_time(5 * SECOND);
+        simulation.pause(operator.into());
+    }
+    // The real relay does this with an unsealed request for a node that it does not list.
+    simulation.network.set_packet_interceptor(|network, mut transmission| {
+        let is_unsealed = matches!(transmission.packet.body, RequestBody::GetCluster(_));
+        if is_unsealed && transmission.carrier == Carrier::Relay {
+            (transmission.destination.id, transmission.packet.node) = (NodeId(2), NodeId(2));
+        }
+        network.transmit_packet(transmission)
+    });
+    let relay = Some(simulation.network.add_relay(RelayBehavior::Honest));
+    let config = ClientConfig { relay, ..Simulation::build_client_config(&OperatorIndex::ALL) };
+    let client = Client::new(first_cluster, simulation.create_client_driver(), config);
+    let request = SessionRequest::default();
+    simulation
+        .block_on(client.login(USERNAME, OLD_PASSWORD, &request, Default::default()))
+        .unwrap();
 }
 
 #[test]
