@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** "finished calls leave no listener on a shared signal" in `sdk/test/failures.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug.

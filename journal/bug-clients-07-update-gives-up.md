@@ -14,3 +14,5 @@ download. The command calls it.
 for 1 s.
 
 **Tests.** `update_cluster_uses_its_whole_timeout` and `update_cluster_does_not_repeat_a_slow_download`.
+
+**Rerun.** Neither reproduction shows the bug any more.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** "a failed call closes the connections that a proxy has not answered" in `sdk/test/network.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug.

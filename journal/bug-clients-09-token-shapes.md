@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** Two in `sdk/test/failures.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug.

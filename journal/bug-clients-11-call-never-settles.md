@@ -12,3 +12,5 @@ worker reports its start, which has the same limit.
 **Cost.** A stalled storage adds that limit to a call. A save that has timed out may still complete later.
 
 **Tests.** `calls_end_if_the_storage_never_answers`, and two in `sdk/test/failures.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug. The simulator's test was not run before the fix.

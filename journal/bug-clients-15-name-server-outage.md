@@ -16,3 +16,5 @@ failed one pauses.
 `/etc/hosts` or a search domain resolves.
 
 **Tests.** `name_resolves_while_the_blocking_threads_are_busy`, its twin for peers, the resolver's own tests, and three in `sdk/test/network.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug, in Node.js or in Python.

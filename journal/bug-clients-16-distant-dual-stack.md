@@ -12,3 +12,5 @@ moved the limit. The connection to a proxy keeps Node.js's rule.
 **Cost.** None.
 
 **Tests.** "a distant IPv4 address connects although the IPv6 address fails at once" in `sdk/test/network.test.js`.
+
+**Rerun.** The reproduction no longer shows the bug.

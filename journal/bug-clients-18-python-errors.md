@@ -13,3 +13,5 @@ wheel's `__init__.py` and `bindings/build` amend the generated code.
 **Cost.** Both amendments depend on UniFFI's internals, so the bindings' tests must follow each upgrade of it.
 
 **Tests.** Three in `bindings/tests/test_bindings.py`.
+
+**Rerun.** The reproduction no longer shows the bug. The new tests were not run before the fix, and none runs gevent.

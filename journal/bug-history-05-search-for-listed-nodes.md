@@ -12,3 +12,5 @@ one's reply.
 **Cost.** While three operators are silent, a client opens up to 16 connections per second to each.
 
 **Tests.** `login_and_update_find_the_only_listed_node_that_runs_among_twelve`.
+
+**Rerun.** The reproduction no longer shows the bug.

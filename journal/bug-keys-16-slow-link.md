@@ -10,7 +10,8 @@ one.
 **Fix.** Downloads are staggered, never repeated while they run, and cancelled once they are needless. The digest in a sealed reply authenticates the
 unsealed copy, so one download is enough.
 
-**Cost.** An operator that stalls its download delays the first login after a retirement by 1 s, and two by 3 s. The document must still fit the
-timeout about twice.
+**Cost.** An operator that stalls its download delays the first login after a retirement by 1 s, and two by 3 s. A download that alone outlasts the timeout still fails the login.
 
 **Tests.** `client::transport::downloads`. Two older tests depended on the second download, and their set-up now provides for that.
+
+**Rerun.** The reproduction no longer shows the bug.

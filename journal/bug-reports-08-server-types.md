@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** "the server's entry point type-checks without the DOM library" in `sdk/test/package.test.js`.
+
+**Rerun.** The reproduction was not rerun, and the new test, which runs the same check, was not run before the fix.
