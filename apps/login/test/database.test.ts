@@ -150,6 +150,20 @@ describe("PostgreSQL", () => {
     assert.equal(await findReport(), undefined);
   });
 
+  it("locks no account for a reported failure, which anyone can send", async () => {
+    const { email, subject } = await deployment.createUser();
+    let report: Promise<unknown> | undefined;
+    await deployment.database.transaction().execute(async (transaction) => {
+      await sql`LOCK TABLE events`.execute(transaction);
+      report = deployment.post("report", { email, failure: "throttled" });
+      const waiters = `SELECT FROM pg_stat_activity
+        WHERE wait_event_type = 'Lock' AND query LIKE 'insert into "events"%'`;
+      await waitUntil("the report waits", async () => (await runSql(waiters)).rows.length > 0);
+      await sql`SELECT FROM accounts WHERE id = ${subject} FOR UPDATE NOWAIT`.execute(transaction);
+    });
+    await report;
+  });
+
   it("closes a connection that cannot write", async () => {
     await using database = connectToPostgresql(getUrl({}), true);
     const deleteNothing = () => database.deleteFrom("items").where("key", "=", "").execute();

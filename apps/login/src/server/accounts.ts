@@ -6,7 +6,7 @@ import { type Selectable, sql, type UpdateObject } from "kysely";
 import { ApiError } from "../protocol.js";
 import type { AccountTable, Database, GrantTable } from "./database.js";
 import { Store } from "./store.js";
-import { ensureTransaction, isPostgresql } from "./transactions.js";
+import { acquireLock, ensureTransaction, isPostgresql } from "./transactions.js";
 
 export type AccountRow = Selectable<AccountTable>;
 /** An account that has not been deleted. */
@@ -173,6 +173,7 @@ export class Accounts {
       // A sign-up link names no account, so no epoch can end it.
       await new Store(transaction, "link").deleteByTags([row.email]);
       if (email === null) {
+        await acquireLock(transaction, `events ${id}`);
         await transaction.deleteFrom("events").where("account_id", "=", id).execute();
       }
       const query = transaction.updateTable("accounts").set({ email }).where("id", "=", id);

@@ -8,7 +8,7 @@ import type { Accounts } from "./accounts.js";
 import type { Database } from "./database.js";
 import { logError, writeLog } from "./log.js";
 import { createCounter } from "./metrics.js";
-import { isPostgresql } from "./transactions.js";
+import { acquireSharedLock } from "./transactions.js";
 
 /** Only the page learns the result of a login, so anyone can send a `reported` failure. */
 export const EVENT_TYPES = {
@@ -67,11 +67,11 @@ export async function recordEvent(
   const isFailure = EVENT_TYPES.failures.some((failure) => failure === type);
   const storeEvent = async (transaction: Database) => {
     // The lock keeps a concurrent deletion of the account from missing the event.
+    await acquireSharedLock(transaction, `events ${id}`);
     const account = await transaction
       .selectFrom("accounts")
       .select("email")
       .where("id", "=", id)
-      .$if(isPostgresql(transaction), (query) => query.forShare())
       .executeTakeFirst();
     if (accountId && !account?.email) return;
     const event = { account_id: id, time: Date.now(), type, source };

@@ -46,3 +46,9 @@ export async function acquireLock(transaction: Database, name: string): Promise<
   if (!isPostgresql(transaction)) return;
   await sql`SELECT pg_advisory_xact_lock(hashtextextended(${name}, 0))`.execute(transaction);
 }
+
+/** Excludes only `acquireLock`, which it cannot starve. A shared lock on a row could. */
+export async function acquireSharedLock(transaction: Database, name: string): Promise<void> {
+  if (!isPostgresql(transaction)) return;
+  await sql`SELECT pg_advisory_xact_lock_shared(hashtextextended(${name}, 0))`.execute(transaction);
+}
