@@ -1,18 +1,17 @@
 # One operator that missed a rotation blocked clients that missed it too
 
-**Found by** a language model that tested key rotation and settings (keys/08).
+**Found by** a language model that tested key rotation and settings.
 
 **Symptom.** With two operators down and one cut off from its peers during another's rotation, an older client's login was `unavailable`.
 
-**Cause.** The client accepted keys only from the adopted document, which needs three reports. It had two.
+**Cause.** The client accepts keys only from the adopted document, which needs three reports. It had two.
 
-**Fix.** After a retry, a session's login accepts a key that two operators' documents add, if no quorum has replied without it. It adopts
-nothing. Using such keys at once would let two fast liars make every token one that applications refuse.
+**A fix that was undone.** After a retry, a login accepted a key that two operators' documents add, if no quorum had replied without it. Six of the
+first few thousand random scenarios then failed: beside slow honest operators, two liars gave the client a token under keys that only they
+list, which applications refuse. A half-accepted login is worse than a refusal.
+`login_accepts_no_key_that_two_liars_hold_while_the_honest_operators_are_slow` failed with that fix, and passes without it.
 
-**Cost.** One retry in that state. While an honest operator is down, two liars can give a client a token that the application refuses.
+**Fix.** A node now fetches `cluster.json` from other operators' client ports, so the third operator learns the rotation unless it can reach no port at all.
 
-**Not changed.** The operator that lacks the key cannot verify an authorization or a token under it, so writes and session checks wait until
-it has the update.
-
-**Tests.** `outdated_client_logs_in_through_an_operator_that_also_missed_a_rotation` failed before the fix.
-`login_accepts_no_key_that_only_its_owner_holds` guards the limit. The reproduction no longer shows the bug.
+**Open.** In that case the login is still refused: `known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation`.
+The reproduction no longer shows the bug.

@@ -184,6 +184,8 @@ test("invalid arguments are refused before any request", async () => {
     client.login("alice", PASSWORD, { audience: "x" }),
     /audience "x"/,
   );
+  // A login's start would follow three replies, and get three more.
+  assert.ok(replies.length <= 5, `${replies.length} replies`);
 });
 
 test("invalid options are refused by name", async () => {

@@ -62,16 +62,6 @@ impl Documents {
         self.sources.iter().filter_map(|source| source.provisional.as_ref())
     }
 
-    /// Returns a provisional document that adds keys of `operator`, if two operators hold them.
-    pub fn find_seconded_keys(&self, operator: OperatorIndex) -> Option<&Arc<Cluster>> {
-        let newest_epoch = self.view.cluster.get_operator(operator).get_newest_key_epoch();
-        self.iter_provisional().find(|cluster| {
-            let entry = cluster.get_operator(operator);
-            let holders = self.iter_reports().filter(|it| it.has_link(operator, entry.get_head()));
-            entry.get_newest_key_epoch() > newest_epoch && holders.count() >= 2
-        })
-    }
-
     /// Returns how many operators list the adopted current Argon2 profile under its index.
     pub fn count_profile_holders(&self) -> usize {
         let cluster = &self.view.cluster;

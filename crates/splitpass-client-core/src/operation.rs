@@ -54,8 +54,6 @@ pub(super) struct Operation {
     pub channels: Arc<Mutex<Channels>>,
     /// The device's token from its last login.
     pub priority_token: Option<PriorityToken>,
-    /// Whether [`Self::select_key_source`] may return a provisional document.
-    pub accepts_seconded_keys: bool,
     /// How far [`Self::extend_for_commit`] has moved `deadline`.
     commit_extension: Duration,
     /// How often [`Self::extend_deadline`] has moved `deadline`.
@@ -88,7 +86,6 @@ impl Operation {
             epochs: None,
             sync: false,
             opening_subset: None,
-            accepts_seconded_keys: false,
             commit_extension: Duration::ZERO,
             extension_count: 0,
             epoch_selector: EpochSelector::default(),
@@ -235,21 +232,6 @@ impl Operation {
         let updated = self.list_updated_operators();
         let may_hold = |it| updated.contains(it) || self.client.shared.has_unadopted_update(it);
         !updated.is_empty() && OperatorSet::from_fn(may_hold).count() >= THRESHOLD
-    }
-
-    /// Returns the document under which to verify a use of `key_epoch` by `operator`.
-    ///
-    /// If one of three reachable operators has missed a rotation, only two can confirm it. Their
-    /// word suffices only while no quorum exists without it, because two liars could otherwise make
-    /// every token one that applications refuse.
-    pub fn select_key_source(&self, operator: OperatorIndex, key_epoch: u32) -> Arc<Cluster> {
-        let (shared, silent) = (&self.client.shared, self.list_silent_operators());
-        let cluster = shared.get_cluster();
-        let is_excluded = |it| silent.contains(it) || shared.find_seconded_keys(it).is_some();
-        let is_needed = self.accepts_seconded_keys
-            && key_epoch > cluster.get_operator(operator).get_newest_key_epoch()
-            && !self.has_quorum_without(OperatorSet::from_fn(is_excluded));
-        is_needed.then(|| shared.find_seconded_keys(operator)).flatten().unwrap_or(cluster)
     }
 
     /// Returns whether `operator` has reported a `cluster.json` that the client has not fetched.

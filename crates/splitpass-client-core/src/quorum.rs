@@ -57,17 +57,12 @@ impl<S: Signable + Clone + PartialEq, D: Clone + PartialEq> SignatureCollector<S
             if cluster.verify_quorum(&certified, KeyPolicy::Active).is_ok() {
                 return Some((certified, details));
             }
-            let entry_count = self.count_entries();
-            for signature @ OperatorSignature { operator, key_epoch, .. } in &certified.signatures {
+            for signature in &certified.signatures {
                 let statement = &certified.statement;
-                let cluster = exchange.operation.select_key_source(*operator, *key_epoch);
                 if cluster.verify_signature(statement, signature, KeyPolicy::Active).is_err() {
                     self.entries[signature.operator.to_offset()] = None;
                     exchange.reject_reply(signature.operator, "holds an invalid signature");
                 }
-            }
-            if self.count_entries() == entry_count {
-                return Some((certified, details));
             }
         }
     }

@@ -103,11 +103,6 @@ impl Shared {
         self.documents.read().iter_provisional().cloned().collect()
     }
 
-    /// See [`Documents::find_seconded_keys`].
-    pub fn find_seconded_keys(&self, operator: OperatorIndex) -> Option<Arc<Cluster>> {
-        self.documents.read().find_seconded_keys(operator).cloned()
-    }
-
     /// See [`Documents::count_profile_holders`].
     pub fn count_profile_holders(&self) -> usize {
         self.documents.read().count_profile_holders()

@@ -113,7 +113,7 @@ impl Handshake {
         const UNKNOWN_KEY: &str = "names a key epoch that is not active in cluster.json";
         (operation.cluster.get_settings().get_argon2_profile(evaluation.argon2_profile))
             .ok_or("names an Argon2 profile that cluster.json does not pin")?;
-        let cluster = operation.select_key_source(operator, evaluation.key_epoch);
+        let cluster = operation.client.get_cluster();
         let keys =
             (cluster.get_operator(operator).get_keys(evaluation.key_epoch, KeyPolicy::Active))
                 .map_err(|_| UNKNOWN_KEY)?;

@@ -282,8 +282,6 @@ impl Login {
         self.state.phase = Phase::Waiting;
         let operation = &mut self.exchange.operation;
         operation.sync |= retry.needs_sync;
-        // The operator that lacks a key could not verify a write's authorization under it.
-        operation.accepts_seconded_keys = matches!(self.purpose, Purpose::Session { .. });
         operation.select_epochs(retry.is_epoch_refused);
         let (epochs, owner_key) = (operation.epochs, self.state.owner_keys.last().copied());
         let context = Context { epochs, owner_key, ..self.state.context };

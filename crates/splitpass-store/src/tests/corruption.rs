@@ -185,6 +185,7 @@ fn corrupt_page_is_quarantined_until_the_node_is_complete() {
     let store = fixture.open_expecting(Intact);
     store.get(Table::Records, &build_key(900)).unwrap_err();
     assert!(store.get_statistics().has_corrupt_page);
+    store.get(Table::Records, &build_key(901)).unwrap_err();
     assert_eq!(store.get(Table::Records, &build_key(100)), Ok(Some(build_value(100))));
     drop(store);
 
@@ -211,7 +212,10 @@ fn truncated_file_fails_the_check_and_is_never_mapped() {
         let store = fixture.open_expecting(Suspect);
         let rows = store.scan_remaining(Table::Records, &[], &[0xff]).unwrap();
         let is_empty = rows.is_empty() && store.list_damaged_ranges().is_empty();
-        assert!(is_empty || percent >= 50, "{percent}");
+        assert_eq!(is_empty, percent < 50, "{percent}");
+        let expected: std::collections::BTreeMap<_, _> =
+            (0..ROW_COUNT).map(|index| (build_key(index).to_vec(), build_value(index))).collect();
+        assert!(rows.iter().all(|(key, value)| expected.get(key) == Some(value)), "{percent}");
         for index in (0..ROW_COUNT).filter(|_| !is_empty) {
             let result = store.get(Table::Records, &build_key(index));
             let is_lost = result == Err(StoreError::Damaged(Table::Records));
