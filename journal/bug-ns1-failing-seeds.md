@@ -20,6 +20,10 @@ only with the code that it failed on, so each cause has a directed test, which f
 **Cost.** If one of the first three operators stops between the two rounds, on an account with at least L/4 entries, the login takes up to
 100 ms longer. A malicious operator can make a browser connect to it directly, as it already could by silence.
 
+**A later seed.** With these fixes, seed 4539 reported a correct password as wrong. Two operators lied, and the third honest one was busy for 8 s and
+then restarted, so the client excluded it as out of service. Such an operator now makes the result `throttled`, also for a wrong password.
+`correct_password_is_not_rejected_because_the_busy_third_honest_operator_restarts` failed before that fix.
+
 **Not cured.** An operator that evaluates without a reservation still keeps the entry of a correct password if the client exits and one of the three
 witnesses is unreachable, or if all of them restart. That is the known issue of entries that correct logins leave.
 

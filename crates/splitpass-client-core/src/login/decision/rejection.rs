@@ -97,6 +97,23 @@ fn classify_operator(
     rejection: Rejection,
     now: Duration,
 ) -> Availability {
+    match classify_latest_reply(state, operator, rejection, now) {
+        // It was in service, and only its guess limit withheld the evaluation.
+        Availability::Excluded
+            if operator.has_lacked_capacity && !operator.is_malicious(rejection) =>
+        {
+            Availability::Throttling
+        }
+        availability => availability,
+    }
+}
+
+fn classify_latest_reply(
+    state: &State,
+    operator: &OperatorState,
+    rejection: Rejection,
+    now: Duration,
+) -> Availability {
     let Rejection { context, version_tag, .. } = rejection;
     match operator.reply {
         _ if operator.is_malicious(rejection) => Availability::Excluded,

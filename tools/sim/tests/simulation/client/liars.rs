@@ -399,3 +399,23 @@ fn proven_liars_do_not_delay_the_rejection_of_a_wrong_password() {
         assert!(duration < 2 * ROUND_TRIP, "{behavior:?}: {duration:?}");
     }
 }
+
+#[test]
+fn correct_password_is_not_rejected_because_the_busy_third_honest_operator_restarts() {
+    use splitpass_protocol::message::Refusal;
+
+    let fixture = Fixture::new(20);
+    let (scheduler, corrupt_evaluation) = (Arc::clone(&fixture.scheduler), corrupt_evaluations(2));
+    let restart_time = scheduler.get_elapsed_time() + 8 * SECOND;
+    fixture.edit_replies(move |operator, reply| {
+        corrupt_evaluation(operator, reply);
+        if operator == 5 {
+            reply.result = Err(match scheduler.get_elapsed_time() < restart_time {
+                true => Refusal::Busy,
+                false => Refusal::NotReady("the node has restarted".to_owned()),
+            });
+        }
+    });
+    let error = fixture.log_in(PASSWORD).0.unwrap_err();
+    assert!(matches!(error, ClientError::Throttled { .. }), "{error:?}");
+}
