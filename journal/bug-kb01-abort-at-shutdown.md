@@ -1,6 +1,6 @@
 # A node ended with SIGABRT at its shutdown
 
-Found by a language model in an earlier round, about once in 2,000 to 3,000 shutdowns under load.
+Found by a language model, about once in 2,000 to 3,000 shutdowns under load.
 
 **Cause.** Probably the exit handler of AWS-LC. After it, a thread that draws its first random number takes a write lock and then a read
 lock on its own state, and the library aborts without a message. A node's threads can outlast `main`. A small C program with the same

@@ -1,6 +1,6 @@
 # A corrupt page hid rows, crashed the node or cost the whole database
 
-Found by a language model in an earlier round, by reading.
+Found by a language model, by reading.
 
 **Symptom.** In the new tests, a leaf that had lost its last pointer made a row absent, and one changed byte ended the process with SIGBUS.
 A start discarded a database with one corrupt page. A last group that a power loss had corrupted passed for a torn one.

@@ -1,6 +1,6 @@
 # A crash or a full disk lost the audit lines of writes
 
-Found by a language model in an earlier round.
+Found by a language model.
 
 **Symptom.** A line that was still in memory was gone after a crash, and lines past a queue of 65,536 were dropped. The line of a decided
 reset was not even queued while the log was failing.
