@@ -164,3 +164,8 @@ messages, so the build uses `shallow`.
 - Ordering functions by the similarity of their bytes gave 178,064 against 183,616. It needs a build step of our own, so it is not in use.
 - The list of common passwords is about 11 KB, and the standard library's sorts about 7 KB.
 - `parking_lot` is about 1.8 KB, and the client's `Exchange` is instantiated for several tag types (4.7 KB in all).
+
+## The cost of fixes
+
+The fixes to device keys, recovery codes and outdated copies of `cluster.json` raised the archive from 335 KB to 353 KB. Those to downloads, name
+resolution and calls that never settled raised it to 362 KB. The test's limit rose with them, to 364 KB.
