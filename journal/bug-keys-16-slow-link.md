@@ -15,3 +15,7 @@ unsealed copy, so one download is enough.
 **Tests.** `client::transport::downloads`. Two older tests depended on the second download, and their set-up now provides for that.
 
 **Rerun.** The reproduction no longer shows the bug.
+
+**What the first fix broke.** Two random scenarios (seeds 3409 and 4831) showed faults that the repetition every second had hidden. A node ignored a
+download that four retries on its channel had overtaken, and a relay's forged hints kept a download from HTTPS. A sealed download now has its own
+channel, which costs a key exchange, and adds HTTPS after 600 ms. Each fault has a test that failed first.

@@ -46,12 +46,16 @@ impl Channels {
 
     /// Returns `None` if the client knows no transport key of `operator`. One batch opens the
     /// missing channels to all of `operators`.
+    ///
+    /// A node ignores a request that four later ones on its channel have overtaken. So one that
+    /// runs beside the others `needs_own_channel`.
     pub fn seal_request(
         &mut self,
         operation: &Operation,
         operators: OperatorSet,
         (operator, node): (OperatorIndex, NodeId),
         request: &[u8],
+        needs_own_channel: bool,
     ) -> Option<SealedRequest> {
         let get_recipient = |operator| {
             let entry = operation.get_route(operator).get_operator(operator);
@@ -68,7 +72,14 @@ impl Channels {
             let entries = std::iter::zip(recipients, channels);
             self.entries.extend(entries.filter_map(|(it, channel)| Some((it, channel?))));
         }
-        let (_, channel) = self.entries.iter_mut().find(|it| it.0 == recipient)?;
+        let (_, channel) = if needs_own_channel {
+            let rng = &mut PlatformRng(platform);
+            let channel = ClientChannel::open_all(operation.cluster.get_id(), &[recipient], rng);
+            self.entries.push((recipient, channel.into_iter().next()??));
+            self.entries.last_mut()?
+        } else {
+            self.entries.iter_mut().find(|it| it.0 == recipient)?
+        };
         let tag =
             self.shedding_tag.get_or_insert_with(|| u32::from_le_bytes(platform.generate_bytes()));
         Some(channel.seal_request(node, *tag, request))

@@ -108,8 +108,13 @@ impl Driver {
         kind: RequestKind,
     ) -> Option<RequestId> {
         let target = (operator, node.unwrap_or_else(|| operation.get_owner(operator).id));
-        let sealed =
-            operation.channels.lock().seal_request(operation, self.operators, target, request);
+        let sealed = operation.channels.lock().seal_request(
+            operation,
+            self.operators,
+            target,
+            request,
+            kind == RequestKind::Document,
+        );
         let packet = sealed.map(|sealed| {
             let mut packet = build_packet(target, RequestBody::Sealed(sealed));
             let token = operation.priority_token.as_ref();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use splitpass_protocol::transport::{
-    Cookie, Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket,
+    Cookie, Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
 };
 use splitpass_protocol::{NodeId, THRESHOLD};
 
@@ -512,6 +512,8 @@ impl Delivery {
             requests.filter(|_| conditions.mode == Mode::Blocked).filter_map(|request| {
                 let carrier = self.select_carrier(request)?;
                 let min_delay = match self.iter_carriers(request).find(|next| *next > carrier)? {
+                    // The operator has just replied, so only the relay keeps its document away.
+                    Https if request.is_sealed_download() => CONNECTION_DELAY,
                     // Connections to all would take much of the nodes' capacity, so they wait until
                     // a probe has shown that the hints are forged.
                     Https
@@ -570,7 +572,7 @@ impl Delivery {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Relay, _) if request.is_download && relay.is_in_flight => return None,
             (Https, State::Due) if request.is_download && relay.is_in_flight => {
-                return Some(relay.last_time + REQUEST_TIMEOUT.min(conditions.timeout / 3));
+                return Some(relay.last_time + REQUEST_TIMEOUT.min(conditions.timeout / 10));
             }
             (Https, _)
                 if (is_congested || self.silence.is_shed[Relay as usize])
@@ -626,6 +628,12 @@ impl Delivery {
             _ => {}
         }
         Some(last_time + back_off(timeout, count - 1 + 2 * timeout_count, 2 * REQUEST_TIMEOUT))
+    }
+}
+
+impl Request {
+    fn is_sealed_download(&self) -> bool {
+        self.kind == RequestKind::Document && matches!(self.packet.body, RequestBody::Sealed(_))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use splitpass_protocol::cluster::OperatorChange;
 use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 
 use super::*;
@@ -103,4 +104,51 @@ fn two_fast_operators_that_stall_their_downloads_stop_no_login() {
         reply.map_ok(move |reply| reply.filter(|it| !is_faulty || !is_document(it))).boxed()
     });
     assert!(fixture.measure_login(&client) < TIMEOUT / 2);
+}
+
+/// Activates new keys at every operator, and keeps the previous ones valid.
+fn activate_keys(fixture: &Fixture) {
+    for operator in OperatorIndex::ALL {
+        let [added, activated, _] = fixture.prepare_rotation(operator);
+        fixture.publish_cluster(added);
+        fixture.publish_cluster(activated);
+    }
+}
+
+/// A node ignores a request that four later ones on its channel have overtaken.
+#[test]
+fn login_retries_do_not_invalidate_a_download_whose_connection_is_slow() {
+    let fixture = Fixture::new(7);
+    let client = fixture.create_routed_client(Udp::Open, None);
+    activate_keys(&fixture);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    fixture.intercept_packets(move |network, transmission| {
+        let delay = scheduler.sleep(delay_if(transmission.carrier == Carrier::Https, 2 * SECOND));
+        let reply = network.transmit_packet(transmission);
+        delay.then(|()| reply).boxed()
+    });
+    assert!(fixture.measure_login(&client) < 3 * SECOND);
+}
+
+#[test]
+fn relay_that_sheds_only_downloads_delays_a_change_by_less_than_two_seconds() {
+    let fixture = Fixture::new(8);
+    let client = fixture.create_routed_client(Udp::Open, Some(RelayBehavior::Honest));
+    let (operator, change) = (OperatorIndex::ALL[0], OperatorChange::PutNodes(Vec::new()));
+    let cluster = fixture.get_cluster().change_own_entry(&fixture.get_keys(operator), change);
+    fixture.publish_cluster(cluster.unwrap());
+    fixture.intercept_packets(|network, transmission| {
+        let is_relayed = transmission.carrier == Carrier::Relay;
+        let edit_reply = move |reply: Option<ReplyPacket>| match reply {
+            Some(reply) if is_relayed && is_document(&reply) => {
+                Some(ReplyPacket { body: ReplyBody::Hint(Hint::RateLimited), ..reply })
+            }
+            _ => reply,
+        };
+        network.transmit_packet(transmission).map_ok(edit_reply).boxed()
+    });
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let (result, duration) = fixture.measure(change);
+    result.unwrap();
+    assert!(duration < 2 * SECOND, "{duration:?}");
 }
