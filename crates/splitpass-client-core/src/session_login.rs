@@ -15,8 +15,10 @@ use super::login::{Handshake, Proof, prove_password};
 use super::operation::Operation;
 use super::{ClientError, InputError, SessionRequest, Ticket};
 
-/// How often a login checks whether a `cluster.json` has arrived, which causes no event.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a login checks whether a `cluster.json` has arrived, which causes no event. The
+/// interval grows from the minimum, because the document usually arrives with the last finish.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Proves the password in `oprf_input` for `request`. Also returns the claims and the session key.
 ///
@@ -72,6 +74,7 @@ async fn fetch_application_key(
         let mut exchange = Exchange::new(operation.clone());
         let query = encode(&Request::GetApplicationKey(request.audience.clone()));
         let (mut answers, mut event) = ([None; OPERATOR_COUNT], Some(Event::Retry));
+        let start_time = exchange.get_time();
         let answer = loop {
             match event {
                 Some(Event::Retry) => {
@@ -93,7 +96,9 @@ async fn fetch_application_key(
             if is_current(&exchange.operation) {
                 break None;
             }
-            event = exchange.wait_for_event_until(exchange.get_time() + POLL_INTERVAL).await;
+            let now = exchange.get_time();
+            let interval = (now - start_time).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+            event = exchange.wait_for_event_until(now + interval).await;
         };
         exchange.linger();
         if let Some(key) = answer {
