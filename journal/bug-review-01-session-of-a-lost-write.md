@@ -10,12 +10,13 @@ statement from the lost version removed the entry of a guess at the new password
 
 **Fix.** A claim that accepts a loss takes its epoch from the clock, and later claims inherit it (`takeover/loss_epoch.rs`). Tokens and
 write certificates already bind epochs. A token from before a signer's loss epoch is current only if the record has its generation and
-was also written before the loss. Such a statement confirms no attempt.
+was also written before the loss, or its last write with a time precedes the token by two minutes. Such a statement confirms no attempt.
 
-**Cost.** No format changes. After a loss, a refresh or a new recovery code also ends the account's sessions from before it. A takeover of
+**Cost.** No format changes. After a loss, a new recovery code also ends the account's sessions from before it. So does a refresh, if it has a ticket or
+the session began within two minutes of a write. One malicious signer can pretend a loss. Two expected failures show that. A takeover of
 such a partition needs a trusted clock. A loss that an earlier release accepted has no loss epoch.
 
-**Tests.** `recovery::loss::lost_writes` in the simulator. Three of its four tests failed before the fix, and the other is the control.
+**Tests.** `recovery::loss::lost_writes` in the simulator. Three of its tests failed before the fix. The others check which sessions stay current.
 The reproduction no longer shows the bug.
 
 **Rejected.** A new claim in the token would break every released client, which rejects unknown members. Comparing counted epochs fails

@@ -143,7 +143,12 @@ pub(crate) async fn check_session(
     let is_current = if context.precedes_loss(&epochs) {
         // The token's version may be lost, and a later write may have its generation.
         let decision = read_version(node, &claims.account)?.and_then(|it| it.decided_at);
-        has_generation && decision.is_some_and(|(_, ballot)| !context.precedes_loss(&ballot.epochs))
+        // Every write that sets a password has a time, and a refresh without a ticket has none.
+        let is_only_refreshed = record.version > claims.version
+            && record.history.is_some_and(|history| context.follows_write(history.write_time));
+        has_generation
+            && (is_only_refreshed
+                || decision.is_some_and(|(_, ballot)| !context.precedes_loss(&ballot.epochs)))
     } else {
         has_generation || record.version < claims.version
     };

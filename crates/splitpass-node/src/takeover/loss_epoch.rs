@@ -7,7 +7,7 @@
 
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Certified, OperatorSignature, SessionClaims, Statement};
-use splitpass_protocol::{Epochs, THRESHOLD};
+use splitpass_protocol::{Epochs, THRESHOLD, Timestamp};
 
 use crate::Node;
 use crate::ownership::SourceRule;
@@ -16,7 +16,7 @@ use crate::ownership::SourceRule;
 const MIN_LOSS_EPOCH: u32 = 1 << 30;
 /// How far a loss epoch is behind the claimant's time. Peers refuse an epoch that is ahead of theirs.
 const LOSS_EPOCH_LAG_S: u64 = 60;
-/// The most by which a statement's time is ahead of the time of any operator.
+/// The most by which a statement's time is ahead of the time of any operator, or of a later write.
 const MAX_STATEMENT_LEAD_S: u64 = 120;
 
 /// When, by whom and under which epochs a verified statement was signed.
@@ -40,6 +40,11 @@ impl<'a> SigningContext<'a> {
             }
         };
         Self { time_s, epochs, signatures: &certified.signatures }
+    }
+
+    /// Returns whether the statement is later than a write with the time `write_time`.
+    pub(crate) fn follows_write(&self, write_time: Timestamp) -> bool {
+        write_time.0 / 1000 + MAX_STATEMENT_LEAD_S < self.time_s
     }
 
     /// Returns whether `epochs` show that a signer took the partition over in or after a loss that

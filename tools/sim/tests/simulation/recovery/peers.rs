@@ -161,6 +161,11 @@ fn position_with_a_partition_out_of_range_is_ignored() {
 
 #[test]
 fn source_cannot_displace_attempts_with_confirmed_ones() {
+    [false, true].into_iter().for_each(check_displacement_of_attempts);
+}
+
+/// With `is_earlier_release`, the source makes the claimant fall back to the older request.
+fn check_displacement_of_attempts(is_earlier_release: bool) {
     let simulation = &start_with_account(12);
     let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
     let client = simulation.create_client();
@@ -179,19 +184,25 @@ fn source_cannot_displace_attempts_with_confirmed_ones() {
         }
     });
     let forged: ExportedAttempts = decode(&encode(&(account, entries))).expect("it is valid");
-    let page =
-        PeerResponse::NewAttempts { rows: vec![forged], next_account: None, watermark: None };
-    let response = encode(&RecoveryResult::Ok(page));
-    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
-        Some((
-            _,
-            PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { export, .. }),
-        )) if call.destination == get_name(4)
-            && export.first_account.get_partition(4) == account.get_partition(4) =>
-        {
-            futures::future::ready(Ok(response.clone())).boxed()
-        }
-        _ => network.transmit(call),
+    simulation.network.set_interceptor(move |network, call| {
+        use takeover::PeerRequest::{ExportAttempts, ExportNewAttempts};
+        let (rows, partition) = (vec![forged.clone()], account.get_partition(4));
+        let response: RecoveryResult = match decode_peer_call(&call) {
+            _ if call.destination != get_name(4) => return network.transmit(call),
+            Some((_, PeerRequest::Takeover(ExportNewAttempts { export, .. })))
+                if export.first_account.get_partition(4) == partition =>
+            {
+                match is_earlier_release {
+                    true => Err(Refusal::InvalidRequest(String::new())),
+                    false => {
+                        Ok(PeerResponse::NewAttempts { rows, next_account: None, watermark: None })
+                    }
+                }
+            }
+            Some((_, PeerRequest::Takeover(ExportAttempts(_)))) => Ok(PeerResponse::Attempts(rows)),
+            _ => return network.transmit(call),
+        };
+        futures::future::ready(Ok(encode(&response))).boxed()
     });
     simulation.block_on(async {
         wipe_nodes(simulation, &[1]);

@@ -90,6 +90,76 @@ fn session_of_a_write_that_survives_a_loss_stays_current() {
     });
 }
 
+/// Returns a session that begins `password_age` after its password was set, and is followed by a
+/// refresh after `incident`.
+async fn create_session_before_refresh(
+    simulation: &Simulation,
+    password_age: Duration,
+    incident: impl Future<Output = ()>,
+) -> Session {
+    simulation.sleep(password_age).await;
+    let client = create_client(simulation, &[1, 2, 3]);
+    let session = create_session(&client, USERNAME, OLD_PASSWORD).await;
+    incident.await;
+    simulation.rotate_keys();
+    create_session(&client, USERNAME, OLD_PASSWORD).await;
+    client.wait_until_idle().await;
+    let refreshed_session = create_session(&client, USERNAME, OLD_PASSWORD).await;
+    assert_eq!(refreshed_session.certified.statement.version, 2);
+    simulation.sleep(5 * SECOND).await;
+    session
+}
+
+/// Has operator 1 take its partitions over under an epoch from the clock, with no loss.
+async fn forge_loss_epoch(simulation: &Simulation) {
+    let epoch = (simulation.get_node(get_name(1)).get_time().0 / 1000) as u32 - 60;
+    let request = takeover::PeerRequest::AnnounceClaim(sign_claim(simulation, 1, epoch));
+    send_request(simulation, (1, 1), request).await.expect("the claim is valid");
+    simulation.wait_until_ready().await;
+}
+
+async fn stop_two_and_lose_three_disks(simulation: &Simulation) {
+    crash_nodes(simulation, &[4, 5]);
+    lose_three_disks(simulation).await;
+}
+
+#[test]
+fn refresh_after_a_real_or_forged_loss_keeps_an_earlier_session() {
+    for is_forged in [false, true] {
+        let simulation = &start_with_account(7);
+        let incident = match is_forged {
+            true => forge_loss_epoch(simulation).left_future(),
+            false => stop_two_and_lose_three_disks(simulation).right_future(),
+        };
+        simulation.block_on(async {
+            let session = create_session_before_refresh(simulation, 3 * MINUTE, incident).await;
+            assert_current(simulation, &session, true).await;
+        });
+    }
+}
+
+fn check_session_of_a_new_password(simulation: &Simulation, incident: impl Future<Output = ()>) {
+    simulation.block_on(async {
+        let session = create_session_before_refresh(simulation, Duration::ZERO, incident).await;
+        let result = simulation.create_client().check_session(&session.certified).await;
+        assert!(result.expect("the operators agree"), "the refresh ended the session");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the refresh ended the session")]
+fn known_issue_refresh_after_a_loss_keeps_the_first_session_of_a_password() {
+    let simulation = &start_with_account(8);
+    check_session_of_a_new_password(simulation, stop_two_and_lose_three_disks(simulation));
+}
+
+#[test]
+#[should_panic(expected = "the refresh ended the session")]
+fn known_issue_refresh_after_a_forged_loss_keeps_the_first_session_of_a_password() {
+    let simulation = &start_with_account(9);
+    check_session_of_a_new_password(simulation, forge_loss_epoch(simulation));
+}
+
 /// All five lose the claims too, so counting would give each operator its lost epoch again.
 #[test]
 fn session_of_a_lost_write_ends_if_the_backup_predates_the_epochs_of_its_signers() {
