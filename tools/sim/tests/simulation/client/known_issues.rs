@@ -101,3 +101,17 @@ fn one_liar_and_two_slow_operators_do_not_reject_the_correct_password() {
         "the correct password is reported as wrong"
     );
 }
+
+#[test]
+#[should_panic(expected = "a username and its upper case are two accounts")]
+fn username_with_a_final_sigma_before_a_full_stop_equals_its_upper_case() {
+    let (fixture, username) = (Fixture::new(6), "νικος.παπας@example.gr");
+    fixture.block_on(fixture.client.register(username, PASSWORD, Default::default())).unwrap();
+    let (username, request) = (username.to_uppercase(), SessionRequest::default());
+    let login = fixture.client.login(&username, PASSWORD, &request, Default::default());
+    assert_ne!(
+        fixture.block_on(login).err(),
+        Some(ClientError::InvalidCredentials),
+        "a username and its upper case are two accounts"
+    );
+}

@@ -140,3 +140,16 @@ fn client_asks_no_other_node_while_three_operators_reply_or_in_the_first_seconds
     assert_eq!(result, Err(ClientError::UsernameTaken));
     assert!(!requests.lock().contains(&Request::GetCluster));
 }
+
+#[test]
+#[should_panic(expected = "a client without a relay finds no node")]
+fn known_issue_client_whose_listed_nodes_are_all_gone_logs_in_without_a_relay() {
+    let (simulation, first_cluster, _) = move_account(5);
+    let is_listed = |name: &NodeName| name.id != NodeId(3);
+    simulation.list_nodes().into_iter().filter(is_listed).for_each(|name| simulation.crash(name));
+    assert_eq!(simulation.block_on(log_in(&simulation, &[1, 2, 3], OLD_PASSWORD)), "ok");
+    let client = create_outdated_client(&simulation, &first_cluster);
+    let request = SessionRequest::default();
+    let login = client.login(USERNAME, OLD_PASSWORD, &request, Default::default());
+    assert!(simulation.block_on(login).is_ok(), "a client without a relay finds no node");
+}
