@@ -215,7 +215,12 @@ impl BackupTransfer {
             return Ok(());
         }
         let has_copy = earlier.is_some();
-        let copied = match backups.load_code(&old_export_key).await {
+        let saved = match backups.try_load_code(&old_export_key).await {
+            // A device whose storage fails altogether must still be able to change its password.
+            Err(error) if backups.is_readable().await => return Err(error),
+            result => log_failure(result).flatten(),
+        };
+        let copied = match saved {
             Some(saved) => Some(CopiedBackup { saved, original_id, copy_id, device_key }),
             // Of the writes that may have won, only a refresh keeps the device key, and so the code.
             None => earlier.map(|it| CopiedBackup { copy_id, ..it }).filter(|it| {
@@ -303,11 +308,23 @@ impl Backups {
     }
 
     async fn load_code(&self, export_key: &SymmetricKey) -> Option<SavedCode> {
-        let EncryptedCode { request_digest, ciphertext } =
-            self.load(&derive_backup_id(export_key), "code").await?;
-        let text = derive_encryption_key(export_key).decrypt(&request_digest.0, &ciphertext);
-        let code = RecoveryCode::parse(std::str::from_utf8(&text.ok()?).ok()?).ok()?;
-        Some(SavedCode { code, request_digest })
+        log_failure(self.try_load_code(export_key).await)?
+    }
+
+    async fn try_load_code(
+        &self,
+        export_key: &SymmetricKey,
+    ) -> Result<Option<SavedCode>, StorageError> {
+        let encrypted = self.items.load(&derive_backup_id(export_key), "code").await?;
+        Ok(encrypted.and_then(|EncryptedCode { request_digest, ciphertext }| {
+            let text = derive_encryption_key(export_key).decrypt(&request_digest.0, &ciphertext);
+            let code = RecoveryCode::parse(std::str::from_utf8(&text.ok()?).ok()?).ok()?;
+            Some(SavedCode { code, request_digest })
+        }))
+    }
+
+    async fn is_readable(&self) -> bool {
+        self.items.load::<Returned>(&Digest(self.account.0), "returned").await.is_ok()
     }
 
     async fn add_copy(&self, backup_id: Digest, saved: &SavedCode) -> Result<(), StorageError> {

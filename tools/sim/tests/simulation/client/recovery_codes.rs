@@ -2,7 +2,8 @@
 
 use futures::future::{join, select};
 use splitpass_client_core::{
-    InputError, RecoveryCode, StorageError, Ticket, Username, WriteOptions, WriteReceipt,
+    InputError, PlatformFuture, RecoveryCode, StorageError, Ticket, Username, WriteOptions,
+    WriteReceipt,
 };
 use splitpass_crypto::SigningKey;
 use splitpass_protocol::account::WriteValue;
@@ -259,6 +260,38 @@ fn no_change_is_sent_if_an_unconfirmed_code_cannot_be_copied() {
         fixture.block_on(client.change_password("bob", PASSWORD, PASSWORD, Default::default()));
     assert_eq!(result, Err(InputError::Storage(StorageError("full".to_owned())).into()));
     assert_eq!(get_code_at_login(&fixture, &client), code);
+}
+
+/// Fails to read backups of codes.
+struct UnreadableBackups(Arc<MemoryStorage>);
+
+impl splitpass_client_core::Storage for UnreadableBackups {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        match key.ends_with(".code") {
+            true => async { Err(StorageError("unreadable".to_owned())) }.boxed(),
+            false => self.0.load_item(key),
+        }
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        self.0.save_item(key, value)
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        self.0.remove_item(key)
+    }
+}
+
+#[test]
+fn no_change_is_sent_if_an_unconfirmed_code_cannot_be_read() {
+    let fixture = Fixture::new(10);
+    let (client, storage) = create_device(&fixture);
+    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+    let failing_client = client.with_storage(Some(Arc::new(UnreadableBackups(storage))));
+    let change = failing_client.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    let result = fixture.block_on(change);
+    assert_eq!(get_code_at_login(&fixture, &client), code);
+    assert_eq!(result, Err(InputError::Storage(StorageError("unreadable".to_owned())).into()));
 }
 
 #[test]
