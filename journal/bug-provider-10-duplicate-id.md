@@ -6,7 +6,10 @@ row's hash and `import-users` the first row's address.
 **Cause.** Each command forgot the id of a row that it rejected.
 
 **Fix.** The shared reader returns a row's id even if another column has an error, and both commands reject later rows with a rejected id.
-`import-users` finishes its batch before a repeated id, because a taken address shows only in the database.
+`import-users` adds a batch's first row of each id before the others, because a taken address shows only in the database.
+
+**What failed.** The first fix ended the batch at every repeated id. A language model that tested it found that a file which lists each user twice
+then took one transaction per user. Its timing script shows that; no test in the suite does.
 
 **Cost.** Both commands keep the rejected ids in memory.
 

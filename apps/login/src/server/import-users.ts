@@ -96,25 +96,40 @@ export async function importUsers(config: Config, path: string) {
     }
   }
 
-  try {
-    const entries = new Map<string, Entry>();
-    for (const row of readRows(path)) {
-      const id = row.fields?.[0] ?? row.id ?? "";
-      // The result of an id's first row decides about its next one.
-      if (entries.size === BATCH_SIZE || entries.has(id)) {
-        await addBatch([...entries.values()]);
-        entries.clear();
-        if (process.stderr.isTTY) process.stderr.write(`line ${row.line}\r`);
-      }
-      const entry = parseEntry(row);
-      if (typeof entry === "string") reject({ line: row.line, id }, entry);
-      else entries.set(id, entry);
+  /** Adds the first row of each id before the others, because its result decides about them. */
+  async function addRows(rows: Row[]): Promise<void> {
+    const [firstRows, laterRows] = [new Map<string, Row>(), new Array<Row>()];
+    for (const row of rows) {
+      if (firstRows.has(getId(row))) laterRows.push(row);
+      else firstRows.set(getId(row), row);
     }
-    if (entries.size > 0) await addBatch([...entries.values()]);
+    for (const group of [firstRows.values(), laterRows]) {
+      const entries: Entry[] = [];
+      for (const row of group) {
+        const entry = parseEntry(row);
+        if (typeof entry === "string") reject({ line: row.line, id: getId(row) }, entry);
+        else entries.push(entry);
+      }
+      if (entries.length > 0) await addBatch(entries);
+    }
+  }
+
+  try {
+    const rows: Row[] = [];
+    for (const row of readRows(path)) {
+      if (rows.push(row) < BATCH_SIZE) continue;
+      await addRows(rows.splice(0));
+      if (process.stderr.isTTY) process.stderr.write(`line ${row.line}\r`);
+    }
+    await addRows(rows);
   } finally {
     await database.destroy();
   }
   return counts;
+}
+
+function getId(row: Row): string {
+  return row.fields?.[0] ?? row.id ?? "";
 }
 
 /** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */
