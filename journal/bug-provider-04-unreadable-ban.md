@@ -8,5 +8,7 @@ rejected nothing.
 **Fix.** `import-flags.ts` accepts `Y` and `N`, tries both orders of day and month, and rejects a row whose value has no meaning, or two that
 disagree about the ban. A file with other spellings, which was imported silently, now has rejected rows.
 
+**What failed.** The first fix rejected `10000-01-01`, MySQL's zero date and `2021-05-05T10:00:00+00`, as a language model that tested it found.
+
 **Tests.** "suspends the users whom the old system has disabled" and "rejects a row whose ban it cannot read" failed before the fix. The
 reproduction no longer shows the bug.

@@ -126,6 +126,12 @@ describe("import-users", () => {
         "13-01-2020",
         "-infinity",
       ),
+      createCsv(
+        "Id,Email,LockoutEnd\n",
+        "10000-01-01 00:00:00+00",
+        "0000-00-00 00:00:00",
+        "2021-05-05T10:00:00+00",
+      ),
       createCsv("id,email,disabled\n", "Y", "N", "NULL"),
       createCsv("id,email,enabled\n", "n", "y", ""),
     ]) {

@@ -33,7 +33,8 @@ function parseBoolean(name: string, text: string): boolean | undefined {
 }
 
 function isBan(lockoutEnd: string): boolean {
-  if (NULL_PATTERN.test(lockoutEnd) || lockoutEnd === "-infinity") return false;
+  // PostgreSQL's earliest time, and MySQL's zero date.
+  if (NULL_PATTERN.test(lockoutEnd) || /^(-infinity$|0000-00-00)/.test(lockoutEnd)) return false;
   if (lockoutEnd === "infinity") return true;
   const times = listReadings(lockoutEnd).map(Date.parse).filter(Number.isFinite);
   const verdicts = new Set(times.map((time) => time > Date.now() + MAX_LOCKOUT_MS));
@@ -44,7 +45,11 @@ function isBan(lockoutEnd: string): boolean {
 /** Returns each date that `text` may mean, since the day may precede the month or follow it. */
 function listReadings(text: string): string[] {
   const match = /^(\d\d?)[-./](\d\d?)[-./](\d{4})\b(.*)$/.exec(text);
-  if (!match) return /^\d{4}[-./]\d\d?[-./]\d|[a-z]{3}.*\b\d{4}\b/i.test(text) ? [text] : [];
+  if (!match) {
+    const hasYear = /^\d{4,5}[-./]\d\d?[-./]\d|[a-z]{3}.*\b\d{4}\b/i.test(text);
+    // After a `T`, `Date.parse` accepts no offset without minutes.
+    return hasYear ? [text.replace(/(?<=\d)T(?=\d)/, " ")] : [];
+  }
   const [, first = "", second = "", year = "", time = ""] = match;
   return [`${year}/${first}/${second}${time}`, `${year}/${second}/${first}${time}`];
 }
