@@ -7,6 +7,7 @@ export default typescript.config(
   { ignores: ["sdk/src/generated"] },
   javascript.configs.recommended,
   { files: ["crates/**", "examples/**"], languageOptions: { globals: globals.browser } },
+  { files: ["scripts/**"], languageOptions: { globals: globals.node } },
   { files: ["sdk/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
   {
     files: ["**/*.ts"],

@@ -7,9 +7,20 @@ await runScript(async () => {
   const deployment = await Deployment.create();
   const [host, port] = [IS_CONTROL ? "127.0.0.1" : "[::1]", deployment.sparePort];
   const directory = join(deployment.clusterDirectory, "operator-1");
-  deployment.runSplitpassSync("operator", `--dir=${directory}`, "add-node", `${host}:${port},127.0.0.1:${port + 1}`);
-  await deployment.startInstances(deployment.ports, { clusterFile: join(directory, "cluster.json") });
+  deployment.runSplitpassSync(
+    "operator",
+    `--dir=${directory}`,
+    "add-node",
+    `${host}:${port},127.0.0.1:${port + 1}`,
+  );
+  await deployment.startInstances(deployment.ports, {
+    clusterFile: join(directory, "cluster.json"),
+  });
   const { headers } = await deployment.createBrowser().send("/account", { accept: "text/html" });
   const sources = /connect-src ([^;]*)/.exec(headers["content-security-policy"])[1];
-  return { expected: "only named hosts", got: `connect-src ${sources}`, isBug: sources.split(" ").includes("https:") };
+  return {
+    expected: "only named hosts",
+    got: `connect-src ${sources}`,
+    isBug: sources.split(" ").includes("https:"),
+  };
 });

@@ -8,11 +8,17 @@ await runScript(async () => {
   const browser = deployment.createBrowser();
   const { username } = await browser.signUp("alice@example.com");
   const tokens = await browser.obtainTokens();
-  await (await deployment.createBrowser().getClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
+  await (
+    await deployment.createBrowser().getClient()
+  ).changePassword(username, PASSWORD, NEW_PASSWORD);
   for (let elapsedS = 0; elapsedS < 15 && deployment.notices.length === 0; elapsedS++) {
     if (IS_CONTROL) await browser.fetchUserinfo(tokens);
     await sleep(1000);
   }
   const noticeCount = deployment.notices.length;
-  return { expected: "1 notice within 15 s", got: `${noticeCount} notices`, isBug: noticeCount === 0 };
+  return {
+    expected: "1 notice within 15 s",
+    got: `${noticeCount} notices`,
+    isBug: noticeCount === 0,
+  };
 });

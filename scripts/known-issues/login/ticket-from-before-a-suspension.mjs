@@ -15,7 +15,9 @@ await runScript(async () => {
   if (status !== 0) throw new Error(`suspend-account: ${stderr}`);
   const resetPassword = async () => {
     const { username, tickets } = earlierClaim ?? (await claimLink());
-    await (await thief.getClient()).reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
+    await (
+      await thief.getClient()
+    ).reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
   };
   const outcome = await getOutcome(resetPassword());
   return { expected: "the reset is refused", got: `reset: ${outcome}`, isBug: outcome === "ok" };
