@@ -82,16 +82,24 @@ impl LegacyAccounts {
         }
         let row_key = self.key.derive_row_key(id).map_err(ClientError::from)?;
         let (table, password) = (Arc::clone(&self.table), Zeroizing::new(password.to_vec()));
-        let digest = run_blocking(move || {
-            let row = table.lock().find_next_pending(&row_key)?;
-            let Some((next_key, parameters)) = row else { return Ok(None) };
-            let digest = parameters.compute_digest(&password)?;
-            Ok((next_key == row_key).then_some(digest))
-        });
         // No imported digest is empty.
-        let deletion_key = self.key.derive_password(&row_key, &digest.await?.unwrap_or_default());
-        self.log_in(&row_key, &deletion_key).await?;
-        Ok(deletion_key)
+        let digests = run_blocking(move || {
+            let row = table.lock().find_next_pending(&row_key)?;
+            let Some((next_key, parameters)) = row else { return Ok(vec![Zeroizing::default()]) };
+            let digests = parameters.compute_digests(&password)?;
+            Ok(if next_key == row_key {
+                digests
+            } else {
+                vec![Zeroizing::default(); digests.len()]
+            })
+        });
+        for digest in digests.await? {
+            let deletion_key = self.key.derive_password(&row_key, &digest);
+            if self.is_password_correct(&row_key, &deletion_key).await? {
+                return Ok(deletion_key);
+            }
+        }
+        Err(ClientError::InvalidCredentials.into())
     }
 
     /// Ends the legacy password of `id` for good. Call it after the user's first verified login to
@@ -114,7 +122,7 @@ impl LegacyAccounts {
             _ => return erasure,
         };
         let username = self.key.derive_username(&row_key);
-        let ticket = self.issue_change_ticket(&username)?;
+        let ticket = self.issue_change_ticket(&username, self.registrar_key.as_deref())?;
         let options = WriteOptions { ticket: ticket.as_ref(), ..Default::default() };
         match self.client.delete(&username, &password, options).await {
             // Another call has deleted the account.
@@ -123,16 +131,19 @@ impl LegacyAccounts {
         }
     }
 
-    pub(crate) async fn log_in(
+    pub(crate) async fn is_password_correct(
         &self,
         row_key: &RowKey,
         password: &DeletionKey,
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let application_key = Some(ExchangeKey::generate(&mut UnwrapErr(SysRng)).get_public_key());
         let request =
             SessionRequest { audience: AUDIENCE.to_owned(), nonce: None, application_key };
         let (username, password) = (self.key.derive_username(row_key), password.expose_text());
-        self.client.login(&username, &password, &request, Default::default()).await.map(drop)
+        match self.client.login(&username, &password, &request, Default::default()).await {
+            Err(ClientError::InvalidCredentials) => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     /// Returns another connection to the table.
@@ -141,10 +152,14 @@ impl LegacyAccounts {
         Table::open(&self.table_path, &fingerprint, false)
     }
 
-    fn issue_change_ticket(&self, username: &str) -> Result<Option<Ticket>, ClientError> {
+    pub(crate) fn issue_change_ticket(
+        &self,
+        username: &str,
+        registrar_key: Option<&SigningKey>,
+    ) -> Result<Option<Ticket>, ClientError> {
         let cluster = self.client.get_cluster();
         let is_required = cluster.get_settings().is_change_ticket_required();
-        let Some(key) = self.registrar_key.as_ref().filter(|_| is_required) else {
+        let Some(key) = registrar_key.filter(|_| is_required) else {
             return Ok(None);
         };
         let (username, now) = (Username::parse(username)?, SystemTime::now().into());

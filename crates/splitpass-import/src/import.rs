@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use serde::Serialize;
-use splitpass_client::{Action, ClientError, RegisterOptions, Ticket, TicketError, Username};
+use splitpass_client::{
+    Action, ClientError, RegisterOptions, Ticket, TicketError, Username, WriteOptions,
+};
 use splitpass_client_core::RowKey;
 use splitpass_crypto::SigningKey;
 use tokio::sync::oneshot;
@@ -88,6 +90,13 @@ struct Job {
     entry: Entry,
 }
 
+/// The passwords of a row's legacy account.
+struct Passwords {
+    complete: DeletionKey,
+    /// What an earlier import has registered if its input had truncated the digest.
+    truncated: Option<DeletionKey>,
+}
+
 struct Importer<'a, F> {
     accounts: &'a LegacyAccounts,
     registrar_key: Arc<SigningKey>,
@@ -159,14 +168,14 @@ impl LegacyAccounts {
     async fn register_with_retries(
         &self,
         key: &RowKey,
-        password: &DeletionKey,
+        passwords: &Passwords,
         registrar_key: &SigningKey,
         retry_timeout: Duration,
     ) -> Result<Outcome, ClientError> {
         let start_time = Instant::now();
         let mut may_be_registered = false;
         loop {
-            match self.register_account(key, password, registrar_key).await {
+            match self.register_account(key, passwords, registrar_key).await {
                 Ok(Outcome::Existing) if may_be_registered => return Ok(Outcome::Imported),
                 result if start_time.elapsed() >= retry_timeout => return result,
                 Err(ClientError::OutcomeUnknown { .. }) => may_be_registered = true,
@@ -180,7 +189,7 @@ impl LegacyAccounts {
     async fn register_account(
         &self,
         key: &RowKey,
-        password: &DeletionKey,
+        passwords: &Passwords,
         registrar_key: &SigningKey,
     ) -> Result<Outcome, ClientError> {
         let username = Username::parse(&self.key.derive_username(key))?;
@@ -193,23 +202,45 @@ impl LegacyAccounts {
             2 * MAX_CLOCK_SKEW,
             &mut UnwrapErr(SysRng),
         )?;
-        let password_text = password.expose_text();
+        let password_text = passwords.complete.expose_text();
         let options = RegisterOptions { ticket: Some(&ticket), ..Default::default() };
         match self.client.register(username.as_str(), &password_text, options).await {
             Ok(_) => Ok(Outcome::Imported),
             Err(ClientError::Conflict | ClientError::InvalidTicket(TicketError::Superseded)) => {
                 Ok(Outcome::Moved)
             }
-            Err(ClientError::UsernameTaken) => match self.log_in(key, password).await {
-                Ok(()) => Ok(Outcome::Existing),
-                Err(ClientError::InvalidCredentials) => {
-                    Ok(Outcome::Rejected(RowError::DifferentHash))
+            Err(ClientError::UsernameTaken) => {
+                match self.reconcile_account(key, passwords, registrar_key).await {
+                    Err(ClientError::Throttled { .. }) => {
+                        Ok(Outcome::Rejected(RowError::Throttled))
+                    }
+                    result => result,
                 }
-                Err(ClientError::Throttled { .. }) => Ok(Outcome::Rejected(RowError::Throttled)),
-                Err(error) => Err(error),
-            },
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// Compares a row with its existing account, and completes a digest that was imported truncated.
+    async fn reconcile_account(
+        &self,
+        key: &RowKey,
+        Passwords { complete, truncated }: &Passwords,
+        registrar_key: &SigningKey,
+    ) -> Result<Outcome, ClientError> {
+        if self.is_password_correct(key, complete).await? {
+            return Ok(Outcome::Existing);
+        }
+        let truncated = match truncated {
+            Some(password) if self.is_password_correct(key, password).await? => password,
+            _ => return Ok(Outcome::Rejected(RowError::DifferentHash)),
+        };
+        let username = self.key.derive_username(key);
+        let ticket = self.issue_change_ticket(&username, Some(registrar_key))?;
+        let options = WriteOptions { ticket: ticket.as_ref(), ..Default::default() };
+        let (old_password, new_password) = (truncated.expose_text(), complete.expose_text());
+        self.client.change_password(&username, &old_password, &new_password, options).await?;
+        Ok(Outcome::Imported)
     }
 }
 
@@ -247,16 +278,27 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
         let origin =
             Origin { source: self.options.source.cast_signed(), line: lines[0].cast_signed() };
         let entry = self.accounts.table.lock().get_entry(&key)?;
+        let truncated = hash.truncate_digest();
+        let is_comparable = |parameters| {
+            [Some(&hash), truncated.as_ref()].iter().flatten().any(|it| it.parameters == parameters)
+        };
         let outcome = match entry {
             Some(Entry::Moved) => Outcome::Moved,
-            Some(Entry::Pending(parameters, _)) if parameters != hash.parameters => {
+            Some(entry) if entry == Entry::Pending(hash.parameters.clone(), origin) => {
+                Outcome::Existing
+            }
+            Some(Entry::Pending(parameters, _)) if !is_comparable(parameters.clone()) => {
                 Outcome::Rejected(RowError::DifferentHash)
             }
-            Some(Entry::Pending(_, other)) if other == origin => Outcome::Existing,
             _ => {
-                let password = self.accounts.key.derive_password(&key, &hash.digest);
+                let derive_password =
+                    |hash: &LegacyHash| self.accounts.key.derive_password(&key, &hash.digest);
+                let passwords = Passwords {
+                    complete: derive_password(&hash),
+                    truncated: truncated.as_ref().map(derive_password),
+                };
                 let entry = Entry::Pending(hash.parameters, origin);
-                self.spawn_job(Job { key, lines, entry }, password);
+                self.spawn_job(Job { key, lines, entry }, passwords);
                 return Ok(());
             }
         };
@@ -264,7 +306,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
         Ok(())
     }
 
-    fn spawn_job(&mut self, job: Job, password: DeletionKey) {
+    fn spawn_job(&mut self, job: Job, passwords: Passwords) {
         let (sender, receiver) = oneshot::channel();
         let predecessor = self.latest_jobs.insert(job.key, (job.lines, receiver));
         let (accounts, registrar_key) = (self.accounts.clone(), Arc::clone(&self.registrar_key));
@@ -275,7 +317,7 @@ impl<F: FnMut(ImportEvent)> Importer<'_, F> {
             }
             let start_time = Instant::now();
             let result =
-                accounts.register_with_retries(&job.key, &password, &registrar_key, timeout).await;
+                accounts.register_with_retries(&job.key, &passwords, &registrar_key, timeout).await;
             drop(sender);
             (job, start_time.elapsed(), result)
         });

@@ -13,12 +13,14 @@ use crate::hash::Parameters;
 /// In version 1, `pending` is a table. Every statement below works on both versions.
 const FORMAT_VERSION: u32 = 2;
 
+const BASE_SCHEMA: &str = "
+    CREATE TABLE migration (format_version INTEGER NOT NULL, fingerprint BLOB NOT NULL);
+    CREATE TABLE moved (key BLOB PRIMARY KEY) WITHOUT ROWID;";
+
 /// When SQLite rebalances a B-tree, it leaves copies of rows in unused space, which `secure_delete`
 /// does not overwrite. So each salt is appended to `parameters`, whose rows never move, and is
 /// overwritten there with as many zeros. `journal/import.md` has the measurement.
-const SCHEMA: &str = "
-    CREATE TABLE migration (format_version INTEGER NOT NULL, fingerprint BLOB NOT NULL);
-    CREATE TABLE moved (key BLOB PRIMARY KEY) WITHOUT ROWID;
+const PENDING_SCHEMA: &str = "
     CREATE TABLE parameters (id INTEGER PRIMARY KEY, parameters TEXT NOT NULL);
     CREATE TABLE pending_keys (
         key BLOB PRIMARY KEY, id INTEGER NOT NULL, source INTEGER NOT NULL, line INTEGER NOT NULL
@@ -62,7 +64,8 @@ pub(crate) struct Origin {
 }
 
 impl Table {
-    /// Opens the table at `path`. If `may_create`, it first initializes a missing or empty file.
+    /// Opens the table at `path`. If `may_create`, it initializes a missing or empty file, and
+    /// upgrades a table of version 1.
     pub fn open(path: &Path, fingerprint: &[u8; 32], may_create: bool) -> Result<Self, Error> {
         let mut flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         flags.set(OpenFlags::SQLITE_OPEN_CREATE, may_create);
@@ -72,7 +75,7 @@ impl Table {
             // With a write-ahead log, logins read the table while an import writes it.
             connection.pragma_update(None, "journal_mode", "WAL")?;
             let transaction = connection.transaction()?;
-            transaction.execute_batch(SCHEMA)?;
+            transaction.execute_batch(&[BASE_SCHEMA, PENDING_SCHEMA].concat())?;
             let values = params![FORMAT_VERSION, fingerprint];
             transaction.execute("INSERT INTO migration VALUES (?, ?)", values)?;
             transaction.commit()?;
@@ -86,6 +89,14 @@ impl Table {
         }
         if actual != fingerprint {
             return Err(Error::Table("it belongs to another migration key or cluster".to_owned()));
+        }
+        if may_create && version == 1 {
+            // `secure_delete` overwrites the dropped table's pages, with the salts in their unused space.
+            connection.execute_batch(&format!(
+                "BEGIN IMMEDIATE; ALTER TABLE pending RENAME TO old_pending; {PENDING_SCHEMA}
+                 INSERT INTO pending SELECT * FROM old_pending; DROP TABLE old_pending;
+                 UPDATE migration SET format_version = {FORMAT_VERSION}; COMMIT"
+            ))?;
         }
         Ok(Self(connection))
     }
@@ -119,7 +130,8 @@ impl Table {
         Ok(None)
     }
 
-    /// Writes `entries` in one durable transaction. It changes no parameters and undoes no move.
+    /// Writes `entries` in one durable transaction. It undoes no move, and replaces only the
+    /// parameters of a truncated digest.
     ///
     /// If it succeeds, no file has the salt of a user whom `entries` move.
     pub fn write_entries<'a>(
@@ -133,13 +145,16 @@ impl Table {
         let mut has_move = false;
         for (key, entry) in entries {
             if let Entry::Pending(parameters, Origin { source, line }) = entry {
+                if let Some(truncated) = parameters.truncate_length() {
+                    let query = "DELETE FROM pending WHERE key = ? AND parameters = ?";
+                    execute(query, params![key, format_parameters(&truncated)])?;
+                }
                 let query = "UPDATE pending SET source = ?, line = ? WHERE key = ?";
                 execute(query, params![source, line, key])?;
-                let text = serde_json::to_string(parameters).expect("all map keys are strings");
                 let query = "INSERT INTO pending SELECT ?1, ?2, ?3, ?4
                              WHERE NOT EXISTS (SELECT 1 FROM moved WHERE key = ?1)
                              AND NOT EXISTS (SELECT 1 FROM pending WHERE key = ?1)";
-                execute(query, params![key, text, source, line])?;
+                execute(query, params![key, format_parameters(parameters), source, line])?;
             } else {
                 has_move = true;
                 execute("INSERT OR IGNORE INTO moved VALUES (?)", params![key])?;
@@ -174,6 +189,10 @@ impl Table {
             std::thread::sleep(CHECKPOINT_INTERVAL);
         }
     }
+}
+
+fn format_parameters(parameters: &Parameters) -> String {
+    serde_json::to_string(parameters).expect("all map keys are strings")
 }
 
 fn parse_parameters(text: &str) -> Result<Parameters, Error> {
@@ -217,16 +236,47 @@ mod tests {
         }
     }
 
-    /// Release 0.2.0 imported the first two rows of `hashes.jsonl` into the fixture.
+    /// Returns the fingerprint. Release 0.2.0 imported the first two rows of `hashes.jsonl`.
+    fn write_version_1_table(path: &Path) -> [u8; 32] {
+        std::fs::write(path, include_bytes!("../tests/data/version-1.table")).expect("writes");
+        let connection = Connection::open(path).expect("opens");
+        let query = "SELECT fingerprint FROM migration";
+        connection.query_one(query, [], |row| row.get(0)).expect("reads")
+    }
+
+    #[test]
+    fn an_import_upgrades_a_table_of_version_1_and_erases_its_deleted_salts() {
+        let directory = tempfile::tempdir().expect("a temporary directory");
+        let path = directory.path().join("table");
+        let fingerprint = write_version_1_table(&path);
+        let read_rows = |table: &Table| -> String {
+            let query = "SELECT group_concat(hex(key) || parameters || source || line ORDER BY key)
+                         || (SELECT group_concat(hex(key)) FROM moved) FROM pending";
+            table.0.query_one(query, [], |row| row.get(0)).expect("reads")
+        };
+        let has_salt =
+            || std::fs::read(&path).expect("reads").windows(7).any(|it| it == b"deleted");
+        let table = Table::open(&path, &fingerprint, false).expect("opens");
+        // This leaves a salt in a page's unused space, as a rebalancing does in some versions of SQLite.
+        let statements = "PRAGMA secure_delete = OFF; INSERT INTO moved VALUES (x'00');
+            INSERT INTO pending VALUES (x'00', 'a salt that is deleted', 0, 0);
+            DELETE FROM pending WHERE key = x'00'";
+        table.0.execute_batch(statements).expect("writes");
+        let expected_rows = read_rows(&table);
+        drop(table);
+        assert!(has_salt());
+        for _ in 0..2 {
+            let table = Table::open(&path, &fingerprint, true).expect("opens");
+            assert_eq!(read_rows(&table), expected_rows);
+        }
+        assert!(!has_salt());
+    }
+
     #[test]
     fn a_table_of_version_1_works_unchanged() {
         let directory = tempfile::tempdir().expect("a temporary directory");
         let path = directory.path().join("table");
-        std::fs::write(&path, include_bytes!("../tests/data/version-1.table")).expect("writes");
-        let connection = Connection::open(&path).expect("opens");
-        let query = "SELECT fingerprint FROM migration";
-        let fingerprint = connection.query_one(query, [], |row| row.get(0)).expect("reads");
-        let mut table = Table::open(&path, &fingerprint, true).expect("opens");
+        let mut table = Table::open(&path, &write_version_1_table(&path), false).expect("opens");
         let (key, parameters) = table.find_next_pending(&[0; 16]).expect("reads").expect("a row");
         assert!(matches!(parameters, Parameters::Bcrypt { cost: 4, .. }));
         let entry = Entry::Pending(parameters, Origin { source: 1, line: 2 });

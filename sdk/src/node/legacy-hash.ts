@@ -34,9 +34,21 @@ export type HashParameters =
     };
 
 const BCRYPT_DIGEST_LENGTH = 31;
+const BCRYPT_KEY_LENGTH = 72;
+
+/** Returns each digest that the old system may have computed, as `compute_digests` does in Rust. */
+export function computeDigests(row: HashParameters, password: Buffer): Promise<Buffer[]> {
+  const inputs = [password];
+  const wrappedLength = (password.length + 1) % 256;
+  const canWrap = row.algorithm === "bcrypt" && !row.is_prehashed && password.length >= 255;
+  if (canWrap && wrappedLength < BCRYPT_KEY_LENGTH) {
+    inputs.push(Buffer.alloc(BCRYPT_KEY_LENGTH, password.subarray(0, wrappedLength || 1)));
+  }
+  return Promise.all(inputs.map((input) => computeDigest(row, input)));
+}
 
 /** All the hash functions run on the thread pool of Node.js. */
-export async function computeDigest(row: HashParameters, password: Buffer): Promise<Buffer> {
+async function computeDigest(row: HashParameters, password: Buffer): Promise<Buffer> {
   if (row.algorithm === "bcrypt") {
     const bcrypt = await loadPeer<typeof import("bcrypt")>("bcrypt");
     const input = row.is_prehashed ? createHash("sha256").update(password).digest("hex") : password;

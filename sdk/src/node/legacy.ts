@@ -10,7 +10,7 @@ import { SplitpassError } from "../error.js";
 import type { Core } from "../generated/splitpass.js";
 import type { CommonOptions } from "../types.js";
 import { environment } from "./environment.js";
-import { computeDigest, type HashParameters } from "./legacy-hash.js";
+import { computeDigests, type HashParameters } from "./legacy-hash.js";
 
 /** A `Database` of the package `better-sqlite3`, or a `DatabaseSync` of `node:sqlite`. */
 export interface SqliteConnection {
@@ -129,17 +129,26 @@ export class LegacyAccounts {
     type Row = { key: Uint8Array; parameters: string };
     const query = "SELECT key, parameters FROM pending WHERE key >= ? ORDER BY key LIMIT 1";
     const row = this.#readRow<Row>(query, rowKey) ?? this.#readRow<Row>(query, Buffer.alloc(1));
-    const digest =
-      row && (await computeDigest(JSON.parse(row.parameters) as HashParameters, bytes));
-    // No imported digest is empty.
-    const ownDigest = digest && Buffer.compare(rowKey, row.key) === 0 ? digest : undefined;
-    const deletionKey = this.#deriveAccount(id, ownDigest).password;
-    const nonce = randomBytes(32).toString("hex");
-    await this.#client.login(username, deletionKey, {
-      audience: AUDIENCE,
-      challenge: { audience: AUDIENCE, nonce, publicKey: APPLICATION_KEY },
-    });
-    return { deletionKey };
+    const digests = row
+      ? await computeDigests(JSON.parse(row.parameters) as HashParameters, bytes)
+      : [undefined];
+    const isOwnRow = row && Buffer.compare(rowKey, row.key) === 0;
+    for (;;) {
+      const digest = digests.shift();
+      // No imported digest is empty.
+      const deletionKey = this.#deriveAccount(id, isOwnRow ? digest : undefined).password;
+      const nonce = randomBytes(32).toString("hex");
+      try {
+        await this.#client.login(username, deletionKey, {
+          audience: AUDIENCE,
+          challenge: { audience: AUDIENCE, nonce, publicKey: APPLICATION_KEY },
+        });
+        return { deletionKey };
+      } catch (error) {
+        const isWrong = error instanceof SplitpassError && error.code === "invalid_credentials";
+        if (!isWrong || digests.length === 0) throw error;
+      }
+    }
   }
 
   /**

@@ -17,6 +17,8 @@ use crate::Error;
 
 /// The characters of a bcrypt hash that encode its digest.
 const BCRYPT_DIGEST_LENGTH: usize = 31;
+/// The bytes of a password that bcrypt reads.
+const BCRYPT_KEY_LENGTH: usize = 72;
 
 /// What an import must be told about its hashes.
 #[derive(Clone, Debug, Default)]
@@ -84,9 +86,42 @@ pub(crate) enum HashFunction {
     Sha512,
 }
 
+impl LegacyHash {
+    /// Returns the valid hash that a narrow column can make of this one: see `input.rs`.
+    pub fn truncate_digest(&self) -> Option<Self> {
+        let parameters = self.parameters.truncate_length()?;
+        Some(Self { parameters, digest: self.digest[..self.digest.len() / 2].to_vec().into() })
+    }
+}
+
 impl Parameters {
+    /// Returns the parameters of [`LegacyHash::truncate_digest`].
+    pub fn truncate_length(&self) -> Option<Self> {
+        let mut parameters = self.clone();
+        let Self::Argon2 { length: length @ 64, .. } = &mut parameters else { return None };
+        *length /= 2;
+        Some(parameters)
+    }
+
+    /// Returns each digest that the old system may have computed for `password`.
+    ///
+    /// Some libraries' `$2a$` takes the length of the terminated password modulo 256, and repeats
+    /// that many bytes. Nothing in a hash shows which library made it.
+    pub fn compute_digests(&self, password: &[u8]) -> Result<Vec<Zeroizing<Vec<u8>>>, Error> {
+        let mut digests = vec![self.compute_digest(password)?];
+        let wrapped_length = (password.len() + 1) % 256;
+        if matches!(self, Self::Bcrypt { is_prehashed: false, .. })
+            && password.len() >= 255
+            && wrapped_length < BCRYPT_KEY_LENGTH
+        {
+            let key = password[..wrapped_length.max(1)].iter().cycle().take(BCRYPT_KEY_LENGTH);
+            digests.push(self.compute_digest(&Zeroizing::new(Vec::from_iter(key.copied())))?);
+        }
+        Ok(digests)
+    }
+
     /// Returns [`LegacyHash::digest`] for `password`. It blocks for as long as the hash's cost says.
-    pub fn compute_digest(&self, password: &[u8]) -> Result<Zeroizing<Vec<u8>>, Error> {
+    fn compute_digest(&self, password: &[u8]) -> Result<Zeroizing<Vec<u8>>, Error> {
         self.run_hash_function(password).map_err(|error| Error::Hash(error.to_string()))
     }
 

@@ -27,7 +27,7 @@ fn is_match(hash: &str, password: &[u8]) -> bool {
     let LegacyHash { parameters, digest } = LegacyHash::parse(hash, "", &options).expect(hash);
     let stored = serde_json::to_string(&parameters).expect("encodes");
     let parameters: Parameters = serde_json::from_str(&stored).expect("decodes");
-    parameters.compute_digest(password).expect("computes") == digest
+    parameters.compute_digests(password).expect("computes").contains(&digest)
 }
 
 #[test]

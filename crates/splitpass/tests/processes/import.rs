@@ -252,6 +252,35 @@ fn an_argon2_digest_that_is_cut_to_a_usual_length_is_rejected() {
     assert_eq!(output.parse_json(), build_summary([3, 1, 0, 1]));
 }
 
+/// A 64-byte digest of [`PASSWORD`], whose first 43 symbols are also the base64 of 32 bytes.
+const LONG_ARGON2_HASH: &str = "$argon2id$v=19$m=1024,t=2,p=1$7SQ40+pPqWmHrvL4cINLsg$\
+    LPTqvXkotvQP/PZhVJx6+COiB14GINK1HTgyeMDHdVEGjWQBON41UqJ3abNFXcCEMD6RIudBIoSbJpnKj96aGA";
+
+#[test]
+fn a_complete_argon2_hash_replaces_its_truncated_import() {
+    for is_change_ticket_required in [false, true] {
+        let mut options = ClusterOptions::default();
+        options.settings.tickets.get_or_insert_default().require_change = is_change_ticket_required;
+        let provider = Provider::start_with(options);
+        let import_hash = |hash: &str| provider.import_text(&format!("id;hash\nal;{hash}"));
+        import_hash(&LONG_ARGON2_HASH[..LONG_ARGON2_HASH.len() - 43]).assert_success();
+        import_hash(&LONG_ARGON2_HASH.replace("LPTq", "APTq")).assert_error("another hash");
+        for counts in [[1, 0, 0, 0], [0, 1, 0, 0]] {
+            let output = import_hash(LONG_ARGON2_HASH).assert_success();
+            assert_eq!(output.parse_json(), build_summary(counts));
+            provider.check_password("al", PASSWORD, &[]).assert_result("ok");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "two spellings of an id are two users")]
+fn known_issue_id_whose_apostrophe_an_editor_replaced_is_the_same_user() {
+    let provider = Provider::start();
+    let summary = provider.import_text(&build_csv(["o'brien", "o\u{2019}brien"])).parse_json();
+    assert_eq!(summary["imported_count"], 1, "two spellings of an id are two users");
+}
+
 #[test]
 fn the_providers_files_do_not_depend_on_the_password() {
     let provider = Provider::start();
