@@ -4,9 +4,10 @@
 - **Symptom:** With 100 nodes nginx answered 502. Without the relay, the page could not reach nodes with IPv6 addresses or beyond 400
   bytes of added ones.
 - **Cause:** The header listed all original nodes and only the newest added ones, and its grammar has no IPv6 addresses.
-- **Fix:** It names every node if that is possible in 1,500 bytes, and otherwise allows `https:`.
-- **Cost:** In such a cluster the policy no longer limits the page's connections to the operators. One operator can cause that, whereas
-  before it could only add hosts of its choice. Leaving its nodes out would refuse logins that three operators can serve. Scripts still
-  load only from the service.
-- **Test:** `apps/login/test/cluster-updates.test.ts`, "allows every node in a content security policy that no address breaks".
-- **Rerun:** Neither script shows it any more. The test was not run on the earlier code.
+- **Fix:** Each page names every node in a `<meta>` policy, which has no size limit. The header repeats the list up to 1,500 bytes, and
+  allows `https:` beyond that; a browser enforces both. IPv6 addresses make the page allow `https:` only if three operators list one.
+- **Cost:** About 30 bytes per node in each page. With one or two operators on IPv6 addresses and the relay down, the page cannot reach those.
+- **Test:** `apps/login/test/cluster-updates.test.ts`, "lets no single operator open the page's content security policy to all hosts" and
+  "names every valid address, and allows HTTPS only if three operators need it".
+- **Wrong guess:** The first fix allowed `https:` for any IPv6 address or long list. One operator could then open the policy to all hosts.
+  It also handled underscores in host names, which `cluster.json` cannot have.

@@ -9,5 +9,5 @@
 - **Test:** `apps/login/test/mail.test.ts`, "is sent after a crash during an outage of half an hour".
   `apps/login/test/transitions.test.ts`, "deletes an account's links to a new address with it".
 - **Rerun:** It has no script.
-- **Notes:** Still open: an undelivered logout notice keeps the id, which is its `sub`. After another program's password change no
-  session works, but the notices wait for a session's next use.
+- **Notes:** An undelivered logout notice keeps a deleted account's id for up to 12 hours. The notice needs it as its `sub`, and
+  dropping the notice would leave the application's session open. For idle sessions, see [their notices](bug-kb30-idle-sessions.md).

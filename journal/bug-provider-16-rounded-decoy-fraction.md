@@ -7,5 +7,6 @@
 - **Cost:** A query of 10,000 rows a minute at each instance.
 - **Test:** `apps/login/test/decoys.test.ts`, "is below 1 while under a hundredth of the users have moved".
 - **Rerun:** The script no longer shows it.
-- **Notes:** Two tests expected the rounded value, and now require the exact one. With at most 10,000 accounts the fraction is still 1
-  for up to a minute after the first move.
+- **Notes:** Two tests expected the rounded value, and now require the exact one. With at most 10,000 accounts, the first fix left the
+  fraction at 1 for up to a minute after the first move. While it is 1, each lookup now samples the accounts again, which costs a commit
+  ("falls below 1 with the first move, before the job runs").

@@ -102,12 +102,42 @@ it("serves no update from its database that the operators have not signed", asyn
   assert.doesNotMatch(await (await fetchCluster()).text(), /localhost/);
 });
 
-it("allows every node in a content security policy that no address breaks", () => {
-  const listSources = (...addresses: string[]) =>
-    listOperatorSources(JSON.stringify(addresses.map((client_address) => ({ client_address }))));
+/** Returns the sources of `connect-src` in the login page's header and in its document. */
+async function fetchPagePolicies() {
+  const response = await fetch(`${deployment.origin}/login`, { headers: { connection: "close" } });
+  const parseSources = (text: string | null) =>
+    /connect-src 'self' ([^;"]*)/.exec(text ?? "")?.[1]?.split(" ") ?? [];
+  return {
+    header: parseSources(response.headers.get("content-security-policy")),
+    document: parseSources(await response.text()),
+  };
+}
+
+it("lets no single operator open the page's content security policy to all hosts", async () => {
+  const hosts = Array.from({ length: 8 }, (_, index) => `${"a".repeat(60)}.`.repeat(3) + index);
+  const addresses = ["[::1]", ...hosts.map((host) => `${host}x.localhost`)];
+  for (const [index, host] of addresses.entries()) {
+    await runOperator(4, "add-node", `${host}:443,127.0.0.1:${deployment.sparePort + 2 + index}`);
+  }
+  const clusterFile = join(deployment.cluster.directory, "operator-4", "cluster.json");
+  await deployment.restartInstances({ clusterFile });
+  const { header, document } = await fetchPagePolicies();
+  assert.deepEqual(header, ["https:"]);
+  for (const host of addresses.slice(1)) assert.ok(document.includes(`https://${host}`), host);
+  assert.ok(document.every((source) => source.startsWith("https://")));
+});
+
+it("names every valid address, and allows HTTPS only if three operators need it", () => {
+  const listSources = (...operators: string[][]) => {
+    const nodes = operators.map((list) => list.map((client_address) => ({ client_address })));
+    const document = {
+      genesis: { operators: nodes.map((list) => list.slice(0, 1)) },
+      operator_updates: nodes.map((list) => list.slice(1)),
+    };
+    return listOperatorSources(JSON.stringify(document));
+  };
   const malformed = ["b;c.example:443", "*:443", "[:443"];
-  assert.deepEqual(listSources("a.example:8443", ...malformed), ["https://a.example:8443"]);
-  assert.deepEqual(listSources("a.example:8443", "[::1]:8443"), ["https:"]);
-  const addresses = Array.from({ length: 100 }, (_, index) => `node-${index}.example:443`);
-  assert.deepEqual(listSources(...addresses), ["https:"]);
+  const [named, unnamed] = [["a.example:8443"], ["[::1]:8443"]];
+  assert.deepEqual(listSources(named, malformed, unnamed, unnamed), ["https://a.example:8443"]);
+  assert.deepEqual(listSources(named, unnamed, unnamed, unnamed), ["https:"]);
 });

@@ -6,7 +6,7 @@ import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { lowerDecoyFraction } from "../src/server/legacy.js";
+import { lowerDecoyFraction, raiseDecoyFraction } from "../src/server/legacy.js";
 import type { Config } from "../src/server/config.js";
 import { Store } from "../src/server/store.js";
 import { createAddress, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
@@ -75,6 +75,16 @@ for (const database of DATABASES) {
       const legacy = deployment.config.legacy ?? assert.fail("legacy is not configured");
       return deployment.restartInstances({ legacy: { ...legacy, decoyFraction } });
     }
+
+    it("falls below 1 with the first move, before the job runs", async () => {
+      assert.deepEqual(await listDecoys(), addresses);
+      const query = deployment.database.updateTable("accounts");
+      const firstUser = query.where("id", "=", legacyUsers[0]?.id ?? "");
+      await firstUser.set({ subject: "moved" }).execute();
+      assert.ok((await listDecoys()).length < addresses.length);
+      await firstUser.set({ subject: null }).execute();
+      await deployment.database.transaction().execute(raiseDecoyFraction);
+    });
 
     it("follows the pending users downwards only, unless it is configured", async () => {
       assert.deepEqual(await listDecoys(), addresses);

@@ -65,6 +65,20 @@ function defineTests(database: DatabaseName): void {
     assert.equal((await agent.post("link/claim", link)).code, "invalid_link");
   }
 
+  it("sends a logout notice after another program's change, although no session is used", async () => {
+    const changed = await deployment.createConfirmedLogin();
+    const unchanged = await deployment.createConfirmedLogin();
+    const changedTokens = await changed.agent.obtainTokens();
+    const unchangedTokens = await unchanged.agent.obtainTokens();
+    const client = await deployment.createClient();
+    await client.changePassword(changed.username, PASSWORD, NEW_PASSWORD);
+    // An instance checks the sessions at its start, and then every minute.
+    await deployment.restartInstances();
+    await deployment.notices.waitForNotice(changedTokens);
+    assert.equal((await unchanged.agent.fetchUserinfo(unchangedTokens)).sub, unchanged.subject);
+    assert.ok(!deployment.notices.tokens.has(getSessionId(unchangedTokens)));
+  });
+
   describe("a transition", { concurrency: CONCURRENCY }, () => {
     for (const [index, command] of ["suspend-account", "set-address"].entries()) {
       it(`gives a legacy password no ticket after ${command}`, async () => {

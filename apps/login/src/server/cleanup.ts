@@ -6,6 +6,7 @@ import type Provider from "oidc-provider";
 
 import type { AccountRow } from "./accounts.js";
 import { GrantFinisher } from "./grants.js";
+import { createSessionChecker } from "./idle-sessions.js";
 import { lowerDecoyFraction } from "./legacy.js";
 import { logError } from "./log.js";
 import { createCounter } from "./metrics.js";
@@ -20,6 +21,7 @@ const countFailure = createCounter("job_failures", "Failed runs of background jo
   "expiry",
   "accounts",
   "grants",
+  "sessions",
   "decoys",
   "cluster",
   "salts",
@@ -45,6 +47,7 @@ export async function runCleanup(service: Service, provider: Provider, signal: A
     repeatJob("expiry", 5000, () => deleteExpiredRows(service)),
     repeatJob("accounts", 5000, () => cleanUpAccounts(service)),
     repeatJob("grants", 1000, () => grantFinisher.startBatch()),
+    repeatJob("sessions", 1000, createSessionChecker(service)),
     repeatJob("cluster", 10_000, () => service.cluster.adoptUpdates()),
     repeatJob("decoys", 60_000, () => lowerDecoyFraction(service.config, service.database)),
     service.legacy && repeatJob("salts", 1000, service.legacy.eraseSalts),

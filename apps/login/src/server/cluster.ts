@@ -9,8 +9,8 @@ import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
 const TICKET_OPTIONS = { lifetimeSeconds: 300 };
 /** How long a user waits before an outage is reported. A check takes one round trip. */
 const OPERATOR_TIMEOUT_MS = 4000;
-/** By default, nginx refuses a response whose headers together exceed 4 KiB. */
-const MAX_SOURCE_BYTES = 1500;
+/** One more than the number of operators that may be malicious. */
+const QUORUM_SIZE = 3;
 
 export async function openCluster(config: Config, database: Database) {
   const cluster = readTextFile(config.clusterFile);
@@ -36,11 +36,11 @@ export async function openCluster(config: Config, database: Database) {
   }
   checkActions();
 
-  let operatorSources: string[] = [];
+  let operatorSources = "";
   let adoptedBytes: Uint8Array = new Uint8Array();
 
   async function applyDocument(): Promise<void> {
-    operatorSources = listOperatorSources(document);
+    operatorSources = listOperatorSources(document).join(" ");
     issuer = await TicketIssuer.create({ cluster: document, registrarKey });
   }
   await applyDocument();
@@ -106,16 +106,30 @@ function addUpdates(document: string, stored: string | undefined): string {
 }
 
 /**
- * Returns the sources of a content security policy that allow every node of `document`. A policy cannot
- * name an IPv6 address, and a header cannot hold a large cluster, so those need all of HTTPS.
+ * Returns the sources of a content security policy for the nodes of `document`. A policy cannot name an
+ * IPv6 address. It allows all of HTTPS if no quorum can do without those.
  */
 export function listOperatorSources(document: string): string[] {
-  const origins = new Set<string>();
-  JSON.parse(document, (key, value: unknown) => {
+  const { genesis, operator_updates: updates = [] } = JSON.parse(document) as {
+    genesis: { operators: unknown[] };
+    operator_updates?: unknown[];
+  };
+  const origins = genesis.operators.map((operator, index) =>
+    listOrigins([operator, updates[index]]),
+  );
+  const isUnnamed = (origin: string) => origin.includes("[");
+  if (origins.filter((list) => list.some(isUnnamed)).length >= QUORUM_SIZE) return ["https:"];
+  return [...new Set(origins.flat())].filter((origin) => !isUnnamed(origin));
+}
+
+/** Returns the origins of the nodes that a part of `cluster.json` names. */
+function listOrigins(part: unknown): string[] {
+  const origins: string[] = [];
+  JSON.stringify(part, (key, value: unknown) => {
     const url = `https://${key === "client_address" ? String(value) : ""}`;
-    if (/^https:\/\/[\w.:[\]-]+$/.test(url) && URL.canParse(url)) origins.add(new URL(url).origin);
+    if (/^https:\/\/[a-z\d.:[\]-]+$/i.test(url) && URL.canParse(url))
+      origins.push(new URL(url).origin);
     return value;
   });
-  const text = [...origins].join(" ");
-  return text.length > MAX_SOURCE_BYTES || /[[_]/.test(text) ? ["https:"] : [...origins];
+  return origins;
 }

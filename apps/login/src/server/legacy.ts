@@ -35,7 +35,13 @@ export async function openLegacyAccounts(config: Config, database: Database, clu
   await lowerDecoyFraction(config, database);
 
   async function readFraction(): Promise<number> {
-    const item = await new Store(database, "decoys").find(KEY);
+    const store = new Store(database, "decoys");
+    let item = await store.find(KEY);
+    // With a fraction of 1, `false` would prove an account as soon as one user has moved.
+    if (item?.counter === MILLION) {
+      await lowerDecoyFraction(config, database);
+      item = await store.find(KEY);
+    }
     return item ? item.counter / MILLION : PREVIOUS_FRACTION;
   }
 

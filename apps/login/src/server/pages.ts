@@ -26,7 +26,11 @@ export class Pages {
 
   render(page: Page): string {
     const data: PageData = { serviceName: this.service.config.name, page };
-    return this.#template.replace("PAGE_DATA", () => escapeHtml(JSON.stringify(data)));
+    return this.#template.replace(/PAGE_DATA|OPERATOR_SOURCES/g, (name) =>
+      escapeHtml(
+        name === "PAGE_DATA" ? JSON.stringify(data) : this.service.cluster.operatorSources,
+      ),
+    );
   }
 
   send(request: Request, response: Response, page: Page): void {

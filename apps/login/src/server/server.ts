@@ -33,6 +33,8 @@ const MINUTE_MS = 60_000;
 const SHUTDOWN_TIMEOUT_MS = 5000;
 /** A load balancer must be the one that closes an idle connection. Google's waits for 600 s. */
 const KEEP_ALIVE_TIMEOUT_MS = 620_000;
+/** By default, nginx refuses a response whose headers together exceed 4 KiB. */
+const MAX_SOURCE_BYTES = 1500;
 
 const ERROR_PAGES: Partial<Record<ApiError["code"], { title: string; text: string }>> = {
   invalid_request: { title: "This request failed", text: "It is malformed or too large." },
@@ -132,6 +134,9 @@ function createHeaderMiddleware({ cluster, config }: Service) {
   // `*` would not match the scheme of a native application's redirect URI.
   const redirectUris = config.clients.flatMap((client) => client.redirect_uris);
   const formTargets = [...new Set(["*", ...redirectUris.map((uri) => new URL(uri).protocol)])];
+  // Each page has a second policy with the exact sources, and a browser enforces both.
+  const formatSources = () =>
+    cluster.operatorSources.length > MAX_SOURCE_BYTES ? "https:" : cluster.operatorSources;
   return helmet({
     contentSecurityPolicy: {
       useDefaults: false,
@@ -140,7 +145,7 @@ function createHeaderMiddleware({ cluster, config }: Service) {
         scriptSrc: ["'self'", "'wasm-unsafe-eval'"],
         styleSrc: ["'self'"],
         imgSrc: ["'self'"],
-        connectSrc: ["'self'", () => cluster.operatorSources.join(" ")],
+        connectSrc: ["'self'", formatSources],
         baseUri: ["'none'"],
         frameAncestors: ["'none'"],
         // The forms of OpenID Connect lead to relying parties. No other form is ever submitted.
