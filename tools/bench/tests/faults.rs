@@ -94,13 +94,12 @@ fn a_pair_confirms_the_password_after_each_kind_of_leak() {
     }
 }
 
-/// A timeout is a violation unless the machine was measurably starved during it.
+/// Every timeout is a violation, so this needs spare cores.
 #[test]
 fn a_short_run_under_random_faults_violates_no_promise() {
     let directory = tempfile::tempdir().unwrap();
     let history = directory.path().join("history.json.gz").display().to_string();
-    let arguments =
-        format!("chaos --operations 3000 --rate 75 --seed 1 --permit-timeouts --history {history}");
+    let arguments = format!("chaos --operations 3000 --rate 75 --seed 1 --history {history}");
     let summary = run_bench(&arguments).assert_success().parse_json();
     assert!(summary["fault_counts"].as_object().unwrap().len() >= 3, "{summary}");
     assert!(summary["obligation_count"].as_u64() > Some(1000), "{summary}");
