@@ -33,6 +33,7 @@ mod sockets;
 mod tls;
 
 pub use splitpass_node::admission::RateLimitConfig;
+pub use splitpass_store::is_complete_backup;
 
 pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
 pub use self::check::{check_config, check_credentials};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_server::{AdminRequest, AdminResponse, NodeConfig, PeerClient};
 use splitpass_setup::files::read_cluster;
@@ -83,6 +83,12 @@ pub fn run(command: NodeCommand) -> Result<()> {
             let path = std::path::absolute(&destination)?.into_os_string().into_string();
             let Ok(path) = path else { bail!("{} is not UTF-8", destination.display()) };
             administer_local_node(&config.load()?, AdminRequest::Backup { destination: path })?;
+            ensure!(
+                splitpass_server::is_complete_backup(&destination),
+                "the node wrote a backup to {}, but this command sees none there. The node may have \
+                 its own view of that path, as with systemd's PrivateTmp; choose another destination",
+                destination.display()
+            );
             println!("Wrote {}.", destination.display());
         }
         NodeCommand::Restore { config, backup } => {

@@ -61,3 +61,18 @@ fn reload_replaces_an_expired_certificate() {
     cluster.open_operator(1).write_derived_files().unwrap();
     cluster.run_node_command(1, 1, &["reload"]).assert_success();
 }
+
+/// A systemd unit's `PrivateTmp` has the same effect on `/var/tmp`.
+#[test]
+fn backup_fails_if_its_path_names_another_directory_at_the_node() {
+    let cluster = TestCluster::create(Default::default());
+    cluster.start_node(1, 1);
+    // This path leads to the root from the node's working directory, and not from a deeper one.
+    let depth = std::env::current_dir().unwrap().components().count();
+    let destination =
+        format!("/proc/self/cwd{}{}", "/..".repeat(depth), cluster.build_path("backup"));
+    let working_directory = cluster.build_path(&"deeper/".repeat(depth));
+    std::fs::create_dir_all(&working_directory).unwrap();
+    let mut command = cluster.build_node_command(1, 1, &["backup", &destination]);
+    run_command(command.current_dir(working_directory), "").assert_error("this command sees none");
+}
