@@ -12,8 +12,8 @@ statement from the lost version removed the entry of a guess at the new password
 write certificates already bind epochs. A token from before a signer's loss epoch is current only if the record has its generation and
 was also written before the loss, or its last write with a time precedes the token by two minutes. Such a statement confirms no attempt.
 
-**Cost.** No format changes. After a loss, a new recovery code also ends the account's sessions from before it. So does a refresh, if it has a ticket or
-the session began within two minutes of a write. One malicious signer can pretend a loss. Two expected failures show that. A takeover of
+**Cost.** No format changes. After a loss, a refresh or a new recovery code could end sessions, until
+[a later fix](bug-review-01-cost-refresh-ends-sessions.md). A takeover of
 such a partition needs a trusted clock. A loss that an earlier release accepted has no loss epoch.
 
 **Tests.** `recovery::loss::lost_writes` in the simulator. Three of its tests failed before the fix. The others check which sessions stay current.

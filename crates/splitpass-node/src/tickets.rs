@@ -1,6 +1,7 @@
 //! Verification of a provider's tickets, and this operator's cap on its resets and erasures.
 
 mod caps;
+mod voiding;
 
 use std::collections::BTreeMap;
 
@@ -10,10 +11,11 @@ use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_ticket_proof_input;
 use splitpass_protocol::message::{AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal};
-use splitpass_protocol::ticket::{Action, TicketClaims, TicketError, TicketProof};
+use splitpass_protocol::ticket::{Action, TicketError, TicketProof};
 use splitpass_protocol::{AccountId, Timestamp};
 
 pub(crate) use self::caps::{Caps, ExportedTicket};
+pub(crate) use self::voiding::is_future_dated;
 use crate::Node;
 use crate::records::LoginRecord;
 
@@ -75,12 +77,6 @@ pub(crate) fn verify_ticket(
     is_signed.then_some(()).ok_or(TicketError::InvalidSignature.into())
 }
 
-/// Fails if the account was written at or after the ticket's issue time.
-pub(crate) fn check_unused(claims: &TicketClaims, record: &LoginRecord) -> Result<(), TicketError> {
-    let is_unused = record.history.is_none_or(|history| claims.issued_at > history.write_time);
-    is_unused.then_some(()).ok_or(TicketError::Superseded)
-}
-
 pub(crate) fn is_signed_by(key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {
     VerifyingKey::parse(key).and_then(|key| key.verify(message, signature)).is_ok()
 }
@@ -120,7 +116,7 @@ impl WriteTerms {
         if is_required {
             check_registrar(node, &cluster, &proof.claims.registrar, Action::Change)?;
         }
-        Ok(check_unused(&proof.claims, record)?)
+        self.check_unused(node, &proof.claims, record)
     }
 
     /// Returns the write's [`splitpass_protocol::statement::Authorization::time`]. It is never

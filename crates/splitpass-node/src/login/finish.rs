@@ -16,7 +16,7 @@ use super::attempts::{EntryKey, Limits};
 use super::start::check_freshness;
 use super::{confirmation, credential, sign_statement};
 use crate::Node;
-use crate::records::storage::read_version;
+use crate::records::storage::RecordRow;
 use crate::records::{History, LoginCredential};
 use crate::takeover::SigningContext;
 use crate::tickets::WriteTerms;
@@ -142,13 +142,15 @@ pub(crate) async fn check_session(
     let context = SigningContext::from_session(certified);
     let is_current = if context.precedes_loss(&epochs) {
         // The token's version may be lost, and a later write may have its generation.
-        let decision = read_version(node, &claims.account)?.and_then(|it| it.decided_at);
-        // Every write that sets a password has a time, and a refresh without a ticket has none.
+        let row = RecordRow::read(node, &claims.account)?;
+        let generation_epochs = row.and_then(|row| row.get_generation_epochs(node));
+        // This needs no lineage: every write that sets a password has a time, and a refresh without a
+        // ticket has none.
         let is_only_refreshed = record.version > claims.version
             && record.history.is_some_and(|history| context.follows_write(history.write_time));
         has_generation
             && (is_only_refreshed
-                || decision.is_some_and(|(_, ballot)| !context.precedes_loss(&ballot.epochs)))
+                || generation_epochs.is_some_and(|it| !context.precedes_loss(&it)))
     } else {
         has_generation || record.version < claims.version
     };

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use splitpass_protocol::Timestamp;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use crate::{Environment, Node, NodeParameters, StoreOrigin};
 
@@ -22,6 +22,9 @@ pub(crate) const CLOCK_STORE_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const CLOCK_KEY: &[u8] = b"recovery/clock";
 /// The smallest change of the wall clock against the monotonic clock that counts as a step.
 const STEP_THRESHOLD_MS: u64 = 500;
+/// The furthest that the time stays from the median of the agreeing wall clocks. It exceeds the error
+/// of a sample, and a write tolerates it.
+const MAX_MEDIAN_DISTANCE_MS: u64 = 1000;
 /// Larger times are clamped, so that no sum of a peer's time and an offset overflows.
 const MAX_TIME_MS: u64 = 1 << 60;
 
@@ -64,6 +67,10 @@ pub(crate) struct Clock {
     /// The wall clock's offset when the time was last confirmed. A deviation from it is a step.
     wall_offset: AtomicI64,
     needs_confirmation: AtomicBool,
+    /// Whether all five wall clocks agreed with the time in the last round of heartbeats.
+    is_unanimous: AtomicBool,
+    /// Whether three peers have agreed with the wall clock since the start.
+    has_three_witnesses: AtomicBool,
     aging_offset: AtomicI64,
     /// `aging_offset` plus the downtime that awaits the peers' agreement.
     stamp_offset: AtomicI64,
@@ -118,6 +125,8 @@ impl Clock {
             time_offset: AtomicI64::new(time - monotonic),
             wall_offset: AtomicI64::new(wall_offset),
             needs_confirmation: AtomicBool::new(row.needs_confirmation || has_stepped_back),
+            is_unanimous: AtomicBool::new(false),
+            has_three_witnesses: AtomicBool::new(false),
             aging_offset: AtomicI64::new(row.aging_time - monotonic),
             stamp_offset: AtomicI64::new(row.aging_time + downtime - monotonic),
             anchor: Mutex::new(row.anchor),
@@ -164,6 +173,9 @@ impl Clock {
     ) -> bool {
         let mut anchor = self.anchor.lock();
         let current = self.time_offset.load(SeqCst);
+        let wall_offsets = samples.iter().map(|sample| sample.wall_offset).chain([wall_offset]);
+        let agreeing_count = wall_offsets.filter(|offset| self.agrees(*offset, current)).count();
+        self.is_unanimous.store(agreeing_count == OPERATOR_COUNT, SeqCst);
         let Some(verdict) = self.judge_samples(current, wall_offset, samples) else {
             return false;
         };
@@ -192,17 +204,18 @@ impl Clock {
         is_changed
     }
 
-    /// Decides the time. Every rule needs three operators to agree, so two cannot move it.
+    /// Decides the time. Two operators cannot move it beyond `tolerance` from the wall clock, and not
+    /// at all once a third has confirmed it.
     fn judge_samples(&self, current: i64, wall: i64, samples: &[ClockSample]) -> Option<Verdict> {
         let mut wall_offsets: Vec<_> = samples.iter().map(|sample| sample.wall_offset).collect();
         wall_offsets.retain(|offset| self.agrees(*offset, wall));
         wall_offsets.sort_unstable();
         if let [earliest, .., latest] = wall_offsets[..] {
             // Two peers agree with the wall clock. Follow it, but only toward their median.
-            let count = wall_offsets.len();
-            let median = current.clamp(wall_offsets[(count - 1) / 2], wall_offsets[count / 2]);
+            let followed =
+                clamp_to_median(current, &wall_offsets).clamp(current.min(wall), current.max(wall));
             return Some(Verdict {
-                time_offset: median.clamp(current.min(wall), current.max(wall)),
+                time_offset: self.correct_outlier(followed, wall, wall_offsets),
                 earliest_offset: earliest.min(wall),
                 latest_offset: latest.max(wall),
                 confirms_wall_clock: true,
@@ -231,6 +244,25 @@ impl Clock {
             latest_offset: offsets.into_iter().fold(time_offset, i64::max),
             confirms_wall_clock: false,
         })
+    }
+
+    /// Moves `offset` toward the median of `wall` and the `peer_offsets` that agree with it, if it is
+    /// too far from that for a write.
+    fn correct_outlier(&self, offset: i64, wall: i64, mut peer_offsets: Vec<i64>) -> i64 {
+        let has_three_peers = peer_offsets.len() >= THRESHOLD;
+        let max_step = match self.has_three_witnesses.fetch_or(has_three_peers, SeqCst) {
+            _ if has_three_peers => i64::MAX,
+            // Two peers may both be malicious, so they only outvote a clock that nobody else has seen.
+            true => 0,
+            false => STEP_THRESHOLD_MS as i64,
+        };
+        peer_offsets.push(wall);
+        peer_offsets.sort_unstable();
+        let distance = clamp_to_median(offset, &peer_offsets) - offset;
+        match distance.unsigned_abs() > MAX_MEDIAN_DISTANCE_MS {
+            true => offset + distance.clamp(-max_step, max_step),
+            false => offset,
+        }
     }
 
     fn agrees(&self, first: i64, second: i64) -> bool {
@@ -274,6 +306,12 @@ impl Node {
         })
     }
 
+    /// Returns whether all five operators' wall clocks agreed with the time in the last round of
+    /// heartbeats.
+    pub(crate) fn is_time_unanimous(&self) -> bool {
+        self.ownership.clock.is_unanimous.load(SeqCst)
+    }
+
     /// Returns the clock against which attempts expire. It never runs ahead of real time, also
     /// across restarts, and jumps forward when the peers confirm the node's downtime.
     pub(crate) fn get_aging_time(&self) -> Duration {
@@ -289,6 +327,12 @@ impl Node {
     fn read_clock(&self, offset: &AtomicI64) -> u64 {
         add_offset(convert_duration(self.environment.get_monotonic_time()), offset)
     }
+}
+
+/// Returns the value nearest to `offset` between the middle elements of `sorted_offsets`.
+fn clamp_to_median(offset: i64, sorted_offsets: &[i64]) -> i64 {
+    let count = sorted_offsets.len();
+    offset.clamp(sorted_offsets[(count - 1) / 2], sorted_offsets[count / 2])
 }
 
 /// Returns the wall clock minus the monotonic clock, which only a step or a suspension changes.

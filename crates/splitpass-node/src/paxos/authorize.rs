@@ -14,13 +14,13 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::statement::Authorization;
 use splitpass_protocol::store::{Table, WriteBatch};
-use splitpass_protocol::ticket::TicketClaims;
+use splitpass_protocol::ticket::{TicketClaims, TicketError};
 use splitpass_protocol::{AccountId, Timestamp};
 
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
 use crate::records::{History, LoginCredential, LoginRecord};
-use crate::tickets::{WriteTerms, check_unused, is_signed_by};
+use crate::tickets::{WriteTerms, is_future_dated, is_signed_by};
 use crate::{Node, repair};
 
 /// The longest lifetime of an administrator's approval.
@@ -143,10 +143,10 @@ pub(crate) async fn authorize(
             node.environment.write_audit_event(&emit_event).await?;
         }
         (None, Some(ticket)) if intent.kind.is_by_provider() => {
-            admit_provider_write(node, account, &ticket.claims, &record, now).await?;
+            admit_provider_write(node, terms, &ticket.claims, &record, now).await?;
         }
         (None, _) if record.account.is_some() => return Err(Refusal::UsernameTaken),
-        (None, Some(ticket)) => check_unused(&ticket.claims, &record)?,
+        (None, Some(ticket)) => terms.check_unused(node, &ticket.claims, &record)?,
         (None, None) => {}
     }
     let instance =
@@ -162,19 +162,21 @@ pub(crate) async fn authorize(
 /// user's secrets have voided still takes precedence, under which the provider's next one works.
 async fn admit_provider_write(
     node: &Node,
-    account: AccountId,
+    terms: WriteTerms,
     claims: &TicketClaims,
     record: &LoginRecord,
     now: Timestamp,
 ) -> Result<(), Refusal> {
     record.account.as_ref().ok_or(Refusal::InvalidProof)?;
     let TicketClaims { registrar, action, issued_at, .. } = *claims;
-    let usability = check_unused(claims, record);
+    let (account, usability) = (terms.account, terms.check_unused(node, claims, record));
+    let provider_time = History::get_provider_writes(record.history).time;
     if usability.is_ok()
-        || issued_at > History::get_provider_writes(record.history).time
+        || usability == Err(TicketError::Superseded.into())
+            && (issued_at > provider_time || is_future_dated(node, provider_time))
             && now < issued_at + MAX_VOIDED_TICKET_AGE
     {
-        node.ticket_caps.count_ticket(node, &account, claims)?;
+        node.ticket_caps.count_ticket(node, &account, claims).await?;
         node.add_pending_reset(account, Precedence::of_provider(record.history));
     }
     usability?;

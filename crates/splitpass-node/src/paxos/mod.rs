@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_protocol::account::Instance;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Authorization, Certified, OperatorSignature};
@@ -30,7 +31,7 @@ pub(super) use self::submit::submit;
 use super::{Node, NodeParameters};
 use crate::records::{Accepted, Ballot, Record};
 
-/// A proposer's request to an acceptor. The sender must be the ballot's operator.
+/// A request about a write. The sender of a ballot must be its operator.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerRequest {
     /// Asks for a promise.
@@ -47,9 +48,17 @@ pub enum PeerRequest {
         /// The ballot's promises for a re-proposal, or `None` in the proposal's first ballot.
         promises: Option<Box<[SignedPromise; THRESHOLD]>>,
     },
+    /// Counts a ticket against the remainder of a cap, for a node of the same operator. Releases before
+    /// format version 5 refuse it as invalid.
+    CountTicket {
+        /// The ticket's signer.
+        registrar: PublicSigningKey,
+        /// Identifies the ticket.
+        digest: Digest,
+    },
 }
 
-/// An acceptor's response.
+/// The response to a [`PeerRequest`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
     /// The promise is durable.
@@ -67,6 +76,11 @@ pub enum PeerResponse {
     Preempted,
     /// The instance is decided. Holds the acceptor's record.
     Decided(Box<Record>),
+    /// The ticket is durably counted.
+    TicketCounted {
+        /// False for a repetition.
+        is_new: bool,
+    },
 }
 
 /// A node's counters since it started, and one gauge.
@@ -151,6 +165,10 @@ pub(super) async fn handle_peer_request(
         PeerRequest::Accept { request, promises } if request.ballot.operator == sender => {
             acceptor::handle_accept(node, *request, promises.map(|promises| *promises)).await
         }
-        _ => Err(Refusal::InvalidRequest(format!("the ballot is not operator {sender}'s"))),
+        PeerRequest::CountTicket { registrar, digest } if sender == node.operator => {
+            let is_new = node.ticket_caps.count_in_remainder(node, registrar, digest).await?;
+            Ok(PeerResponse::TicketCounted { is_new })
+        }
+        _ => Err(Refusal::InvalidRequest(format!("the ballot or cap is not operator {sender}'s"))),
     }
 }

@@ -160,8 +160,10 @@ fn store_records(
         log_provider_writes(node, record);
         let merged =
             held.as_ref().and_then(|held| keep_held_share(node, account, held, row, login));
-        let rows = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
-        changes.replace_record(account, held.as_ref(), Some(rows));
+        let (row, login) = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
+        let mut row = row.clone();
+        held.iter().for_each(|held| row.inherit_lineage(node, record, held));
+        changes.replace_record(account, held.as_ref(), Some((&row, login)));
         if held_version.is_some_and(|held| record.state.has_set_recovery_key_since(held.version)) {
             changes.batch.delete(Table::Approvals, &account.0);
         }

@@ -14,6 +14,7 @@ use splitpass_protocol::{AccountId, OPERATOR_COUNT};
 
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
+use super::lineage::{Lineage, read_lineage, write_lineage};
 use super::login_record::LocalShare;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use super::{
@@ -31,6 +32,8 @@ pub(crate) struct RecordRow {
     write_certificate: Option<Certificate>,
     abort_certificate: Option<Certificate>,
     shares: Option<(ShareStatus, [SealedShare; OPERATOR_COUNT])>,
+    #[borsh(serialize_with = "write_lineage", deserialize_with = "read_lineage")]
+    pub(crate) lineage: Option<Lineage>,
 }
 
 /// The node's digests and the end of its feed, as last written to the store.
@@ -109,6 +112,7 @@ impl RecordRow {
             write_certificate,
             abort_certificate,
             shares,
+            lineage: Some(Lineage::new(node)),
         };
         let abort_count = row.get_version().abort_count;
         (row, LoginRecord { version, abort_count, history, account })
@@ -367,9 +371,10 @@ mod tests {
     #[test]
     fn row_fixtures_are_unchanged() {
         splitpass_fixtures::check_extended_encoding::<LoginRecord>("row-login", "history");
-        splitpass_fixtures::check_encoding::<RecordRow>("version-1/row-record");
-        splitpass_fixtures::check_encoding::<RecordRow>("version-2/row-record");
-        splitpass_fixtures::check_encoding::<RecordRow>("version-3/row-record");
+        for name in ["version-1/row-record", "version-2/row-record", "version-3/row-record"] {
+            splitpass_fixtures::check_encoding_without::<RecordRow>(name, "lineage");
+        }
+        splitpass_fixtures::check_encoding::<RecordRow>("version-5/row-record");
         splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
         splitpass_fixtures::check_encoding::<Bucket>("version-3/row-digest");
         splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");

@@ -8,7 +8,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
 use super::source::INSTANCE_PAGE_SIZE;
-use super::{ExportRequest, PeerRequest, PeerResponse, attempts, call};
+use super::{ExportRequest, PeerRequest, PeerResponse, attempts, call, lineages};
 use crate::ownership::SourceRule;
 use crate::peer::{build_response_error, build_variant_error};
 use crate::{Node, PeerError, paxos, repair};
@@ -26,7 +26,7 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
-    /// Imports the source's undecided instances, records and attempts.
+    /// Imports the source's undecided instances, records, lineages and attempts.
     pub(super) async fn import_state(&self) -> Result<(), PeerError> {
         // Instances precede records, so that one which is decided in between is in the records. The
         // attempts come last, because their pages also prove that the source served throughout.
@@ -41,6 +41,7 @@ impl Source<'_> {
         )
         .await?;
         self.copy_records().await?;
+        lineages::import_lineages(self).await?;
         attempts::import_remaining(self).await
     }
 

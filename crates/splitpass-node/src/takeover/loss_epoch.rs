@@ -59,6 +59,11 @@ impl<'a> SigningContext<'a> {
     }
 }
 
+/// Returns whether the `recorded` epochs of a partition show an accepted loss.
+pub(super) fn has_loss_epoch(recorded: &Epochs) -> bool {
+    recorded.0.iter().any(|epoch| *epoch >= MIN_LOSS_EPOCH)
+}
+
 /// Returns the epoch of this node's next claim under `rule` to a partition with the epochs `recorded`.
 pub(super) fn compute_claim_epoch(
     node: &Node,

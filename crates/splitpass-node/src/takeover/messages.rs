@@ -6,6 +6,7 @@ use splitpass_protocol::{AccountId, NodeId, Partition};
 use crate::login::ExportedAttempts;
 use crate::ownership::{PartitionClaims, PartitionRange, SignedClaim, SourceRule};
 use crate::paxos::ExportedInstance;
+use crate::records::ExportedLineage;
 use crate::tickets::ExportedTicket;
 
 /// A request from another node.
@@ -58,6 +59,8 @@ pub enum PeerRequest {
         /// The claim of the sender, which is a node of the same operator.
         claim: SignedClaim,
     },
+    /// Answered by [`PeerResponse::Lineages`]. Releases before format version 5 refuse it as invalid.
+    ExportLineages(ExportRequest),
 }
 
 /// The response to a [`PeerRequest`].
@@ -105,6 +108,8 @@ pub enum PeerResponse {
     },
     /// See [`PeerRequest::Succeed`].
     OperatorState(OperatorState),
+    /// One page of lineages. A page that is not full is the last.
+    Lineages(Vec<ExportedLineage>),
 }
 
 /// What a fenced node has of a partition, and no other operator.

@@ -6,6 +6,7 @@ mod attempts;
 mod damage;
 mod fence;
 mod import;
+mod lineages;
 mod loss_epoch;
 mod messages;
 pub(crate) mod new_cluster;
@@ -89,6 +90,9 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::ExportNewAttempts { export, copied, is_final } => {
             attempts::export_new_attempts(node, sender, export, copied, is_final).await
+        }
+        PeerRequest::ExportLineages(request) => {
+            lineages::export_lineages(node, sender, request).await
         }
         PeerRequest::Succeed { partition, claim } => {
             succession::export_operator_state(node, sender, partition, claim)

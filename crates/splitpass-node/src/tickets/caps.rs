@@ -7,16 +7,21 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use splitpass_crypto::Digest;
+use splitpass_crypto::{Digest, PublicSigningKey};
+use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::{decode, hash_with_domain};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 use splitpass_protocol::ticket::{TicketClaims, TicketError};
-use splitpass_protocol::{AccountId, Partition};
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 
-use crate::Node;
+use crate::peer::build_variant_error;
+use crate::{Node, PeerError, PeerRequest, paxos};
 
 const CAP_WINDOW: Duration = Duration::from_secs(3600);
+/// Its holder counts the part of each cap that rounding leaves to no node.
+const REMAINDER_PARTITION: Partition = Partition(0);
+const REMAINDER_TIMEOUT: Duration = Duration::from_secs(1);
 const ROW_PREFIX: &[u8] = b"tickets/accepted/";
 
 /// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
@@ -63,42 +68,76 @@ pub(crate) struct ExportedTicket {
 }
 
 impl Caps {
-    /// Counts a verified ticket against this node's share of its operator's cap.
-    pub(crate) fn count_ticket(
+    /// Counts a verified ticket against this node's share of its operator's cap, or else against the
+    /// remainder of that cap.
+    pub(crate) async fn count_ticket(
         &self,
         node: &Node,
         account: &AccountId,
         claims: &TicketClaims,
     ) -> Result<(), Refusal> {
         let (cluster, registrar) = (node.get_cluster(), claims.registrar);
-        let limits = cluster.get_operator(node.operator).get_registrar_limits(&registrar);
+        let partition = node.get_partition(account);
+        let (shares, remainder) = divide_cap(&cluster, node.operator, &registrar);
         // A previous owner serves its partitions until their new owner has copied them.
-        let partition_count = cluster.list_partitions(node.operator, node.id).len().max(1) as u64;
-        let node_cap = (u64::from(limits.hourly_cap) * partition_count)
-            .div_ceil(cluster.get_settings().partition_count.into());
+        let node_cap = shares[&cluster.get_owner(node.operator, partition).id];
         let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
-        let ticket = AcceptedTicket {
-            registrar: registrar.0,
-            digest,
-            partition: node.get_partition(account),
-        };
+        let ticket = AcceptedTicket { registrar: registrar.0, digest, partition };
 
-        let mut windows = self.lock_windows(node)?;
-        let window = windows.entry(registrar.0).or_default();
-        if window.digests.contains(&digest) {
-            return Ok(());
+        let mut is_new = self.add_ticket(node, ticket, node_cap);
+        if is_new == Err(TicketError::CapReached.into()) && remainder > 0 {
+            is_new = request_remainder(node, registrar, Digest(digest)).await;
         }
-        if window.digests.len() as u64 >= node_cap {
+        let mut windows = self.lock_windows(node)?;
+        let is_reported = &mut windows.entry(registrar.0).or_default().is_reported;
+        if is_new == Ok(true) {
+            *is_reported = false;
+            self.accepted_count.fetch_add(1, Ordering::Relaxed);
+        } else if is_new == Err(TicketError::CapReached.into()) {
             self.refused_count.fetch_add(1, Ordering::Relaxed);
-            if !std::mem::replace(&mut window.is_reported, true) {
+            if !std::mem::replace(is_reported, true) {
                 tracing::warn!(target: "audit", %registrar, node_cap, "a registrar is at its cap");
             }
+        }
+        is_new.map(drop)
+    }
+
+    /// Durably counts the ticket with `digest` against the remainder of the cap on `registrar`.
+    /// Returns whether it was new. The node must serve [`REMAINDER_PARTITION`].
+    pub(crate) async fn count_in_remainder(
+        &self,
+        node: &Node,
+        registrar: PublicSigningKey,
+        digest: Digest,
+    ) -> Result<bool, Refusal> {
+        let (_, remainder) = divide_cap(&node.get_cluster(), node.operator, &registrar);
+        // Distinct keys keep these tickets apart from those in this node's own share.
+        let ticket = AcceptedTicket {
+            registrar: hash_with_domain("splitpass/5/cap-remainder", &registrar).0,
+            digest: hash_with_domain("splitpass/5/cap-remainder", &digest).0,
+            partition: REMAINDER_PARTITION,
+        };
+        let is_new = {
+            let guard = node.lock_partition(REMAINDER_PARTITION);
+            guard.check_serving()?;
+            self.add_ticket(node, ticket, remainder)?
+        };
+        node.store.flush().await?;
+        Ok(is_new)
+    }
+
+    /// Stores `ticket` unless its window has `cap` others. Returns whether it was new.
+    fn add_ticket(&self, node: &Node, ticket: AcceptedTicket, cap: u64) -> Result<bool, Refusal> {
+        let mut windows = self.lock_windows(node)?;
+        let window = windows.entry(ticket.registrar).or_default();
+        if window.digests.contains(&ticket.digest) {
+            return Ok(false);
+        }
+        if window.digests.len() as u64 >= cap {
             return Err(TicketError::CapReached.into());
         }
         window.store_ticket(node, ticket, CAP_WINDOW)?;
-        window.is_reported = false;
-        self.accepted_count.fetch_add(1, Ordering::Relaxed);
-        Ok(())
+        Ok(true)
     }
 
     /// Returns up to `limit` tickets that count for accounts of `partition`.
@@ -176,6 +215,42 @@ impl Window {
         self.tickets.insert((expiry, ticket.digest), ticket);
         self.digests.insert(ticket.digest);
     }
+}
+
+/// Returns each owner's share of the cap of `operator` on `registrar`, rounded down, and the remainder.
+fn divide_cap(
+    cluster: &Cluster,
+    operator: OperatorIndex,
+    registrar: &PublicSigningKey,
+) -> (BTreeMap<NodeId, u64>, u64) {
+    let entry = cluster.get_operator(operator);
+    let cap = u64::from(entry.get_registrar_limits(registrar).hourly_cap);
+    let mut shares = BTreeMap::<_, u64>::new();
+    entry.get_shard_map().iter_owners().for_each(|owner| *shares.entry(owner).or_default() += cap);
+    let partition_count = u64::from(cluster.get_settings().partition_count);
+    shares.values_mut().for_each(|share| *share /= partition_count);
+    let remainder = cap - shares.values().sum::<u64>();
+    (shares, remainder)
+}
+
+/// Runs [`Caps::count_in_remainder`] at this operator's holder of [`REMAINDER_PARTITION`].
+async fn request_remainder(
+    node: &Node,
+    registrar: PublicSigningKey,
+    digest: Digest,
+) -> Result<bool, Refusal> {
+    if node.is_serving(REMAINDER_PARTITION) {
+        return node.ticket_caps.count_in_remainder(node, registrar, digest).await;
+    }
+    let request = PeerRequest::Write(paxos::PeerRequest::CountTicket { registrar, digest });
+    let response = node.call_owner(node.operator, REMAINDER_PARTITION, &request, REMAINDER_TIMEOUT);
+    let error = match response.await {
+        Ok(paxos::PeerResponse::TicketCounted { is_new }) => return Ok(is_new),
+        Err(PeerError::Refused(refusal @ Refusal::InvalidTicket(_))) => return Err(refusal),
+        Ok(_) => build_variant_error(),
+        Err(error) => error,
+    };
+    Err(Refusal::NotReady(format!("the node that counts the rest of hourly_cap failed: {error}")))
 }
 
 fn load_windows(node: &Node) -> Result<Windows, StoreError> {

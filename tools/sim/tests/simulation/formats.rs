@@ -44,6 +44,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<takeover::PeerResponse>("version-4/peer-response-takeover");
     check_encoding::<shares::PeerRequest>("version-4/peer-request-shares");
     check_encoding::<shares::PeerResponse>("version-4/peer-response-shares");
+    check_encoding::<paxos::PeerRequest>("version-5/peer-request-write");
+    check_encoding::<paxos::PeerResponse>("version-5/peer-response-write");
+    check_encoding::<takeover::PeerRequest>("version-5/peer-request-takeover");
+    check_encoding::<takeover::PeerResponse>("version-5/peer-response-takeover");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

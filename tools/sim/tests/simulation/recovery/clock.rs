@@ -142,3 +142,47 @@ fn paused_process_answers_at_once_without_peers() {
         assert!(!is_refusing(simulation, 1).await);
     });
 }
+
+#[test]
+fn three_ready_operators_commit_a_change_beside_a_clock_that_is_four_seconds_fast() {
+    let simulation = &start_with_account(3);
+    simulation.block_on(async {
+        simulation.crash(get_name(1));
+        simulation.get_clock(get_name(1)).set_wall_offset(4000);
+        simulation.start(get_name(1));
+        simulation.sleep(10 * SECOND).await;
+        simulation.wait_until_ready().await;
+        crash_nodes(simulation, &[4, 5]);
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+        let code = change_password(simulation, &[1, 2, 3]).await;
+        assert_eq!(code, "ok", "one fast clock blocks the writes of three ready operators");
+    });
+}
+
+#[test]
+fn node_follows_its_only_two_peers_from_a_clock_that_is_seconds_off() {
+    for offset_ms in [-14_000, -4000, 4000, 14_000] {
+        let simulation = &start_with_account(8);
+        simulation.block_on(async {
+            crash_nodes(simulation, &[1, 4, 5]);
+            simulation.sleep(MINUTE).await;
+            simulation.get_clock(get_name(1)).set_wall_offset(offset_ms);
+            simulation.start(get_name(1));
+            simulation.sleep(MINUTE).await;
+            assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok", "{offset_ms}");
+            assert!([2, 3].iter().all(|it| measure_error(simulation, *it) < SECOND / 10));
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_are_seconds_off_move_no_other_operator() {
+    let simulation = &start_with_account(9);
+    simulation.block_on(async {
+        crash_nodes(simulation, &[4, 5]);
+        [4, 5].iter().for_each(|it| simulation.get_clock(get_name(*it)).set_wall_offset(14_000));
+        start_nodes(simulation, &[4, 5]);
+        simulation.sleep(10 * SECOND).await;
+        assert!((1..=5).all(|it| measure_error(simulation, it) < SECOND / 10));
+    });
+}

@@ -123,3 +123,28 @@ fn report_admits_no_ticket_of_a_suspended_registrar() {
     limit_registrar(&fixture, &ALL, true, 1);
     assert!(!admits_ticket());
 }
+
+#[test]
+fn operator_with_more_nodes_than_its_cap_accepts_exactly_the_cap() {
+    for hourly_cap in [1, 3] {
+        let config = SimulationConfig { node_counts: [4; 5], ..Default::default() };
+        let fixture = Fixture::with_config(3, config);
+        limit_registrar(&fixture, &ALL, false, hourly_cap);
+        let reset = |index: usize| {
+            let (client, username) = (&fixture.client, format!("user-{index}"));
+            fixture.block_on(client.register(&username, PASSWORD, Default::default())).unwrap();
+            let ticket = fixture.issue_ticket_at(&username, Action::Reset, fixture.get_time());
+            let options = build_options(Some(&ticket));
+            fixture.block_on(client.reset_with_ticket(&username, NEW_PASSWORD, options)).map(drop)
+        };
+        for index in 0..12 {
+            if index == 6 {
+                fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
+                fixture.block_on(fixture.wait_until_ready());
+            }
+            let is_under_cap = index < hourly_cap as usize;
+            let expected = is_under_cap.then_some(()).ok_or(TicketError::CapReached.into());
+            assert_eq!(reset(index), expected, "ticket {index} of {hourly_cap}");
+        }
+    }
+}

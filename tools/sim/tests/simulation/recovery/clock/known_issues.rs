@@ -30,20 +30,3 @@ fn throttling_ends_on_time_after_a_suspension() {
         assert_eq!(code, "ok");
     });
 }
-
-#[test]
-#[should_panic(expected = "one fast clock blocks the writes of three ready operators")]
-fn three_ready_operators_commit_a_change_beside_a_clock_that_is_four_seconds_fast() {
-    let simulation = &start_with_account(3);
-    simulation.block_on(async {
-        simulation.crash(get_name(1));
-        simulation.get_clock(get_name(1)).set_wall_offset(4000);
-        simulation.start(get_name(1));
-        simulation.sleep(10 * SECOND).await;
-        simulation.wait_until_ready().await;
-        crash_nodes(simulation, &[4, 5]);
-        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
-        let code = change_password(simulation, &[1, 2, 3]).await;
-        assert_eq!(code, "ok", "one fast clock blocks the writes of three ready operators");
-    });
-}

@@ -55,28 +55,3 @@ fn snapshot_that_no_informed_peer_notices_revives_no_password() {
         assert_ne!(code, "ok", "the old password logs in after a snapshot's restoration");
     });
 }
-
-#[test]
-#[should_panic(expected = "a refresh ends a session from before an accepted loss")]
-fn refresh_after_an_accepted_loss_ends_no_session() {
-    let simulation = &start_with_account(4);
-    simulation.block_on(async {
-        let (client, request) = (simulation.create_client(), SessionRequest::default());
-        let create_session = async || {
-            let session = client.login(USERNAME, OLD_PASSWORD, &request, Default::default()).await;
-            client.wait_until_idle().await;
-            session.expect("the password is correct").certified
-        };
-        let session = create_session().await;
-        wipe_nodes(simulation, &[1, 2, 3]);
-        accept_loss(simulation, &[1, 2, 3]);
-        simulation.wait_until_ready().await;
-        simulation.rotate_keys();
-        assert_eq!(client.check_session(&session).await, Ok(true));
-        create_session().await;
-        assert_eq!(create_session().await.statement.version, 2);
-        simulation.sleep(5 * SECOND).await;
-        let is_current = client.check_session(&session).await.expect("all operators run");
-        assert!(is_current, "a refresh ends a session from before an accepted loss");
-    });
-}

@@ -1,9 +1,11 @@
 //! What operators signed under a write that an accepted loss discards, whose version is issued again.
 
-use splitpass_client_core::{ClientError, Session};
+use splitpass_client_core::{ClientError, Session, Ticket, Username, WriteOptions};
+use splitpass_crypto::SigningKey;
 use splitpass_protocol::Nonce;
 use splitpass_protocol::message::Request;
 use splitpass_protocol::statement::{Certified, Statement};
+use splitpass_protocol::ticket::Action;
 use splitpass_sim::workload::HeldLogin;
 use splitpass_verifier::Challenge;
 
@@ -147,15 +149,13 @@ fn check_session_of_a_new_password(simulation: &Simulation, incident: impl Futur
 }
 
 #[test]
-#[should_panic(expected = "the refresh ended the session")]
-fn known_issue_refresh_after_a_loss_keeps_the_first_session_of_a_password() {
+fn refresh_after_a_loss_keeps_the_first_session_of_a_password() {
     let simulation = &start_with_account(8);
     check_session_of_a_new_password(simulation, stop_two_and_lose_three_disks(simulation));
 }
 
 #[test]
-#[should_panic(expected = "the refresh ended the session")]
-fn known_issue_refresh_after_a_forged_loss_keeps_the_first_session_of_a_password() {
+fn refresh_after_a_forged_loss_keeps_the_first_session_of_a_password() {
     let simulation = &start_with_account(9);
     check_session_of_a_new_password(simulation, forge_loss_epoch(simulation));
 }
@@ -218,4 +218,86 @@ fn proof_of_a_lost_password_frees_no_guess_at_the_password_with_its_version() {
             assert_eq!(simulation.get_node(get_name(operator)).count_attempts(&account), Ok(1));
         }
     });
+}
+
+#[test]
+fn refresh_after_an_accepted_loss_ends_no_session() {
+    let simulation = &start_with_account(4);
+    simulation.block_on(async {
+        let (client, request) = (simulation.create_client(), SessionRequest::default());
+        let create_session = async || {
+            let session = client.login(USERNAME, OLD_PASSWORD, &request, Default::default()).await;
+            client.wait_until_idle().await;
+            session.expect("the password is correct").certified
+        };
+        let session = create_session().await;
+        wipe_nodes(simulation, &[1, 2, 3]);
+        accept_loss(simulation, &[1, 2, 3]);
+        simulation.wait_until_ready().await;
+        simulation.rotate_keys();
+        assert_eq!(client.check_session(&session).await, Ok(true));
+        create_session().await;
+        assert_eq!(create_session().await.statement.version, 2);
+        simulation.sleep(5 * SECOND).await;
+        let is_current = client.check_session(&session).await.expect("all operators run");
+        assert!(is_current, "a refresh ends a session from before an accepted loss");
+    });
+}
+
+/// Every operator loses the lineage that it had from holding the state before the refresh.
+#[test]
+fn takeovers_after_a_loss_and_a_refresh_keep_the_first_session_of_a_password() {
+    let simulation = &start_with_account(10);
+    simulation.block_on(async {
+        let incident = stop_two_and_lose_three_disks(simulation);
+        let session = create_session_before_refresh(simulation, Duration::ZERO, incident).await;
+        for operator in 1..=5 {
+            wipe_nodes(simulation, &[operator]);
+            simulation.wait_until_ready().await;
+        }
+        assert_current(simulation, &session, true).await;
+    });
+}
+
+#[test]
+fn new_recovery_code_after_a_loss_keeps_only_the_sessions_of_a_surviving_password() {
+    for is_lost in [false, true] {
+        let (mut config, registrar) =
+            (SimulationConfig::default(), SigningKey::from_seed(&[7; 32]));
+        config.settings.put_registrar(registrar.get_public_key(), &Action::ALL);
+        let simulation = &Simulation::with_config(11, config);
+        simulation.block_on(async {
+            register_account(simulation, USERNAME).await;
+            simulation.sleep(5 * SECOND).await;
+            write_at_three_operators(simulation, is_lost.into()).await;
+            let client = simulation.create_client();
+            let mut password = if is_lost { THIEF_PASSWORD } else { OLD_PASSWORD };
+            let session = create_session(&client, USERNAME, password).await;
+            lose_three_disks(simulation).await;
+            if is_lost {
+                assert_eq!(change_password(simulation, &[1, 2, 3, 4, 5]).await, "ok");
+                password = NEW_PASSWORD;
+            }
+            simulation.sleep(5 * SECOND).await;
+
+            let (cluster, now) =
+                (simulation.get_cluster(), simulation.get_node(get_name(1)).get_time());
+            let (username, action) =
+                (Username::parse(USERNAME).expect("it is valid"), Action::RecoveryCode);
+            let ticket = simulation.scheduler.sample(|rng| {
+                Ticket::sign(
+                    cluster.get_id(),
+                    &username,
+                    action,
+                    &registrar,
+                    now..now + MINUTE,
+                    rng,
+                )
+            });
+            let options = WriteOptions { ticket: Some(&ticket), ..Default::default() };
+            client.replace_recovery_code(USERNAME, password, options).await.expect("all five run");
+            simulation.sleep(5 * SECOND).await;
+            assert_current(simulation, &session, !is_lost).await;
+        });
+    }
 }

@@ -1,0 +1,180 @@
+//! What a node knows about an account's state from having held its predecessors.
+//!
+//! A state keeps only one time, and its certificate only the last ballot. The lineage has what later
+//! writes overwrite. It is not certified, and every rule that reads it is stricter without it.
+
+use std::io::{self, Read, Write};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_crypto::Digest;
+use splitpass_protocol::account::WriteKind;
+use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::{AccountId, Epochs, OperatorIndex, THRESHOLD, Timestamp};
+
+use super::storage::RecordRow;
+use super::{LoginRecord, MAX_RECENT_WRITES, Record};
+use crate::Node;
+use crate::paxos::MAX_BALLOT_SKEW;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lineage {
+    /// When this node first stored the state, on its aging clock.
+    adoption_ms: u64,
+    /// By the operator that reports them: the epochs of the earliest known ballot that decided this
+    /// state or a predecessor with its generation.
+    generation_epochs: Vec<(OperatorIndex, Epochs)>,
+    /// Present if the state's `write_time` is that of a refresh.
+    refreshes: Option<TicketRefreshes>,
+}
+
+/// The latest consecutive refreshes that had a ticket.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct TicketRefreshes {
+    /// The account's `write_time` before them.
+    write_time: Timestamp,
+    /// The issue time of each one's ticket, ascending. At most [`MAX_RECENT_WRITES`].
+    ticket_times: Vec<Timestamp>,
+}
+
+/// One state's generation epochs, as the next owner of its partition receives them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ExportedLineage {
+    /// The account.
+    pub account: AccountId,
+    /// The digest of its state.
+    pub digest: Digest,
+    /// The epochs of the earliest ballot that the sender knows for the state's generation.
+    pub generation_epochs: Epochs,
+}
+
+impl Lineage {
+    /// Returns the lineage of a state that `node` stores now, without having held its predecessor.
+    pub(super) fn new(node: &Node) -> Self {
+        Self { adoption_ms: node.get_aging_stamp().as_millis() as u64, ..Self::default() }
+    }
+
+    /// Returns a lower bound on the time since the state was decided.
+    pub(crate) fn compute_age(&self, node: &Node) -> Duration {
+        node.get_aging_time().saturating_sub(Duration::from_millis(self.adoption_ms))
+    }
+
+    /// Returns whether only refreshes have followed `issued_at`. With `may_refresh`, the ticket must
+    /// also differ from theirs.
+    pub(crate) fn permits_ticket(&self, issued_at: Timestamp, may_refresh: bool) -> bool {
+        self.refreshes.as_ref().is_some_and(|refreshes| {
+            issued_at > refreshes.write_time
+                && !(may_refresh && refreshes.ticket_times.contains(&issued_at))
+        })
+    }
+
+    /// Returns this operator's own generation epochs, or those that three others report.
+    fn find_generation_epochs(&self, operator: OperatorIndex) -> Option<Epochs> {
+        let reports = || self.generation_epochs.iter();
+        let has_quorum = |epochs| reports().filter(|other| other.1 == epochs).count() >= THRESHOLD;
+        let own_report = reports().find(|(reporter, _)| *reporter == operator);
+        own_report.or_else(|| reports().find(|it| has_quorum(it.1))).map(|(_, epochs)| *epochs)
+    }
+}
+
+impl TicketRefreshes {
+    /// Returns the refreshes after one that took `write_time` from `held_time` to `new_time`. Only a
+    /// refresh with a ticket raises it, and exactly to the ticket's issue time.
+    fn add_refresh(held: Option<Self>, held_time: Timestamp, new_time: Timestamp) -> Option<Self> {
+        if new_time == held_time {
+            return held;
+        }
+        let mut refreshes = held.unwrap_or(Self { write_time: held_time, ticket_times: vec![] });
+        refreshes.ticket_times.push(new_time);
+        if refreshes.ticket_times.len() > MAX_RECENT_WRITES {
+            refreshes.write_time = refreshes.ticket_times.remove(0);
+        }
+        Some(refreshes)
+    }
+}
+
+impl RecordRow {
+    /// Returns the epochs of the earliest known ballot that decided the state's generation.
+    pub(crate) fn get_generation_epochs(&self, node: &Node) -> Option<Epochs> {
+        (self.lineage.as_ref())
+            .and_then(|lineage| lineage.find_generation_epochs(node.operator))
+            .or(self.get_version().decided_at.map(|(_, ballot)| ballot.epochs))
+    }
+
+    /// Takes what applies to `record`, which this row stores, from the `held` row that it replaces.
+    pub(super) fn inherit_lineage(&mut self, node: &Node, record: &Record, held: &Self) {
+        let (state, held_digest) = (&record.state, held.get_version().digest);
+        if self.get_version().digest == held_digest {
+            self.lineage = held.lineage.clone().or(self.lineage.take());
+            return;
+        }
+        let Some(kind) = (state.recent_writes.first().map(|write| write.kind))
+            .filter(|kind| kind.keeps_password() && state.predecessor == Some(held_digest))
+        else {
+            return;
+        };
+        let lineage = self.lineage.get_or_insert_with(|| Lineage::new(node));
+        lineage.generation_epochs =
+            Vec::from_iter(held.get_generation_epochs(node).map(|it| (node.operator, it)));
+
+        // A `write_time` that is ahead of the ballot hides the time of the refresh's ticket.
+        let new_time = state.history.map(|history| history.write_time).filter(|time| {
+            record.write_certificate.is_some_and(|it| *time <= it.ballot.time + MAX_BALLOT_SKEW)
+        });
+        // A row that is lost to corruption must not prevent its own repair.
+        if let (WriteKind::Refresh, Some(new_time)) = (kind, new_time)
+            && let Ok(Some(login)) =
+                node.store.read::<LoginRecord>(Table::Logins, &record.account.0)
+        {
+            let held_time = login.history.map(|history| history.write_time).unwrap_or_default();
+            let refreshes = held.lineage.as_ref().and_then(|held| held.refreshes.clone());
+            lineage.refreshes = TicketRefreshes::add_refresh(refreshes, held_time, new_time);
+        }
+    }
+
+    /// Returns the generation epochs, if the row's certificate does not have them.
+    pub(crate) fn export_lineage(
+        &self,
+        node: &Node,
+        account: AccountId,
+    ) -> Option<ExportedLineage> {
+        let (version, generation_epochs) = (self.get_version(), self.get_generation_epochs(node)?);
+        let exported = ExportedLineage { account, digest: version.digest, generation_epochs };
+        (version.decided_at?.1.epochs != generation_epochs).then_some(exported)
+    }
+}
+
+/// Stores what a node of `reporter` says about each state in `page` that this node holds.
+pub(crate) fn import_lineages(
+    node: &Node,
+    reporter: OperatorIndex,
+    page: Vec<ExportedLineage>,
+) -> Result<(), StoreError> {
+    for ExportedLineage { account, digest, generation_epochs } in page {
+        let _guard = node.lock_account(&account);
+        let row = RecordRow::read(node, &account)?;
+        let Some(mut row) = row.filter(|row| row.get_version().digest == digest) else { continue };
+        let reports = &mut row.lineage.get_or_insert_with(|| Lineage::new(node)).generation_epochs;
+        if reports.iter().all(|(other, _)| *other != reporter) {
+            reports.push((reporter, generation_epochs));
+            let mut batch = WriteBatch::default();
+            batch.put(Table::Records, &account.0, &row);
+            node.store.write(batch)?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes the last field of a [`RecordRow`].
+pub(super) fn write_lineage(lineage: &Option<Lineage>, writer: &mut impl Write) -> io::Result<()> {
+    lineage.as_ref().map_or(Ok(()), |_| lineage.serialize(writer))
+}
+
+/// Reverses [`write_lineage`]. A row of format version 4 or earlier ends before this field.
+pub(super) fn read_lineage(reader: &mut impl Read) -> io::Result<Option<Lineage>> {
+    let mut tag = [0];
+    match reader.read(&mut tag)? {
+        0 => Ok(None),
+        _ => Option::deserialize_reader(&mut tag.chain(reader)),
+    }
+}

@@ -1,0 +1,19 @@
+# A write under three fast clocks voided every later ticket
+
+**Found by** a language model that tested the core.
+
+**Symptom.** Three clocks were a day ahead during one change. Afterwards every new ticket for that account was `ticket_superseded`, for a day.
+
+**Cause.** `write_time` only rises, and tickets were compared with it even when it lay in the future.
+
+**Fix.** A node stores when it adopted each state, on its aging clock, which ignores steps. If `write_time` is over 30 s ahead, it compares
+tickets with that moment (`tickets/voiding.rs`). It also repairs accounts that an earlier release wrote.
+
+**Cost.** Clocks that were fast and are now right look exactly like clocks that were right and are now slow. In the second case the rule would revive used
+tickets. So it applies only while all five wall clocks agree, and such an account's tickets are `unavailable` while an operator is down. Five clocks
+that are set back together now revive used tickets, as they already revived expired ones. On such an account a refresh voids tickets too.
+
+**Tests.** `tickets::write_times`. The two tests of fast clocks failed before the fix. `four_clocks_that_step_back_revive_no_used_ticket` guards the cost.
+
+**Rejected.** Lowering `write_time` changes how a write computes its state, on which mixed releases must agree. Refusing writes while two clocks
+disagree would let two liars block them.

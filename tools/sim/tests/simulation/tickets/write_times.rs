@@ -1,0 +1,138 @@
+//! Writes whose recorded time must not void a ticket: refreshes, and writes under fast clocks.
+
+use splitpass_crypto::Argon2Profile;
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+fn outdate_credential(fixture: &Fixture) {
+    fixture.change_settings(|settings| {
+        let index = settings.argon2_profiles.len() as u8;
+        let memory_kib = 16 * u32::from(index);
+        settings.argon2_profiles.push(Argon2Profile { memory_kib, ..Argon2Profile::MINIMAL });
+        settings.current_argon2_profile = index;
+    });
+    fixture.block_on(fixture.client.update_cluster()).unwrap();
+}
+
+/// Refreshes the credential with a new `change` ticket, which it returns.
+fn refresh_with_ticket(fixture: &Fixture) -> Ticket {
+    outdate_credential(fixture);
+    let ticket = fixture.issue_ticket(Action::Change);
+    let version = fixture.log_in(PASSWORD, Some(&ticket)).unwrap().certified.statement.version;
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.log_in(PASSWORD, None).unwrap().certified.statement.version, version + 1);
+    ticket
+}
+
+fn set_wall_offsets(fixture: &Fixture, operator_count: u8, offset_ms: i64) {
+    (1..=operator_count).for_each(|it| fixture.get_clock(get_name(it)).set_wall_offset(offset_ms));
+    fixture.advance_time(10 * SECOND);
+    fixture.block_on(fixture.wait_until_ready());
+}
+
+fn restart_nodes(fixture: &Fixture) {
+    fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
+    fixture.block_on(fixture.wait_until_ready());
+    fixture.advance_time(10 * SECOND);
+}
+
+#[test]
+fn refresh_with_a_change_ticket_voids_no_earlier_ticket() {
+    let fixture = Fixture::new(4);
+    fixture.require_change_tickets();
+    fixture.change_settings(|settings| {
+        settings.argon2_profiles.push(Argon2Profile { memory_kib: 16, ..Argon2Profile::MINIMAL });
+        settings.current_argon2_profile = 1;
+    });
+    fixture.block_on(fixture.client.update_cluster()).unwrap();
+    fixture.advance_time(7 * SECOND);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    fixture.advance_time(7 * SECOND);
+    fixture.log_in(PASSWORD, Some(&fixture.issue_ticket(Action::Change))).unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.log_in(PASSWORD, None).unwrap().certified.statement.version, 2);
+    let result = fixture.write(Action::Reset, &ticket);
+    assert_ne!(result, Err(SUPERSEDED), "a login's refresh voids an earlier ticket");
+    result.unwrap();
+}
+
+#[test]
+fn refreshes_void_only_their_own_tickets() {
+    for action in [Action::Change, Action::RecoveryCode, Action::Reset, Action::Erase] {
+        let fixture = Fixture::new(1);
+        fixture.require_change_tickets();
+        let voided_ticket = fixture.issue_ticket(action);
+        fixture.write_with_new_ticket(Action::Change).unwrap();
+        let ticket = fixture.issue_ticket(action);
+        fixture.advance_time(7 * SECOND);
+        let used_tickets = [(); 2].map(|()| refresh_with_ticket(&fixture));
+        fixture.advance_time(10 * SECOND);
+        restart_nodes(&fixture);
+        for used_ticket in &used_tickets {
+            assert_eq!(fixture.change_password(Some(used_ticket)), Err(SUPERSEDED), "{action}");
+        }
+        assert_eq!(fixture.write(action, &voided_ticket), Err(SUPERSEDED), "{action}");
+        assert_eq!(fixture.write(action, &ticket).map(|it| it.version), Ok(5), "{action}");
+        assert!(fixture.write(action, &ticket).is_err(), "{action}");
+    }
+}
+
+/// Such a refresh would not raise the state's time, so nothing would record its ticket.
+#[test]
+fn ticket_from_before_a_refresh_permits_no_further_refresh() {
+    let fixture = Fixture::new(2);
+    fixture.require_change_tickets();
+    let ticket = fixture.issue_ticket(Action::Change);
+    refresh_with_ticket(&fixture);
+    outdate_credential(&fixture);
+    fixture.log_in(PASSWORD, Some(&ticket)).unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    assert_eq!(fixture.change_password(Some(&ticket)).map(|it| it.version), Ok(3));
+}
+
+#[test]
+fn write_while_three_clocks_are_a_day_ahead_voids_no_later_ticket() {
+    let fixture = Fixture::new(5);
+    set_wall_offsets(&fixture, 3, DAY_MS);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, 3, 0);
+    let result = fixture.write_with_new_ticket(Action::Reset);
+    assert_ne!(result, Err(SUPERSEDED), "a write under fast clocks voids a later ticket");
+    result.unwrap();
+}
+
+#[test]
+fn tickets_keep_their_order_after_a_write_under_fast_clocks() {
+    for (operator_count, offset_ms) in [(3, DAY_MS), (5, DAY_MS), (3, 300_000)] {
+        let fixture = Fixture::new(6);
+        let voided_ticket = fixture.issue_ticket(Action::Reset);
+        set_wall_offsets(&fixture, operator_count, offset_ms);
+        fixture.change_password(None).unwrap();
+        set_wall_offsets(&fixture, operator_count, 0);
+        restart_nodes(&fixture);
+        assert_eq!(fixture.write(Action::Reset, &voided_ticket), Err(SUPERSEDED));
+        for action in [Action::Reset, Action::Change, Action::Erase, Action::Register] {
+            fixture.advance_time(2 * SECOND);
+            let ticket = fixture.issue_ticket(action);
+            fixture.write(action, &ticket).unwrap();
+            if matches!(action, Action::Reset | Action::Change) {
+                assert_eq!(fixture.write(action, &ticket), Err(SUPERSEDED), "{action}");
+            }
+        }
+    }
+}
+
+#[test]
+fn four_clocks_that_step_back_revive_no_used_ticket() {
+    let fixture = Fixture::new(7);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    fixture.advance_time(200 * SECOND);
+    fixture.write(Action::Reset, &ticket).unwrap();
+    set_wall_offsets(&fixture, 4, -400_000);
+    // The operators' time is now between the ticket's issue time and the write's.
+    fixture.advance_time(250 * SECOND);
+    let result = fixture.write(Action::Reset, &ticket);
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
