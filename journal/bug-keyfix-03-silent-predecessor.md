@@ -1,10 +1,15 @@
-# Replacing a silent node takes over a minute (open)
+# Replacing a silent node took over a minute
 
 **Found by** a language model that tested the fixes to takeovers. With the old node paused, `reshard --replace` took 79 and 88 s for 1,024 partitions. It takes 7 s
 at 339ba26, and 4 s if the node refuses connections.
 
-**Cause, by reading.** `transfer_and_serve` waits `PREDECESSOR_TIMEOUT` for the predecessor's approvals in each batch of 16 partitions.
+**Cause.** `transfer_and_serve` waited `PREDECESSOR_TIMEOUT` for the predecessor's approvals in each batch of 16 partitions.
 
-**Fix to try.** Skip a predecessor that has timed out and answers no heartbeat. A new node must still ask one to which it has only begun to send heartbeats. None was attempted.
+**Fix.** A node skips a predecessor that has failed to answer both its last request and its last heartbeat (`takeover/succession.rs`). The heartbeat alone would
+not do: one lost packet would drop approvals.
 
-**Test.** `scripts/known-issues/login/replacement-of-a-silent-node.mjs` shows the bug.
+**Cost.** A predecessor that returns during the takeover is skipped until it answers a heartbeat, for up to 2.5 s.
+
+**Test.** `silent_predecessor_costs_its_timeout_once_and_not_for_each_batch` measured 18.7 s for 256 partitions before the fix, against 0.5 s for a crashed node.
+On the real programs the takeover of 1,024 partitions now takes 3.8 s. The command takes 25 s, against 9 s at 339ba26 on the same busy machine: several of its steps each wait
+3 s for a connection to the silent node, while the operator serves.

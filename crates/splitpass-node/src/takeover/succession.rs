@@ -4,7 +4,7 @@
 //! else that the operator acknowledged, so it replaces the third source if too few peers serve. Both
 //! hold only if no node has served since it did, which the two processes know from memory alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
-use splitpass_protocol::{AccountId, OperatorIndex, Partition};
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 
 use super::import::Source;
 use super::messages::{ExportedApproval, OperatorState};
@@ -22,16 +22,20 @@ use crate::ownership::{PartitionRange, SignedClaim, SourceRule, heartbeat};
 use crate::paxos::Approval;
 use crate::peer::{build_response_error, build_variant_error};
 use crate::records::storage::{parse_key, read_version};
-use crate::{Node, PeerError, records};
+use crate::{NetworkError, Node, PeerError, records};
 
-/// A takeover waits for a silent predecessor this long, while the operator is absent.
+/// A takeover waits once for a silent predecessor this long, while the operator is absent.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most approvals, and the most tickets, in one response: about 3.5 MB together.
 const MAX_ROW_COUNT: usize = 16_384;
 
-/// The predecessor of each partition that this process has claimed and not completed.
 #[derive(Default)]
-pub(super) struct Predecessors(Mutex<BTreeMap<Partition, Predecessor>>);
+pub(super) struct Predecessors {
+    /// The predecessor of each partition that this process has claimed and not completed.
+    by_partition: Mutex<BTreeMap<Partition, Predecessor>>,
+    /// The nodes that did not answer the last request for their state.
+    silent_nodes: Mutex<BTreeSet<NodeId>>,
+}
 
 #[derive(Clone)]
 pub(super) struct Predecessor {
@@ -54,7 +58,7 @@ impl Predecessors {
         let mut guard = node.lock_partition(partition);
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
         let holder = node.get_holder(&cluster, node.operator, partition);
-        let mut predecessors = self.0.lock();
+        let mut predecessors = self.by_partition.lock();
         let earlier = predecessors.remove(&partition).filter(|it| Some(&it.claim) == last_claim);
         let epoch = guard.get_epochs().get(node.operator);
         let predecessor = (earlier.map(|earlier| (earlier.address, earlier.epoch)))
@@ -69,11 +73,11 @@ impl Predecessors {
     pub(super) fn get_predecessor(&self, node: &Node, partition: Partition) -> Option<Predecessor> {
         let guard = node.lock_partition(partition);
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
-        self.0.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
+        self.by_partition.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
     }
 
     pub(super) fn remove_partition(&self, partition: Partition) {
-        self.0.lock().remove(&partition);
+        self.by_partition.lock().remove(&partition);
     }
 }
 
@@ -86,7 +90,17 @@ impl Predecessor {
         partition: Partition,
     ) -> Result<OperatorState, PeerError> {
         let request = PeerRequest::Succeed { partition, claim: self.claim.clone() };
-        match call(node, node.operator, &self.address, request, PREDECESSOR_TIMEOUT).await? {
+        let (id, silent_nodes) = (self.address.id, &node.takeover.predecessors.silent_nodes);
+        // One lost heartbeat alone must not drop the approvals.
+        if !node.is_reachable(node.operator, id) && silent_nodes.lock().contains(&id) {
+            return Err(NetworkError("it missed the last request and heartbeat".to_owned()).into());
+        }
+        let result = call(node, node.operator, &self.address, request, PREDECESSOR_TIMEOUT).await;
+        match result {
+            Err(PeerError::Unreachable(_)) => silent_nodes.lock().insert(id),
+            _ => silent_nodes.lock().remove(&id),
+        };
+        match result? {
             PeerResponse::OperatorState(state) if state.served_epoch == self.epoch => Ok(state),
             PeerResponse::OperatorState(_) => Err(build_response_error("it served an older epoch")),
             _ => Err(build_variant_error()),

@@ -140,6 +140,25 @@ fn approval_of_a_reset_and_its_withdrawal_survive_a_resharding() {
     }
 }
 
+/// Returns how long node 2 of operator 1 takes to replace node 1, after `stop_node` has stopped that.
+fn measure_replacement(stop_node: fn(&Simulation, NodeName)) -> Duration {
+    let mut config = SimulationConfig::default();
+    config.settings.partition_count = 256;
+    let simulation = &Simulation::with_config(7, config);
+    stop_node(simulation, get_name(1));
+    let start_time = simulation.scheduler.get_elapsed_time();
+    add_node(simulation, OWNERS[0], &[2]);
+    let is_ready = simulation.wait_until(MINUTE, || simulation.get_node(OWNERS[0]).is_ready());
+    assert!(simulation.block_on(is_ready));
+    simulation.scheduler.get_elapsed_time() - start_time
+}
+
+#[test]
+fn silent_predecessor_costs_its_timeout_once_and_not_for_each_batch() {
+    let durations = [Simulation::crash, Simulation::pause].map(measure_replacement);
+    assert!(durations[1] < durations[0] + 5 * SECOND, "{durations:?}");
+}
+
 #[test]
 #[should_panic(expected = "the approval is lost")]
 fn known_issue_approval_of_a_reset_survives_a_rebuild() {
