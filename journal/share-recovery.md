@@ -111,3 +111,7 @@ records than the page cache holds.
 Trying candidate keys finds only the attacks that the test's author thought of. A coalition's view is linear in the shares and masks, so the
 test instead takes 200 accounts as samples, and checks that the vector of their keys is outside the span of everything that two operators
 hold, sent and received. With a third operator's received terms it is inside.
+
+## Since then
+
+[bug-kb41-recovery-from-three-helpers.md](bug-kb41-recovery-from-three-helpers.md) added the commitment, and removed the consent to three helpers.

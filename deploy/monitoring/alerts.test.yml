@@ -53,4 +53,4 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "The other operators contradict each other about a share that this node lacks. One of them lies, or the account's client dealt inconsistent shares. The log names an account."
+              summary: "The other operators contradict each other about a share of this node. One of them lies, or the account's client dealt inconsistent shares. The log names an account, and any suspects."

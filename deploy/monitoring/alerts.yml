@@ -73,7 +73,7 @@ groups:
         expr: increase(splitpass_share_disputes_total[1h]) > 0 unless 0 < splitpass_missing_shares <= splitpass_tolerated_missing_shares
         labels: { severity: critical }
         annotations:
-          summary: "The other operators contradict each other about a share that this node lacks. One of them lies, or the account's client dealt inconsistent shares. The log names an account."
+          summary: "The other operators contradict each other about a share of this node. One of them lies, or the account's client dealt inconsistent shares. The log names an account, and any suspects."
       - alert: SplitpassRegistrarAtCap
         expr: increase(splitpass_ticket_cap_refusals_total[1h]) > 0
         labels: { severity: critical }

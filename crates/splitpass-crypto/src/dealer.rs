@@ -4,14 +4,15 @@ use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::backend::GroupBatch;
+use crate::commitment::COMMITMENT_LENGTH;
 use crate::opaque::{Identities, RandomizedPassword};
 use crate::oprf::OprfInput;
 use crate::secret::{draw_bytes, draw_scalar, redact_debug};
 use crate::share::Polynomials;
 use crate::wire::{concatenate, get_array};
 use crate::{
-    CryptoError, OPERATOR_COUNT, OpaqueRecord, OperatorIndex, OprfOutput, Share, SigningKey,
-    StretchedOutput, SymmetricKey, WrappedDeviceKey,
+    CryptoError, DealingCommitment, OPERATOR_COUNT, OpaqueRecord, OperatorIndex, OprfOutput, Share,
+    SigningKey, StretchedOutput, SymmetricKey, WrappedDeviceKey,
 };
 
 /// A fresh OPRF key and its value at the new password.
@@ -52,13 +53,21 @@ pub fn unwrap_device_key(
 }
 
 impl Dealer {
-    /// Draws an OPRF key and evaluates the OPRF at `oprf_input` locally.
+    /// Draws an OPRF key, commits to its shares and evaluates the OPRF at `oprf_input` locally.
     pub fn new(
         oprf_input: &[u8],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Self, CryptoError> {
         let polynomials = Polynomials(std::array::from_fn(|_| *draw_scalar(rng)));
-        Self::with_randomness(oprf_input, polynomials, &draw_bytes(rng))
+        let commitment = DealingCommitment::new(|operator| polynomials.compute_share(operator));
+        let mut nonce: [u8; 32] = *draw_bytes(rng);
+        nonce[..COMMITMENT_LENGTH].copy_from_slice(&commitment.compute_nonce_start());
+        Self::with_randomness(oprf_input, polynomials, &nonce)
+    }
+
+    /// Replaces the commitment to the shares by `envelope_nonce`, for tests of credentials without one.
+    pub fn with_envelope_nonce(self, envelope_nonce: [u8; 32]) -> Self {
+        Self { envelope_nonce, ..self }
     }
 
     /// Returns the input of [`crate::stretch`].

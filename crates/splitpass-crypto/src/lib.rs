@@ -6,13 +6,14 @@
 //! - Setting a password: [`Dealer`], [`stretch`], [`seal_shares`].
 //! - Logging in, client: [`ClientLogin`], [`stretch`].
 //! - Logging in, operator: [`evaluate_batch`], [`ServerHandshake`], [`sign_batch`].
-//! - Giving an operator the shares that it has lost: [`ShareRecovery`].
+//! - Giving an operator the shares that it has lost: [`ShareRecovery`], [`DealingCommitment`].
 //! - Sealing requests: [`encapsulate_batch`], [`decapsulate_batch`].
 
 mod aead;
 mod backend;
 mod channel;
 mod client;
+mod commitment;
 mod dealer;
 mod error;
 mod exchange;
@@ -41,6 +42,7 @@ pub use channel::{ChannelKeys, DecapsulationJob, decapsulate_batch, encapsulate_
 pub use client::{
     Answer, ClientLogin, ClientSession, KeyExchange, OpenedEnvelope, is_on_polynomial,
 };
+pub use commitment::{DealingCommitment, commit_to_shares};
 pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
 pub use error::CryptoError;
 pub use exchange::{ExchangeKey, validate_element};
@@ -48,7 +50,7 @@ pub use fake::FakeCredential;
 pub use hash::compute_digest;
 pub use operator::{InvalidOperatorIndex, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use oprf::{MAX_OPRF_INPUT_LENGTH, OprfOutput};
-pub use recovery::{PairKey, ShareProof, ShareRecovery, TermWriter};
+pub use recovery::{HelperSet, PairKey, ShareProof, ShareRecovery, TermWriter};
 pub use sealing::{SealingKey, seal, seal_shares, validate_sealing_key};
 pub use server::{ServerHandshake, StartJob, StartOutput, evaluate_batch};
 pub use share::Share;

@@ -1,21 +1,22 @@
 //! Giving an operator its own shares back, from the others' and without revealing those.
 //!
-//! Each helper first proves that it knows a random combination of its shares. If the four
-//! combinations lie on one polynomial, each helper sends a masked Lagrange term for every set of three
-//! that it is in. The requester adds the terms of each set, and compares the sums.
+//! Each helper sends a masked Lagrange term for every set of three that it is in, and the requester adds
+//! the terms of each set. Both sides check their shares against the credential's
+//! [`crate::DealingCommitment`]. If it has none, four helpers first prove that random combinations of
+//! their shares lie on one polynomial, and the requester compares the four sums.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use subtle::{Choice, ConstantTimeEq};
+use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use crate::share::{COMMON_DENOMINATOR, compute_lagrange_numerators};
 use crate::{
-    CryptoError, Digest, Element, ExchangeKey, OPERATOR_COUNT, OperatorIndex, Share, SymmetricKey,
-    THRESHOLD,
+    CryptoError, Digest, Element, ExchangeKey, OperatorIndex, Share, SymmetricKey, THRESHOLD,
+    commit_to_shares,
 };
 
 /// The recovery of one list of shares.
@@ -23,7 +24,7 @@ pub struct ShareRecovery {
     context: Digest,
     helpers: Vec<OperatorIndex>,
     /// The subsets of three helpers, each with its Lagrange numerators at the requester's index.
-    sets: Vec<([OperatorIndex; THRESHOLD], [Scalar; THRESHOLD])>,
+    sets: Vec<(HelperSet, [Scalar; THRESHOLD])>,
     inverse_denominator: Scalar,
 }
 
@@ -40,6 +41,9 @@ pub struct PairKey(OperatorIndex, SymmetricKey);
 
 /// For each set that a helper is in: its numerator, and its two masks with whether each is added.
 pub struct TermWriter(Vec<(Scalar, Vec<(bool, ScalarStream)>)>);
+
+/// Three helpers in ascending order.
+pub type HelperSet = [OperatorIndex; THRESHOLD];
 
 /// Uniform scalars from a ChaCha20 key stream.
 struct ScalarStream(ChaCha20);
@@ -85,7 +89,7 @@ impl ShareRecovery {
         }
     }
 
-    /// Returns whether each of `proofs`, in the helpers' order, is valid, and four of them commit to
+    /// Returns whether each of `proofs`, in the helpers' order, is valid, and there are four that commit to
     /// shares of the same keys. Any three values lie on one polynomial, so three prove nothing.
     pub fn verify_proofs(&self, proofs: &[ShareProof]) -> bool {
         let verify = |(helper, proof): (&OperatorIndex, &ShareProof)| {
@@ -99,7 +103,6 @@ impl ShareRecovery {
         };
         let points: Option<Vec<_>> = std::iter::zip(&self.helpers, proofs).map(verify).collect();
         match (points.as_deref(), &self.helpers[..]) {
-            (Some(&[_, _, _]), &[_, _, _]) => proofs.len() == THRESHOLD,
             (Some([points @ .., fourth_point]), &[first, second, third, fourth])
                 if proofs.len() == 4 =>
             {
@@ -136,7 +139,8 @@ impl ShareRecovery {
 
     /// Prepares the terms of `helper`, with the result of [`Self::derive_pair_keys`].
     ///
-    /// The helper must have called [`Self::verify_proofs`], and send the terms only to the requester.
+    /// The helper must have checked its shares, against their commitments or with
+    /// [`Self::verify_proofs`], and send the terms only to the requester.
     pub fn create_term_writer(&self, helper: OperatorIndex, pair_keys: &[PairKey]) -> TermWriter {
         let terms = self.iter_terms(helper).map(|(set_index, numerator)| {
             let set = self.sets[set_index].0;
@@ -161,19 +165,55 @@ impl ShareRecovery {
         if terms.len() != self.helpers.len() {
             return None;
         }
-        let mut sums = Zeroizing::new([[Scalar::ZERO; 2]; OPERATOR_COUNT - 1]);
-        for (helper, bytes) in std::iter::zip(&self.helpers, terms) {
-            let mut chunks = bytes.as_chunks().0.iter();
-            for (set_index, _) in self.iter_terms(*helper) {
-                let term = Share::from_bytes(chunks.next()?).ok()?;
-                sums[set_index][0] += term.key;
-                sums[set_index][1] += term.zero;
+        let sums = self.sum_sets(&Vec::from_iter(terms.iter().copied().map(Some)));
+        let mut shares = sums.into_iter().map(|(_, share)| share);
+        let first = shares.next()??;
+        shares.all(|share| share.is_some_and(|it| is_equal(&it, &first))).then_some(first)
+    }
+
+    /// Returns the share with `commitment` if any set gives it, and the sets that give another value.
+    ///
+    /// `terms` are in the helpers' order, with `None` for a helper that sent none.
+    pub fn combine_committed_terms(
+        &self,
+        terms: &[Option<&[u8]>],
+        commitment: &Element,
+    ) -> (Option<Share>, Vec<HelperSet>) {
+        let (mut result, mut failed_sets) = (None, Vec::new());
+        for (set, share) in self.sum_sets(terms) {
+            let share = share.filter(|share| match &result {
+                Some(expected) => is_equal(share, expected),
+                None => commit_to_shares(&[share]) == [*commitment],
+            });
+            match share {
+                Some(share) => result = Some(share),
+                None => failed_sets.push(set),
             }
         }
-        let is_equal = (sums[..self.sets.len()].iter())
-            .fold(Choice::from(1), |is_equal, sum| is_equal & sum.ct_eq(&sums[0]));
-        let [key, zero] = sums[0].map(|sum| sum * self.inverse_denominator);
-        bool::from(is_equal).then_some(Share { key, zero })
+        (result, failed_sets)
+    }
+
+    /// Returns each set whose members all have `terms`, with its sum unless a term is malformed.
+    fn sum_sets(&self, terms: &[Option<&[u8]>]) -> Vec<(HelperSet, Option<Share>)> {
+        let get_terms = |helper| *terms.get(self.helpers.iter().position(|it| *it == helper)?)?;
+        let sum_set = |set_index, set: HelperSet| {
+            let mut sum = Share { key: Scalar::ZERO, zero: Scalar::ZERO };
+            for helper in set {
+                let index = self.iter_terms(helper).position(|(it, _)| it == set_index)?;
+                let term = Share::from_bytes(get_terms(helper)?.as_chunks().0.get(index)?).ok()?;
+                sum.key += term.key * self.inverse_denominator;
+                sum.zero += term.zero * self.inverse_denominator;
+            }
+            Some(sum)
+        };
+        // A reallocation would leave copies of the share in freed memory.
+        let mut sums = Vec::with_capacity(self.sets.len());
+        for (set_index, (set, _)) in self.sets.iter().enumerate() {
+            if set.iter().all(|helper| get_terms(*helper).is_some()) {
+                sums.push((*set, sum_set(set_index, *set)));
+            }
+        }
+        sums
     }
 
     /// Iterates over the index of each set that `helper` is in, with its numerator there.
@@ -214,6 +254,16 @@ impl TermWriter {
             output.extend_from_slice(&*term.to_bytes());
         }
     }
+
+    /// Passes over the next share in the list, and discards its masks.
+    pub fn skip_share(&mut self) {
+        let mut masks = Zeroizing::new(Vec::with_capacity(self.0.len() * Share::LENGTH));
+        self.write_terms(&Share { key: Scalar::ZERO, zero: Scalar::ZERO }, &mut masks);
+    }
+}
+
+fn is_equal(left: &Share, right: &Share) -> bool {
+    (left.key.ct_eq(&right.key) & left.zero.ct_eq(&right.zero)).into()
 }
 
 impl ScalarStream {
@@ -234,6 +284,7 @@ mod tests {
     use rand_core::SeedableRng;
 
     use super::*;
+    use crate::OPERATOR_COUNT;
     use crate::secret::draw_scalar;
     use crate::share::Polynomials;
 
@@ -290,7 +341,7 @@ mod tests {
         };
         for (requester, absent) in OPERATORS.into_iter().flat_map(list_cases) {
             let recovery = ShareRecovery::new(CONTEXT, requester, absent);
-            assert!(recovery.verify_proofs(&fixture.list_proofs(&recovery)));
+            assert_eq!(recovery.verify_proofs(&fixture.list_proofs(&recovery)), absent.is_none());
             let expected = *fixture.shares[requester.to_offset()].to_bytes();
             assert_eq!(combine_terms(&recovery, &fixture.list_terms(&recovery)), Some(expected));
         }

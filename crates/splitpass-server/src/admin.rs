@@ -58,8 +58,7 @@ pub enum AdminRequest {
     GetAttempts(AccountId),
     /// Asks any node through this one. Answered by [`AdminResponse::ShareCounts`].
     CountShares(OperatorIndex, NodeId),
-    /// Consents to helping that operator recover its shares from only three operators. Answered by
-    /// [`AdminResponse::Done`].
+    /// Always refused. It keeps the numbers of the later variants.
     AllowRecovery(OperatorIndex),
     /// Answered by [`AdminResponse::Description`].
     Describe,
@@ -233,9 +232,10 @@ async fn serve_request(
             let partition_count = server.node.accept_data_loss();
             tracing::warn!(target: "audit", partition_count, "data loss accepted");
         }
-        AdminRequest::AllowRecovery(requester) => {
-            server.node.allow_unverified_recovery(requester);
-            tracing::warn!(target: "audit", %requester, "unverified recovery of shares allowed");
+        AdminRequest::AllowRecovery(_) => {
+            return Err("allow-recovery was removed: a recovery needs no consent"
+                .to_owned()
+                .into());
         }
         AdminRequest::Backup { destination } => {
             if !Path::new(&destination).is_absolute() {

@@ -6,6 +6,7 @@
 pub mod attack;
 mod carriers;
 mod clock;
+pub mod dealing;
 mod disk;
 mod driver;
 pub mod equivocation;

@@ -49,8 +49,8 @@ pub(crate) enum ShareStatus {
     Unreadable,
     /// The client dealt no share that this operator's keys could open.
     Invalid,
-    /// As `Opened`, but recovered from three helpers, or from a share that was. It may be wrong, or
-    /// make a spliced credential look consistent, so it helps no recovery without consent.
+    /// As `Opened`, but an earlier release recovered it from three helpers. It may be wrong, or make a
+    /// spliced credential look consistent, so it helps no recovery without a commitment.
     Unverified { key_epoch: u32 },
 }
 

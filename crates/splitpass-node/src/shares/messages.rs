@@ -1,7 +1,7 @@
 //! The requests and responses of share recovery.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::ShareProof;
+use splitpass_crypto::{DealingCommitment, Element, ShareProof};
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
@@ -16,7 +16,7 @@ pub const MAX_BATCH_SIZE: usize = 2048;
 pub enum PeerRequest {
     /// Answered by [`PeerResponse::Counts`].
     CountShares,
-    /// The first round of a recovery. Answered by [`PeerResponse::Proof`] if the helper has all
+    /// The first round for credentials without a commitment. Answered by [`PeerResponse::Proof`] if the helper has all
     /// the shares, and otherwise by [`PeerResponse::Holdings`].
     Prove(Batch),
     /// The second round, with every helper's proof in ascending order. Answered by
@@ -42,6 +42,10 @@ pub enum PeerRequest {
         /// The revision of the command's `cluster.json`.
         revision: u64,
     },
+    /// The first round for credentials with a commitment. Answered by [`PeerResponse::Commitments`].
+    GetCommitments(Vec<StateId>),
+    /// The second round, with one dealing per state. Answered by [`PeerResponse::CommittedTerms`].
+    ContributeCommitted(Batch, Vec<DealingCommitment>),
 }
 
 /// The answer to a [`PeerRequest`].
@@ -69,12 +73,21 @@ pub enum PeerResponse {
         /// False while another operator is being replaced.
         is_granted: bool,
     },
+    /// For each state, the commitment to the helper's share, or why it has none.
+    Commitments(Vec<Result<Element, Holding>>),
+    /// See [`PeerRequest::ContributeCommitted`].
+    CommittedTerms {
+        /// The helper's terms for the included states, sealed to the requester's transport key.
+        sealed: Vec<u8>,
+        /// For each state, whether the helper has a share that matches the credential's commitment.
+        is_included: Vec<bool>,
+    },
 }
 
 /// The shares that the sender asks for.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
-    /// The operator that does not help, if only three do. Each of those must have consented.
+    /// An operator that has forked its chain. Only credentials with a commitment can do without it.
     pub absent: Option<OperatorIndex>,
     /// From 1 to [`MAX_BATCH_SIZE`] states, ascending by account.
     pub states: Vec<StateId>,
@@ -98,6 +111,6 @@ pub enum Holding {
     Nothing,
     /// This state, whose client dealt it no valid share.
     InvalidShare,
-    /// An unverified share, and no consent to help the requester with it.
+    /// An unverified share of a credential without a commitment.
     UnverifiedShare,
 }

@@ -1,5 +1,6 @@
 //! Recovering the shares that this node cannot open. See `docs/internals/recovery.md`.
 
+mod committed;
 mod handover;
 mod helper;
 mod invalid;
@@ -8,6 +9,7 @@ mod pass;
 mod replacement;
 mod requester;
 mod session;
+mod uncommitted;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -25,17 +27,16 @@ pub use self::messages::{Batch, Holding, MAX_BATCH_SIZE, PeerRequest, PeerRespon
 pub(crate) use self::pass::recover_shares;
 pub use self::replacement::RESERVATION_LIFETIME;
 pub use self::session::Session;
-use crate::ownership::LOSS_CONSENT_LIFETIME;
 use crate::peer::build_variant_error;
 use crate::{Node, PeerError};
 
 /// The timeout of a request about one [`Batch`], whose rows a peer may have to read from disk.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// The [`crate::pacer`] cost of computing or interpolating one commitment.
+const COMMITMENT_COST: usize = 128;
 
 #[derive(Default)]
 pub(super) struct State {
-    /// By requester: the monotonic time until which this node helps it as one of only three.
-    consent_expiries: Mutex<[Duration; OPERATOR_COUNT]>,
     reservation: Mutex<Option<replacement::Reservation>>,
     /// This operator's newest key epoch when the invalid shares were last examined.
     examined_key_epoch: Mutex<Option<u32>>,
@@ -44,6 +45,7 @@ pub(super) struct State {
     recovered_count: AtomicU64,
     contributed_count: AtomicU64,
     dispute_count: AtomicU64,
+    suspect_counts: [AtomicU64; OPERATOR_COUNT],
 }
 
 /// A node's counters of share recovery since it started.
@@ -56,6 +58,8 @@ pub struct ShareStatistics {
     /// Times that the helpers contradicted each other about one of its shares. A helper lied, or
     /// the account's client dealt inconsistent shares.
     pub dispute_count: u64,
+    /// By operator offset: how often that helper was in every set whose terms gave a wrong share.
+    pub suspect_counts: [u64; OPERATOR_COUNT],
 }
 
 /// The shares of the partitions that one node serves.
@@ -67,7 +71,7 @@ pub struct ShareCounts {
     pub account_count: u64,
     /// Those whose share the node has yet to recover.
     pub missing_count: u64,
-    /// Those whose share derives from a recovery with only three helpers.
+    /// Those whose share an earlier release recovered from three helpers, without a check.
     pub unverified_count: u64,
 }
 
@@ -87,8 +91,8 @@ impl Node {
 
     /// Makes the public status report no missing share while at most `count` are missing.
     ///
-    /// Any user can deal shares that cannot be recovered, and nothing distinguishes that from a
-    /// helper's lie. Recovery continues, and [`Self::count_shares`] still counts them.
+    /// Any user can deal shares that cannot be recovered, and nothing distinguishes that from
+    /// helpers' lies. Recovery continues, and [`Self::count_shares`] still counts them.
     pub fn tolerate_missing_shares(&self, count: u64) {
         self.shares.tolerated_count.store(count, Ordering::Relaxed);
     }
@@ -122,16 +126,12 @@ impl Node {
             recovered_count: self.shares.recovered_count.load(Ordering::Relaxed),
             contributed_count: self.shares.contributed_count.load(Ordering::Relaxed),
             dispute_count: self.shares.dispute_count.load(Ordering::Relaxed),
+            suspect_counts: self
+                .shares
+                .suspect_counts
+                .each_ref()
+                .map(|it| it.load(Ordering::Relaxed)),
         }
-    }
-
-    /// Consents to helping `requester` as one of only three helpers, which cannot check each other, and
-    /// with shares that derive from such a recovery.
-    ///
-    /// The consent ends after [`LOSS_CONSENT_LIFETIME`] or at a restart.
-    pub fn allow_unverified_recovery(&self, requester: OperatorIndex) {
-        let expiry = self.environment.get_monotonic_time() + LOSS_CONSENT_LIFETIME;
-        self.shares.consent_expiries.lock()[requester.to_offset()] = expiry;
     }
 }
 
@@ -153,6 +153,10 @@ pub(super) async fn handle_peer_request(
         PeerRequest::Prove(batch) => helper::prove_shares(node, sender, &batch).await,
         PeerRequest::Contribute(batch, proofs) => {
             helper::contribute_terms(node, sender, &batch, &proofs).await
+        }
+        PeerRequest::GetCommitments(states) => helper::list_commitments(node, &states).await,
+        PeerRequest::ContributeCommitted(batch, dealings) => {
+            helper::contribute_committed_terms(node, sender, &batch, &dealings).await
         }
         PeerRequest::GetEncryptedShares(_)
         | PeerRequest::TakeShares { .. }

@@ -152,8 +152,7 @@ async fn recover_next_states(
         pacer.add_cost(if is_reopened { 16 * ROW_COST } else { ROW_COST }).await;
     }
     let reopened_count = listed.len() - states.len();
-    let mut outcome =
-        if states.is_empty() { Outcome::default() } else { recover_states(node, states).await };
+    let mut outcome = recover_states(node, states).await?;
     outcome.resolved_count += reopened_count;
     Ok(outcome)
 }

@@ -34,8 +34,32 @@ struct ProofStatement {
 implement_signable!(ProofStatement, "splitpass/3/share-proof");
 
 impl Session {
-    /// Fails if `batch` is malformed, or if the requester or a helper has forked its chain.
+    /// Opens a session for credentials without a commitment. Fails if `batch` is malformed, or if the
+    /// requester or a helper has forked its chain.
     pub fn new(
+        cluster: Arc<Cluster>,
+        requester: OperatorIndex,
+        batch: &Batch,
+    ) -> Result<Self, Refusal> {
+        if let Some(absent) = batch.absent {
+            return Err(Refusal::InvalidRequest(format!(
+                "absent is operator {absent}, but a recovery without commitments needs four helpers"
+            )));
+        }
+        Self::with_domain("splitpass/3/share-recovery", cluster, requester, batch)
+    }
+
+    /// As [`Self::new`], for credentials with a commitment. The two have no mask in common.
+    pub fn for_commitments(
+        cluster: Arc<Cluster>,
+        requester: OperatorIndex,
+        batch: &Batch,
+    ) -> Result<Self, Refusal> {
+        Self::with_domain("splitpass/5/share-recovery", cluster, requester, batch)
+    }
+
+    fn with_domain(
+        domain: &str,
         cluster: Arc<Cluster>,
         requester: OperatorIndex,
         batch: &Batch,
@@ -59,7 +83,7 @@ impl Session {
             Refusal::NotReady(format!("operator {requester} lists no transport key"))
         })?;
         let fields = (cluster.get_id(), requester, recipient, keys, batch);
-        let context = hash_with_domain("splitpass/3/share-recovery", &fields);
+        let context = hash_with_domain(domain, &fields);
         let recovery = ShareRecovery::new(context, requester, batch.absent);
         Ok(Self { recovery, recipient, cluster, context })
     }

@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use splitpass_client::Username;
 use splitpass_crypto::PublicSigningKey;
-use splitpass_protocol::{OperatorIndex, THRESHOLD};
+use splitpass_protocol::THRESHOLD;
 use splitpass_server::AdminRequest;
 use splitpass_setup::files::read_cluster;
 use splitpass_setup::{OperatorDirectory, Proposal};
@@ -55,15 +55,6 @@ enum OperatorCommand {
     Reshard(reshard::ReshardArguments),
     /// Rebuild partitions that three or more operators have lost, from whatever remains
     AcceptDataLoss {
-        /// Consent. Without this option the consequences are only shown
-        #[arg(long)]
-        yes: bool,
-    },
-    /// Help another operator recover its shares from only three operators, or from unverified shares
-    AllowRecovery {
-        /// The operator that lacks shares
-        #[arg(value_parser = crate::setup::parse_operator)]
-        operator: OperatorIndex,
         /// Consent. Without this option the consequences are only shown
         #[arg(long)]
         yes: bool,
@@ -135,9 +126,6 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
         OperatorCommand::Reshard(options) => reshard::reshard(open_session().await?, options).await,
         OperatorCommand::AcceptDataLoss { yes } => {
             data_loss::accept_data_loss(open_session().await?, yes).await
-        }
-        OperatorCommand::AllowRecovery { operator, yes } => {
-            shares::allow_recovery(open_session().await?, operator, yes).await
         }
         OperatorCommand::Rotate(options) => rotate::run(&arguments.dir, options).await,
         OperatorCommand::Upgrade => {

@@ -1,10 +1,8 @@
-//! The check that keeps a command from removing a share that an account cannot spare, and the consent
-//! to a recovery from only three operators.
+//! The check that keeps a command from removing a share that an account cannot spare.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use splitpass_node::ownership::LOSS_CONSENT_LIFETIME;
 use splitpass_node::shares::{RESERVATION_LIFETIME, ShareCounts};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Partition};
@@ -113,8 +111,8 @@ impl ShareLossOption {
             }
             if unverified_count > 0 {
                 eprintln!(
-                    "warning: operator {operator} has {unverified_count} unverified shares, which help \
-                     a recovery only after its `splitpass operator allow-recovery`"
+                    "warning: operator {operator} has {unverified_count} unverified shares, which \
+                     cannot help a recovery until their accounts are refreshed"
                 );
             }
             total_count = total_count.saturating_add(missing_count);
@@ -144,35 +142,6 @@ impl ShareLossOption {
         ensure!(total_count > 0, Unavailable(message));
         bail!(message)
     }
-}
-
-pub(super) async fn allow_recovery(
-    session: AdminSession,
-    requester: OperatorIndex,
-    is_confirmed: bool,
-) -> Result<()> {
-    ensure!(
-        requester != session.directory.get_operator(),
-        "operator {requester} is this operator; the three that have their shares run this command"
-    );
-    println!(
-        "Four helpers check each other, and three cannot. A dishonest helper could give operator \
-         {requester} wrong shares unnoticed. If operator {requester} is dishonest, it could search \
-         offline for a password of any account that it has written. Its shares stay unverified until \
-         their accounts are refreshed, and it must give this consent before they help another operator."
-    );
-    println!("If the fourth operator is only down, wait for it instead.");
-    ensure!(is_confirmed, "not allowed; to allow the recovery, repeat the command with --yes");
-    let request = AdminRequest::AllowRecovery(requester);
-    for response in session.broadcast_request(&session.list_nodes(), &request).await {
-        response?;
-    }
-    println!(
-        "Allowed for {} minutes, or until a node restarts. The recovery begins once all three helpers \
-         allow it. Watch `splitpass status`.",
-        LOSS_CONSENT_LIFETIME.as_secs() / 60
-    );
-    Ok(())
 }
 
 /// Waits while the operator's own `nodes` lack shares and make progress in recovering them.

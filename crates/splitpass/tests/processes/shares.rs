@@ -1,7 +1,11 @@
 //! Replacing operators without their old keys, and the refusals that keep passwords from being lost.
 
+use std::sync::Arc;
+
+use splitpass_client::{Client, ClientConfig, NativePlatform};
+use splitpass_sim::dealing::build_uncommitted_registration;
 use splitpass_testkit::{
-    CommandOutput, Signal, TestCluster, build_command, run_command, wait_until,
+    CommandOutput, Signal, TIMEOUT, TestCluster, build_command, run_command, wait_until,
 };
 
 use crate::accounts::verify_login;
@@ -15,7 +19,7 @@ const USERNAMES: [&str; 3] = ["alice", "bob", "carol"];
 #[test]
 fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     let cluster = TestCluster::start();
-    register_accounts(&cluster);
+    register_uncommitted_accounts(&cluster);
     replace_operator(&cluster, 5);
     // Until operator 5 runs, nobody can count its shares.
     for options in [&[][..], &["--accept-share-loss=100"]] {
@@ -38,20 +42,30 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     propose_replacement(&cluster, 4, &["--accept-share-loss=2"]).assert_error("share-loss=3");
     propose_replacement(&cluster, 4, &["--accept-share-loss=3"]).assert_success();
 
-    cluster.run_operator(1, &["allow-recovery", "5"]).assert_error("--yes");
-    (1..=3).for_each(|helper| _ = administer(&cluster, helper, &["allow-recovery", "5", "--yes"]));
+    cluster.start_node(4, 1);
     wait_for_shares(&cluster, 5);
     check_status(&cluster).assert_success();
-    assert!(administer(&cluster, 5, &["status"]).contains("0 shares missing, 3 unverified"));
-    let output = propose_replacement(&cluster, 4, &[]).assert_success();
-    assert!(output.stderr.contains("operator 5 has 3 unverified shares"), "{output:?}");
+    cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn three_helpers_recover_shares_with_a_commitment_without_a_command() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    replace_operator(&cluster, 5);
+    cluster.kill_operator(4);
+    cluster.start_node(5, 1);
+    wait_for_shares(&cluster, 5);
+    assert!(
+        administer(&cluster, 5, &["status"]).contains("{0: 3}, 0 shares missing, 0 unverified")
+    );
     cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
 }
 
 #[test]
 fn tolerated_missing_shares_pass_the_status_check_and_still_prevent_a_replacement() {
     let cluster = TestCluster::start();
-    register_accounts(&cluster);
+    register_uncommitted_accounts(&cluster);
     replace_operator(&cluster, 5);
     cluster.kill_operator(4);
     let start_node = |count| {
@@ -163,6 +177,20 @@ fn register_accounts(cluster: &TestCluster) -> [CommandOutput; 3] {
         USERNAMES.map(|username| cluster.register(username, PASSWORD).assert_result("ok"));
     (1..=5).for_each(|operator| wait_for_records(cluster, operator, USERNAMES.len() as u64));
     outputs
+}
+
+/// Registers as a client of an earlier release, whose shares only four helpers can recover.
+#[tokio::main]
+async fn register_uncommitted_accounts(cluster: &TestCluster) {
+    let (document, platform) = (cluster.read_cluster(), NativePlatform::new(Default::default()));
+    let config = ClientConfig { timeout: TIMEOUT, ..ClientConfig::default() };
+    let client = Client::new(Arc::clone(&document), Arc::new(platform), config);
+    for username in USERNAMES {
+        let registration =
+            build_uncommitted_registration(&document, username, PASSWORD, &mut rand::rng());
+        client.submit_registration(registration, Default::default()).await.unwrap();
+    }
+    (1..=5).for_each(|operator| wait_for_records(cluster, operator, USERNAMES.len() as u64));
 }
 
 fn check_status(cluster: &TestCluster) -> CommandOutput {

@@ -13,10 +13,6 @@ fn password_survives_three_lost_disks_after_a_key_erasure() {
         wipe_nodes(simulation, &[1, 2, 3]);
         accept_loss(simulation, &[1, 2, 3]);
         simulation.wait_until_ready().await;
-        for (helper, requester) in itertools::iproduct!(1..=5, 1..=3).filter(|it| it.0 != it.1) {
-            let requester = get_name(requester).operator;
-            simulation.get_node(get_name(helper)).allow_unverified_recovery(requester);
-        }
         simulation.sleep(2 * MINUTE).await;
         let code = log_in(simulation, &[1, 2, 3, 4, 5], OLD_PASSWORD).await;
         assert_eq!(code, "ok", "the password is lost although two operators hold its record");

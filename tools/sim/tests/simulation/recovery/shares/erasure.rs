@@ -3,10 +3,7 @@
 use super::*;
 
 /// Returns a registration that is sealed to the keys in `cluster`, and certified by operators 1 to 3.
-fn certify_registration(
-    fixture: &Fixture,
-    cluster: &splitpass_protocol::cluster::Cluster,
-) -> Record {
+fn certify_registration(fixture: &Fixture, cluster: &Cluster) -> Record {
     let deal = |rng: &mut _| build_registration(cluster, "late", OLD_PASSWORD, rng);
     let registration = fixture.scheduler.sample(deal).expect("the inputs are valid");
     fixture.certify(&Record::new(registration.account), Some(&registration.value))

@@ -6,9 +6,8 @@ mod known_issues;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join, ready};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use splitpass_crypto::{SealedShare, seal};
+use rand::RngExt;
+use splitpass_crypto::SealedShare;
 use splitpass_protocol::message::{Request, Response};
 use splitpass_sim::NetworkConditions;
 
@@ -139,45 +138,10 @@ fn a_previous_owner_that_missed_the_takeover_hands_its_shares_over_before_it_del
     assert_eq!(count_rows(&fixture, get_name(1), Table::Logins), 0);
 }
 
-/// Makes each liar add one to its first `term_count` terms of the first account in a batch for
-/// operator 5. `liars` has the pairs `(liar, term_count)`.
-fn shift_terms(fixture: &Fixture, liars: &[(u8, usize)]) {
-    let (cluster, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
-    let liars = liars.to_vec();
-    fixture.network.set_interceptor(move |network, call| {
-        let (
-            Some(&(liar, term_count)),
-            Some((_, PeerRequest::Shares(shares::PeerRequest::Contribute(batch, _)))),
-        ) = (liars.iter().find(|it| call.destination == get_name(it.0)), decode_peer_call(&call))
-        else {
-            return network.transmit(call);
-        };
-        let session = shares::Session::new(Arc::clone(&cluster), get_operator(5), &batch).unwrap();
-        let transport_key = Arc::clone(&keys.get_current(&cluster).1.transport_key);
-        let response = network.transmit(call);
-        async move {
-            let response: Result<_, Refusal> = decode(&response.await?).unwrap();
-            let Ok(shares::PeerResponse::Terms { sealed, is_verified }) = response else {
-                panic!("{response:?}")
-            };
-            let associated_data = session.build_associated_data(get_operator(liar));
-            let mut terms = transport_key.open(&associated_data, &sealed).unwrap();
-            for term in terms.as_chunks_mut::<{ Share::LENGTH }>().0.iter_mut().take(term_count) {
-                let key = term.first_chunk_mut().unwrap();
-                *key = (Scalar::from_bytes_mod_order(*key) + Scalar::ONE).to_bytes();
-            }
-            let rng = &mut ChaCha8Rng::seed_from_u64(0);
-            let sealed = seal(&session.recipient, &associated_data, &terms, rng).unwrap();
-            Ok(encode(&Ok::<_, Refusal>(shares::PeerResponse::Terms { sealed, is_verified })))
-        }
-        .boxed()
-    });
-}
-
 #[test]
 fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() {
     for liar in 1..=4 {
-        let fixture = Fixture::with_partitions(liar.into(), 20, 1);
+        let fixture = Fixture::with_commitments(liar.into(), 20, Commitments::None);
         fixture.replace_operator(get_operator(5));
         // The same wrong share of the first account results from three of the four sets.
         shift_terms(&fixture, &[(liar, 3)]);
@@ -195,7 +159,7 @@ fn a_helper_that_lies_about_some_shares_is_noticed_and_no_wrong_share_is_kept() 
 
 #[test]
 fn a_wrong_share_from_two_liars_fails_logins_until_the_next_login_replaces_it() {
-    let fixture = Fixture::new(0, 1);
+    let fixture = Fixture::with_commitments(0, 1, Commitments::None);
     fixture.replace_operator(get_operator(5));
     // Operator 2 shifts the one set that operator 1 is not in.
     shift_terms(&fixture, &[(1, 3), (2, 1)]);
@@ -218,7 +182,8 @@ fn badly_dealt_credentials_do_not_delay_the_others() {
     let fixture = Fixture::with_partitions(0, 60, 1);
     // The first 40 have one share off the polynomial. Of the others, no share opens.
     let certify = |index| {
-        let Registration { account, mut value, .. } = fixture.deal(&format!("bad-{index}"));
+        let Registration { account, mut value, .. } =
+            fixture.deal_without_commitment(&format!("bad-{index}"));
         let credential = get_credential(&mut value);
         match index {
             0..40 => {
@@ -250,7 +215,7 @@ fn badly_dealt_credentials_do_not_delay_the_others() {
 
 #[test]
 fn recovery_waits_for_a_peer_that_does_not_know_its_requests() {
-    let fixture = Fixture::new(0, 20);
+    let fixture = Fixture::build(0, 20, 4, Commitments::None);
     fixture.network.set_interceptor(|network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Shares(_))) if call.destination == get_name(2) => {
             ready(Ok(encode(&Err::<(), _>(Refusal::InvalidRequest(String::new()))))).boxed()

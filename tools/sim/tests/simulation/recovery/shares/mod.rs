@@ -1,5 +1,6 @@
 //! The recovery of shares that an operator's keys no longer open.
 
+mod commitments;
 mod erasure;
 mod faults;
 mod secrecy;
@@ -8,20 +9,32 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use curve25519_dalek::Scalar;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use splitpass_client_core::{Registration, build_registration};
-use splitpass_crypto::{Share, seal_shares};
+use splitpass_crypto::{Share, seal};
 use splitpass_node::records::{Ballot, LoginRecord, Record};
 use splitpass_node::{repair, shares};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::account::{Credential, WriteValue};
-use splitpass_protocol::context::build_share_context;
+use splitpass_protocol::cluster::{Cluster, EpochKeys};
 use splitpass_protocol::store::Store;
+use splitpass_sim::dealing::{build_uncommitted_registration, seal_for_header};
 use splitpass_sim::guesser::SUBSETS;
 
 use super::*;
 use crate::support::get_operator;
 
 type ShareBytes = [u8; Share::LENGTH];
+
+/// Which accounts of a [`Fixture`] have a commitment to their shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Commitments {
+    All,
+    None,
+    /// Those with an even index.
+    Alternating,
+}
 
 /// A simulation whose accounts, `user-0` and so on, have never logged in.
 struct Fixture {
@@ -47,6 +60,20 @@ impl Fixture {
     }
 
     fn with_partitions(seed: u64, account_count: usize, partition_count: u16) -> Self {
+        Self::build(seed, account_count, partition_count, Commitments::Alternating)
+    }
+
+    /// Returns a fixture with one partition.
+    fn with_commitments(seed: u64, account_count: usize, commitments: Commitments) -> Self {
+        Self::build(seed, account_count, 1, commitments)
+    }
+
+    fn build(
+        seed: u64,
+        account_count: usize,
+        partition_count: u16,
+        commitments: Commitments,
+    ) -> Self {
         let mut config = SimulationConfig::default();
         config.settings.partition_count = partition_count;
         let simulation = Simulation::with_config(seed, config);
@@ -56,8 +83,13 @@ impl Fixture {
             records: vec![],
             dealt_shares: Default::default(),
         };
-        fixture.registrations =
-            (0..account_count).map(|index| fixture.deal(&format!("user-{index}"))).collect();
+        let deal = |index: usize| match (commitments, index % 2) {
+            (Commitments::All, _) | (Commitments::Alternating, 0) => {
+                fixture.deal(&format!("user-{index}"))
+            }
+            _ => fixture.deal_without_commitment(&format!("user-{index}")),
+        };
+        fixture.registrations = (0..account_count).map(deal).collect();
         let certify =
             |it: &Registration| fixture.certify(&Record::new(it.account), Some(&it.value));
         let mut records: Vec<_> = fixture.registrations.iter().map(certify).collect();
@@ -73,6 +105,12 @@ impl Fixture {
         let cluster = self.get_cluster();
         let deal = |rng: &mut _| build_registration(&cluster, username, OLD_PASSWORD, rng);
         self.scheduler.sample(deal).expect("the inputs are valid")
+    }
+
+    fn deal_without_commitment(&self, username: &str) -> Registration {
+        let cluster = self.get_cluster();
+        self.scheduler
+            .sample(|rng| build_uncommitted_registration(&cluster, username, OLD_PASSWORD, rng))
     }
 
     /// Returns the record after `record` for `value`, or for an abort.
@@ -100,13 +138,9 @@ impl Fixture {
         shares: &[Share; 5],
         operators: &[u8],
     ) {
-        let (cluster, digest) = (self.get_cluster(), credential.header.compute_digest());
-        let recipients =
-            OperatorIndex::ALL.map(|it| cluster.get_operator(it).get_current_keys().sealing_key);
-        let contexts = OperatorIndex::ALL
-            .map(|it| build_share_context(cluster.get_id(), account, it, &digest));
-        let sealed = self.scheduler.sample(|rng| seal_shares(shares, &recipients, &contexts, rng));
-        let sealed = sealed.expect("the keys are valid");
+        let (cluster, header) = (self.get_cluster(), &credential.header);
+        let sealed =
+            self.scheduler.sample(|rng| seal_for_header(&cluster, account, header, shares, rng));
         for offset in operators.iter().map(|operator| usize::from(operator - 1)) {
             credential.sealed_shares[offset] = sealed[offset];
         }
@@ -160,12 +194,6 @@ impl Fixture {
         OperatorIndex::ALL.into_iter().for_each(|operator| self.erase_retired_keys(operator));
     }
 
-    fn allow_recovery(&self, helpers: &[u8], requester: u8) {
-        for helper in helpers {
-            self.get_node(get_name(*helper)).allow_unverified_recovery(get_operator(requester));
-        }
-    }
-
     /// Logs account `index` in through `operators`, and checks its subject.
     #[track_caller]
     fn check_login(&self, index: usize, operators: &[OperatorIndex]) {
@@ -191,6 +219,76 @@ fn block_recoveries(simulation: &Simulation) {
     drop_peer_requests(simulation, |sender, receiver, request| {
         matches!(request, PeerRequest::Shares(_)) && sender.operator != receiver.operator
     });
+}
+
+/// Gives each of two `groups` of operators other keys of `operator`, and lets them learn of each other's.
+fn fork_chain(fixture: &Fixture, operator: u8, groups: [[u8; 2]; 2]) {
+    for group in groups {
+        let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![operator]);
+        let (own_keys, change) =
+            (fixture.get_keys(get_operator(operator)), OperatorChange::AddKeys(keys));
+        let branch =
+            fixture.get_cluster().change_own_entry(&own_keys, change).expect("it is valid");
+        for node in group.map(|it| fixture.get_node(get_name(it))) {
+            node.update_cluster(branch.get_document()).expect("the node has no other branch");
+        }
+    }
+    fixture.advance_time(10 * SECOND);
+}
+
+/// Makes each liar add one to its first `term_count` terms of the first account in a batch for
+/// operator 5. `liars` has the pairs `(liar, term_count)`.
+fn shift_terms(fixture: &Fixture, liars: &[(u8, usize)]) {
+    let (cluster, keys) = (fixture.get_cluster(), fixture.get_keys(get_operator(5)));
+    let liars = liars.to_vec();
+    fixture.network.set_interceptor(move |network, call| {
+        let (Some(&(liar, term_count)), Some(session)) = (
+            liars.iter().find(|it| call.destination == get_name(it.0)),
+            open_intercepted_session(&cluster, &call),
+        ) else {
+            return network.transmit(call);
+        };
+        let transport_key = Arc::clone(&keys.get_current(&cluster).1.transport_key);
+        let response = network.transmit(call);
+        async move {
+            let mut response: Result<_, Refusal> = decode(&response.await?).expect("it is valid");
+            let sealed = get_sealed_terms(response.as_mut().expect("the helper contributes"));
+            let associated_data = session.build_associated_data(get_operator(liar));
+            let mut terms = transport_key.open(&associated_data, sealed).expect("the terms open");
+            for term in terms.as_chunks_mut::<{ Share::LENGTH }>().0.iter_mut().take(term_count) {
+                let key = term.first_chunk_mut().expect("a term has two scalars");
+                *key = (Scalar::from_bytes_mod_order(*key) + Scalar::ONE).to_bytes();
+            }
+            let rng = &mut ChaCha8Rng::seed_from_u64(0);
+            *sealed = seal(&session.recipient, &associated_data, &terms, rng).expect("a valid key");
+            Ok(encode(&response))
+        }
+        .boxed()
+    });
+}
+
+/// Returns the session, if `call` asks a helper for its terms.
+fn open_intercepted_session(cluster: &Arc<Cluster>, call: &Call) -> Option<shares::Session> {
+    let (sender, PeerRequest::Shares(request)) = decode_peer_call(call)? else { return None };
+    let (cluster, requester) = (Arc::clone(cluster), sender.operator);
+    let session = match request {
+        shares::PeerRequest::Contribute(batch, _) => {
+            shares::Session::new(cluster, requester, &batch)
+        }
+        shares::PeerRequest::ContributeCommitted(batch, _) => {
+            shares::Session::for_commitments(cluster, requester, &batch)
+        }
+        _ => return None,
+    };
+    Some(session.expect("the batch is valid"))
+}
+
+fn get_sealed_terms(response: &mut shares::PeerResponse) -> &mut Vec<u8> {
+    match response {
+        shares::PeerResponse::Terms { sealed, .. }
+        | shares::PeerResponse::CommittedTerms { sealed, .. } => sealed,
+        response => panic!("expected terms, got {response:?}"),
+    }
 }
 
 #[test]
@@ -241,35 +339,6 @@ fn an_abort_keeps_a_share_whose_key_is_erased() {
     fixture.rotate_and_erase_keys();
     fixture.offer_records(&[fixture.certify(&fixture.records[0], None)]);
     assert!((1..=5).all(|operator| fixture.has_dealt_shares(operator)));
-}
-
-#[test]
-fn three_helpers_recover_shares_only_while_each_consents() {
-    let fixture = Fixture::new(0, 20);
-    fixture.rotate_and_erase_keys();
-    fixture.allow_recovery(&[1, 2, 3], 5);
-    fixture.advance_time(ownership::LOSS_CONSENT_LIFETIME);
-    wipe_nodes(&fixture, &[4, 5]);
-    fixture.allow_recovery(&[1, 2], 5);
-    fixture.allow_recovery(&[3], 4);
-    fixture.advance_time(2 * MINUTE);
-    assert_eq!([4, 5].map(|operator| fixture.count_missing_shares(operator)), [20; 2]);
-
-    // Operator 4 then has four helpers again, but one has unverified shares.
-    fixture.allow_recovery(&[3], 5);
-    fixture.advance_time(2 * MINUTE);
-    assert_eq!([4, 5].map(|operator| fixture.count_missing_shares(operator)), [20, 0]);
-    fixture.allow_recovery(&[5], 4);
-    fixture.wait_for_recovery();
-    assert!(fixture.has_dealt_shares(4) && fixture.has_dealt_shares(5));
-
-    // The shares of operator 4 derive from unverified ones, and so need its consent in turn.
-    fixture.allow_recovery(&[5], 1);
-    fixture.replace_and_wait(1);
-    assert_eq!(fixture.count_missing_shares(1), 20);
-    fixture.allow_recovery(&[4], 1);
-    fixture.wait_for_recovery();
-    assert!(fixture.has_dealt_shares(1));
 }
 
 #[test]

@@ -1,25 +1,26 @@
 //! What operators learn from recoveries, whatever they ask for.
 #![allow(clippy::unwrap_used)]
 
-mod known_issues;
-
 use itertools::Itertools;
 use parking_lot::Mutex;
-use splitpass_node::records::StateId;
+use splitpass_crypto::{DealingCommitment, commit_to_shares};
+use splitpass_node::records::{EncryptedShare, StateId};
 use splitpass_node::shares::{Batch, PeerResponse, Session, SignedProof};
-use splitpass_protocol::cluster::EpochKeys;
 
 use super::*;
 
 /// One value that a coalition knows, for each account of a [`Fixture`].
 type Column = Vec<Scalar>;
 
+/// A helper's sealed terms, and which states they include.
+type CommittedTerms = (Vec<u8>, Vec<bool>);
+
 /// A helper's sealed terms for a requester.
 #[derive(Clone)]
 struct Transfer {
     requester: u8,
     helper: u8,
-    batch: Batch,
+    session: Arc<Session>,
     sealed: Vec<u8>,
 }
 
@@ -115,6 +116,33 @@ fn collect_terms(
     list_helpers(requester, batch).into_iter().map(contribute).collect()
 }
 
+/// Returns the dealing that each of `records` commits to, from the shares as they were first dealt.
+fn list_dealings(fixture: &Fixture, records: &[Record]) -> Vec<DealingCommitment> {
+    let find_dealing = |record: &Record| {
+        let shares = fixture.dealt_shares.each_ref();
+        let shares = shares.map(|shares| Share::from_bytes(&shares[&record.account]).unwrap());
+        let commitments = std::iter::zip(OperatorIndex::ALL, commit_to_shares(&shares.each_ref()));
+        let header = &record.state.live.as_ref().unwrap().credential.header;
+        DealingCommitment::find(&header.record, &commitments.collect_vec()).unwrap()
+    };
+    records.iter().map(find_dealing).collect()
+}
+
+/// Returns each helper's sealed terms for credentials with a commitment, or its refusal.
+fn collect_committed_terms(
+    fixture: &Fixture,
+    requester: u8,
+    batch: &Batch,
+    dealings: &[DealingCommitment],
+) -> Vec<Result<CommittedTerms, Refusal>> {
+    let request = shares::PeerRequest::ContributeCommitted(batch.clone(), dealings.to_vec());
+    let contribute = |helper| match send_request(fixture, (requester, helper), request.clone())? {
+        PeerResponse::CommittedTerms { sealed, is_included } => Ok((sealed, is_included)),
+        response => panic!("expected terms, got {response:?}"),
+    };
+    list_helpers(requester, batch).into_iter().map(contribute).collect()
+}
+
 fn open_session(fixture: &Fixture, requester: u8, batch: &Batch) -> Session {
     Session::new(fixture.get_cluster(), get_operator(requester), batch).unwrap()
 }
@@ -131,10 +159,10 @@ fn open_terms(session: &Session, keys: &EpochKeys, helper: u8, sealed: &[u8]) ->
 /// Records all terms that cross the network from now on.
 fn record_transfers(fixture: &Fixture) -> Arc<Mutex<Vec<Transfer>>> {
     let transfers = Arc::new(Mutex::new(Vec::new()));
-    let log = Arc::clone(&transfers);
+    let (log, cluster) = (Arc::clone(&transfers), fixture.get_cluster());
     fixture.network.set_interceptor(move |network, call| {
-        let Some((sender, PeerRequest::Shares(shares::PeerRequest::Contribute(batch, _)))) =
-            decode_peer_call(&call)
+        let (Host::Node(sender), Some(session)) =
+            (call.source, open_intercepted_session(&cluster, &call))
         else {
             return network.transmit(call);
         };
@@ -142,8 +170,10 @@ fn record_transfers(fixture: &Fixture) -> Arc<Mutex<Vec<Transfer>>> {
         let (log, response) = (Arc::clone(&log), network.transmit(call));
         async move {
             let bytes = response.await?;
-            if let Ok(Ok::<_, Refusal>(PeerResponse::Terms { sealed, .. })) = decode(&bytes) {
-                log.lock().push(Transfer { requester, helper, batch, sealed });
+            if let Ok(Ok::<_, Refusal>(mut response)) = decode(&bytes) {
+                let (session, sealed) =
+                    (Arc::new(session), get_sealed_terms(&mut response).clone());
+                log.lock().push(Transfer { requester, helper, session, sealed });
             }
             Ok(bytes)
         }
@@ -161,11 +191,10 @@ fn add_view(
     transfer: &Transfer,
     account_count: usize,
 ) {
-    let Transfer { requester, helper, batch, sealed } = transfer;
-    let (session, keys) =
-        (open_session(fixture, *requester, batch), get_current_keys(fixture, member));
+    let Transfer { requester, helper, session, sealed } = transfer;
+    let keys = get_current_keys(fixture, member);
     let terms_length = session.recovery.get_terms_length();
-    let terms = open_terms(&session, &keys, *helper, sealed);
+    let terms = open_terms(session, &keys, *helper, sealed);
     assert_eq!(terms.is_some(), member == *requester);
     terms.inspect(|terms| span.add_rows(terms.chunks(terms_length).take(account_count)));
     if member != *helper {
@@ -184,8 +213,8 @@ fn add_view(
 /// would put the column of the keys into the span of the view's columns.
 #[test]
 fn two_operators_cannot_derive_a_key_from_their_state_and_all_recoveries_but_three_can() {
-    const ACCOUNT_COUNT: usize = 200;
-    let fixture = Fixture::with_partitions(0, ACCOUNT_COUNT + 1, 1);
+    const ACCOUNT_COUNT: usize = 280;
+    let fixture = Fixture::with_commitments(0, ACCOUNT_COUNT + 1, Commitments::All);
     fixture.rotate_and_erase_keys();
     let transfers = record_transfers(&fixture);
     // The members recover their shares, and help an honest operator.
@@ -193,25 +222,27 @@ fn two_operators_cannot_derive_a_key_from_their_state_and_all_recoveries_but_thr
         wipe_nodes(&fixture, &[operator]);
         fixture.wait_for_recovery();
     }
-    // They then ask every set of helpers, twice, and for another list.
-    for requester in [1, 2] {
-        fixture.allow_recovery(&[1, 2, 3, 4, 5], requester);
-        let absences = (1..=5).filter(|it| *it != requester).map(Some).chain([None]);
-        let batches = absences.map(|absent| build_batch(&fixture.records[..ACCOUNT_COUNT], absent));
-        for batch in batches.flat_map(|batch| [batch.clone(), batch]) {
-            let proofs = collect_proofs(&fixture, requester, &batch).unwrap();
-            assert!(collect_terms(&fixture, requester, &batch, &proofs).iter().all(Result::is_ok));
+    // They then ask every set of helpers, with both protocols, twice, and for another list.
+    let records = &fixture.records[..ACCOUNT_COUNT];
+    let dealings = list_dealings(&fixture, records);
+    for requester in [1, 2, 1, 2] {
+        for absent in (1..=5).filter(|it| *it != requester).map(Some).chain([None]) {
+            let batch = build_batch(records, absent);
+            let terms = collect_committed_terms(&fixture, requester, &batch, &dealings);
+            assert!(terms.iter().all(Result::is_ok));
         }
+        let batch = build_batch(records, None);
+        let proofs = collect_proofs(&fixture, requester, &batch).unwrap();
+        assert!(collect_terms(&fixture, requester, &batch, &proofs).iter().all(Result::is_ok));
     }
     let mut transfers = transfers.lock().clone();
-    assert_eq!(transfers.len(), 3 * 4 + 2 * 2 * (4 * 3 + 4));
+    assert_eq!(transfers.len(), 3 * 4 + 2 * 2 * (4 * 3 + 2 * 4));
     // A repetition gives the same terms.
     let open = |it: &Transfer| {
-        let session = open_session(&fixture, it.requester, &it.batch);
-        open_terms(&session, &get_current_keys(&fixture, it.requester), it.helper, &it.sealed)
+        open_terms(&it.session, &get_current_keys(&fixture, it.requester), it.helper, &it.sealed)
     };
     transfers = transfers.into_iter().unique_by(open).collect();
-    assert_eq!(transfers.len(), 3 * 4 + 2 * (4 * 3 + 4));
+    assert_eq!(transfers.len(), 3 * 4 + 2 * (4 * 3 + 2 * 4));
 
     let list_shares =
         |operator: usize| fixture.dealt_shares[operator - 1].values().take(ACCOUNT_COUNT);
@@ -245,15 +276,21 @@ fn splice_credential(fixture: &mut Fixture) -> [Record; 1] {
     records
 }
 
-/// Honest operator 5 recovers from operators 2, 3 and 4, so that those four lie on one polynomial.
+/// An earlier release let operator 5 recover from operators 2, 3 and 4, after which those four lie on one
+/// polynomial even if the credential is spliced.
 #[test]
 fn an_unverified_share_stays_so_and_does_not_make_a_spliced_credential_pass() {
-    let mut fixture = Fixture::new(0, 1);
+    let mut fixture = Fixture::with_commitments(0, 1, Commitments::None);
     let batch = build_batch(&splice_credential(&mut fixture), None);
-    drop_peer_requests(&fixture, |_, receiver, _| receiver == get_name(1));
-    fixture.allow_recovery(&[2, 3, 4], 5);
-    fixture.replace_and_wait(5);
-    fixture.network.clear_interceptor();
+    let store: Arc<dyn Store> = fixture.get_disk(get_name(5));
+    let login: LoginRecord =
+        store.read(Table::Logins, &batch.states[0].account.0).unwrap().unwrap();
+    let ciphertext = login.account.unwrap().encrypted_share.unwrap();
+    fixture.rotate_and_erase_keys();
+    wipe_nodes(&fixture, &[5]);
+    fixture.block_on(fixture.wait_until_ready());
+    let share = (batch.states[0], EncryptedShare { ciphertext, is_verified: false });
+    send_request(&fixture, (5, 5), shares::PeerRequest::OfferShares(vec![share])).unwrap();
     assert_eq!(fixture.count_missing_shares(5), 0);
     let get_holding = |name| {
         let request = encode(&PeerRequest::Shares(shares::PeerRequest::Prove(batch.clone())));
@@ -276,8 +313,8 @@ fn an_unverified_share_stays_so_and_does_not_make_a_spliced_credential_pass() {
 /// Operators 1 and 5 collude.
 #[test]
 fn a_spliced_credential_reveals_no_share_of_the_earlier_one() {
-    let mut fixture = Fixture::new(0, 1);
-    let (account, records) = (fixture.records[0].account, splice_credential(&mut fixture));
+    let mut fixture = Fixture::with_commitments(0, 1, Commitments::None);
+    let records = splice_credential(&mut fixture);
     let zeros = [Share::from_bytes(&[0; Share::LENGTH]).unwrap()];
     let batch = build_batch(&records, None);
     let (session, proofs) =
@@ -291,27 +328,47 @@ fn a_spliced_credential_reveals_no_share_of_the_earlier_one() {
             [const { Err(Refusal::InvalidProof) }; 4]
         );
     }
+    // Three helpers cannot check each other, and their sum would be a multiple of the old share.
     let batch = build_batch(&records, Some(5));
-    assert!(matches!(collect_proofs(&fixture, 1, &batch), Err(Refusal::NotReady(_))));
+    assert!(matches!(collect_proofs(&fixture, 1, &batch), Err(Refusal::InvalidRequest(_))));
+    let results = collect_terms(&fixture, 1, &batch, &proofs[..3]);
+    assert!(results.iter().all(|result| matches!(result, Err(Refusal::InvalidRequest(_)))));
+    let other = Fixture::with_commitments(1, 1, Commitments::All);
+    let dealings = list_dealings(&other, &other.records);
+    let results = collect_committed_terms(&fixture, 1, &batch, &dealings);
+    assert!(results.into_iter().all(|result| result.unwrap().1 == [false]));
+}
 
-    // The control: three helpers cannot check each other, and their sum is a multiple of the old share.
-    fixture.allow_recovery(&[2, 3, 4], 1);
-    let (session, proofs) =
-        (open_session(&fixture, 1, &batch), collect_proofs(&fixture, 1, &batch).unwrap());
-    let terms: Vec<_> = std::iter::zip(2.., collect_terms(&fixture, 1, &batch, &proofs))
-        .map(|(helper, sealed)| {
-            open_terms(&session, &get_current_keys(&fixture, 1), helper, &sealed.unwrap()).unwrap()
-        })
-        .collect();
-    let share =
-        session.recovery.combine_terms(&terms.iter().map(Vec::as_slice).collect_vec()).unwrap();
+/// The spliced credential has the victim's commitment, which only the share of operator 2 matches.
+#[test]
+fn recovery_from_three_helpers_reveals_no_share_of_an_earlier_credential() {
+    let mut fixture = Fixture::with_commitments(0, 1, Commitments::All);
+    let (account, records) = (fixture.records[0].account, splice_credential(&mut fixture));
+    let (batch, keys) = (build_batch(&records, Some(5)), get_current_keys(&fixture, 1));
+    let session = Session::for_commitments(fixture.get_cluster(), get_operator(1), &batch).unwrap();
+    let results = collect_committed_terms(&fixture, 1, &batch, &list_dealings(&fixture, &records));
+    let terms = std::iter::zip(2.., results)
+        .map(|(helper, result)| open_terms(&session, &keys, helper, &result.unwrap().0).unwrap())
+        .collect_vec();
+    assert_eq!(terms.iter().map(Vec::len).collect_vec(), [Share::LENGTH, 0, 0]);
+
+    // The control: the terms that operators 3 and 4 withhold would complete a multiple of the old share.
+    let [third, fourth] = [3, 4].map(|helper| {
+        let pair_keys = session.derive_pair_keys(&fixture.get_keys(get_operator(helper))).unwrap();
+        let mut writer = session.recovery.create_term_writer(get_operator(helper), &pair_keys);
+        let mut terms = Vec::new();
+        writer.write_terms(&Share::from_bytes(&[0; Share::LENGTH]).unwrap(), &mut terms);
+        terms
+    });
+    let share = session.recovery.combine_terms(&[&terms[0], &third, &fourth]).unwrap();
     let old_share = parse_scalars(&fixture.dealt_shares[1][&account])[0];
     assert_eq!(parse_scalars(&*share.to_bytes())[0], Scalar::from(3_u8) * old_share);
 }
 
 #[test]
 fn a_retired_key_a_replaced_operator_and_a_forked_chain_get_nothing() {
-    let fixture = Fixture::with_partitions(0, 2, 1);
+    let fixture = Fixture::with_commitments(0, 2, Commitments::All);
+    let dealings = list_dealings(&fixture, &fixture.records);
     let batch = build_batch(&fixture.records, None);
     let mut old_keys = vec![get_current_keys(&fixture, 5)];
     let old_proofs = collect_proofs(&fixture, 5, &batch).unwrap();
@@ -334,22 +391,19 @@ fn a_retired_key_a_replaced_operator_and_a_forked_chain_get_nothing() {
         };
         assert!(is_opened(&get_current_keys(&fixture, 5)) && !old_keys.iter().any(is_opened));
     }
+    let session = Session::for_commitments(fixture.get_cluster(), get_operator(5), &batch).unwrap();
+    for (helper, result) in
+        std::iter::zip(1.., collect_committed_terms(&fixture, 5, &batch, &dealings))
+    {
+        let sealed = result.unwrap().0;
+        let is_opened = |keys: &EpochKeys| open_terms(&session, keys, helper, &sealed).is_some();
+        assert!(is_opened(&get_current_keys(&fixture, 5)) && !old_keys.iter().any(is_opened));
+    }
     let request = shares::PeerRequest::GetEncryptedShares(batch.states.clone());
     assert!(matches!(send_request(&fixture, (5, 1), request), Err(Refusal::InvalidRequest(_))));
 
-    // Two pairs of helpers get different keys from operator 5, and then learn of each other's.
-    for helpers in [[1, 2], [3, 4]] {
-        let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![5]);
-        let change = OperatorChange::AddKeys(keys);
-        let branch = fixture
-            .get_cluster()
-            .change_own_entry(&fixture.get_keys(get_operator(5)), change)
-            .unwrap();
-        helpers.into_iter().for_each(|it| {
-            fixture.get_node(get_name(it)).update_cluster(branch.get_document()).unwrap()
-        });
-    }
-    fixture.advance_time(10 * SECOND);
+    fork_chain(&fixture, 5, [[1, 2], [3, 4]]);
     let refusal = Refusal::NotReady("operator 5 has forked its chain".to_owned());
-    assert_eq!(collect_terms(&fixture, 5, &batch, &proofs), vec![Err(refusal); 4]);
+    assert_eq!(collect_terms(&fixture, 5, &batch, &proofs), vec![Err(refusal.clone()); 4]);
+    assert_eq!(collect_committed_terms(&fixture, 5, &batch, &dealings), vec![Err(refusal); 4]);
 }

@@ -1,4 +1,4 @@
-//! Expected failures: lying helpers and clients that block or corrupt a recovery.
+//! Expected failures: lying helpers and clients that block or corrupt a recovery without commitments.
 
 use super::*;
 
@@ -6,7 +6,7 @@ use super::*;
 #[should_panic(expected = "one user's credential leaves a share missing")]
 fn badly_dealt_credential_does_not_keep_a_replacement_from_completing() {
     let fixture = Fixture::with_partitions(0, 5, 1);
-    let Registration { account, mut value, .. } = fixture.deal("mallory");
+    let Registration { account, mut value, .. } = fixture.deal_without_commitment("mallory");
     let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).unwrap());
     fixture.reseal_shares(&account, get_credential(&mut value), &shares, &[2]);
     fixture.offer_records(&[fixture.certify(&Record::new(account), Some(&value))]);
@@ -17,8 +17,8 @@ fn badly_dealt_credential_does_not_keep_a_replacement_from_completing() {
 
 #[test]
 #[should_panic(expected = "one lying helper blocks the recovery of a share")]
-fn recovery_completes_beside_one_lying_helper() {
-    let fixture = Fixture::with_partitions(0, 5, 1);
+fn recovery_without_commitments_completes_beside_one_lying_helper() {
+    let fixture = Fixture::with_commitments(0, 5, Commitments::None);
     fixture.replace_operator(get_operator(5));
     shift_terms(&fixture, &[(1, 3)]);
     fixture.advance_time(5 * MINUTE);
@@ -28,8 +28,8 @@ fn recovery_completes_beside_one_lying_helper() {
 
 #[test]
 #[should_panic(expected = "two lying helpers have planted a wrong share")]
-fn operator_keeps_no_wrong_share_from_two_lying_helpers() {
-    let fixture = Fixture::new(0, 1);
+fn operator_keeps_no_wrong_share_without_a_commitment_from_two_lying_helpers() {
+    let fixture = Fixture::with_commitments(0, 1, Commitments::None);
     fixture.replace_operator(get_operator(5));
     shift_terms(&fixture, &[(1, 3), (2, 1)]);
     fixture.advance_time(MINUTE);
