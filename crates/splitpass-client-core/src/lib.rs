@@ -110,9 +110,9 @@ pub struct ClientConfig {
     pub exclude_argon2_from_timeout: bool,
     /// Whether only the device's own user can submit passwords to this client. Default: `false`.
     ///
-    /// A password that is repeated after a login without a verdict then keeps its blinded element, so
-    /// an outage costs one attempt. Never set it in a back end: an operator that can submit passwords
-    /// could compare the element of its guess with the user's. See `journal/client-delivery.md`.
+    /// The login after one without a verdict then repeats its blinded element, so a password that is
+    /// typed again through an outage costs one attempt. Another password first completes that attempt.
+    /// Never set it in a back end: an outsider's attempt would then use the owner's entries.
     pub is_single_user: bool,
     /// The rules for new passwords.
     pub password_policy: PasswordPolicy,

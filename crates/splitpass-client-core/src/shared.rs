@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use splitpass_crypto::{Digest, SymmetricKey};
+use splitpass_crypto::Digest;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 use super::Platform;
 use super::channel_pool::ChannelPool;
 use super::documents::{ClusterView, Documents};
+use super::login::{ProofCache, UndecidedAttempt};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,6 +22,9 @@ const MAX_REFRESH_COUNT: usize = 16;
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
     pub channel_pool: ChannelPool,
+    pub proof_cache: ProofCache,
+    /// The attempt that the next login repeats. See [`crate::ClientConfig::is_single_user`].
+    pub undecided_attempt: Mutex<Option<UndecidedAttempt>>,
     documents: RwLock<Documents>,
     state: Mutex<State>,
 }
@@ -35,7 +39,6 @@ struct State {
     /// the intervals, because a rotation's next update may follow at once.
     update_digest: Option<Digest>,
     refreshing_accounts: Vec<AccountId>,
-    blind_seed: Option<BlindSeed>,
     #[cfg(not(target_arch = "wasm32"))]
     is_rate_limited: [bool; OPERATOR_COUNT],
     task_count: usize,
@@ -59,20 +62,13 @@ pub(super) struct TaskGuard(Arc<Shared>);
 /// Excludes other refreshes of an account until it is dropped.
 pub(super) struct RefreshGuard(Arc<Shared>, AccountId);
 
-/// A random key that determines the blind, and its MAC over the username and password it is for.
-///
-/// Operators count attempts by blinded element. So a password that is repeated with its seed is one
-/// attempt, and its success removes the earlier entries. See [`crate::ClientConfig::is_single_user`].
-pub(super) type BlindSeed = (SymmetricKey, Digest);
-
-/// Keeps the seed for the next login when it is dropped, which covers cancellation.
-pub(super) struct BlindSeedGuard(pub Arc<Shared>, pub Option<BlindSeed>);
-
 impl Shared {
     pub fn new(cluster: Arc<Cluster>, platform: Arc<dyn Platform>) -> Self {
         Self {
             platform,
             channel_pool: Default::default(),
+            proof_cache: Default::default(),
+            undecided_attempt: Mutex::default(),
             documents: RwLock::new(Documents::new(cluster)),
             state: Mutex::default(),
         }
@@ -185,10 +181,6 @@ impl Shared {
         self.state.lock().clock_correction = correction;
     }
 
-    pub fn take_blind_seed(&self) -> Option<BlindSeed> {
-        self.state.lock().blind_seed.take()
-    }
-
     pub fn begin_task(self: &Arc<Self>) -> TaskGuard {
         self.state.lock().task_count += 1;
         TaskGuard(Arc::clone(self))
@@ -228,14 +220,6 @@ impl Drop for TaskGuard {
         state.task_count -= 1;
         if state.task_count == 0 {
             state.idle_waiters.clear();
-        }
-    }
-}
-
-impl Drop for BlindSeedGuard {
-    fn drop(&mut self) {
-        if let Some(seed) = self.1.take() {
-            self.0.state.lock().blind_seed = Some(seed);
         }
     }
 }

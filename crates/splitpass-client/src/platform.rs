@@ -106,7 +106,10 @@ impl Platform for NativePlatform {
     }
 
     fn spawn(&self, task: PlatformFuture<()>) {
-        tokio::spawn(task);
+        // A login that is dropped spawns its cleanup, and that can happen outside a runtime.
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(task);
+        }
     }
 
     fn stretch(

@@ -1,5 +1,7 @@
 //! The client's side of a login with five operators.
 
+mod schnorr;
+
 use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
 use subtle::ConstantTimeEq;
@@ -120,8 +122,7 @@ impl ClientLogin {
         peer_key: Option<&Element>,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<(Self, Option<KeyExchange>), CryptoError> {
-        let key = seed.derive("splitpass/2/blind", &[oprf_input]);
-        let blind = Zeroizing::new(opaque::derive_private_key(key.expose_secret()));
+        let blind = derive_blind(seed, oprf_input);
         let exchange = peer_key.map(|peer_key| (draw_scalar(rng), peer_key));
         Self::start_with_randomness(
             oprf_input,
@@ -131,6 +132,18 @@ impl ClientLogin {
             &draw_bytes(rng),
             exchange,
         )
+    }
+
+    /// Returns a copy that sends the blinded `element`, which an earlier login derived from `seed`,
+    /// and whether that login had the same input. If not, the copy opens no envelope.
+    pub fn repeat_element(&self, seed: &SymmetricKey, element: &Element) -> (Self, bool) {
+        let blind = derive_blind(seed, self.input.as_bytes());
+        let mut batch = GroupBatch::with_capacity(1);
+        let hashed_input = batch.add_base(self.input.hash_to_group());
+        batch.add_sum(&[(&blind, hashed_input)]);
+        let is_same_input = batch.compute()[0].unwrap_or_default().ct_eq(&element.0).into();
+        let ke1 = Ke1(concatenate(&[&element.0, &self.ke1.0[32..]]));
+        (Self { blind, ke1, ..self.clone() }, is_same_input)
     }
 
     /// Returns the message for every operator.
@@ -318,6 +331,11 @@ impl ClientLogin {
         });
         sessions.collect()
     }
+}
+
+fn derive_blind(seed: &SymmetricKey, oprf_input: &[u8]) -> Zeroizing<Scalar> {
+    let key = seed.derive("splitpass/2/blind", &[oprf_input]);
+    Zeroizing::new(opaque::derive_private_key(key.expose_secret()))
 }
 
 impl Answer<'_> {

@@ -53,6 +53,10 @@ impl OprfInput {
         Ok(Self(Zeroizing::new(input.to_vec())))
     }
 
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub(crate) fn hash_to_group(&self) -> Base {
         Base::Uniform(expand_messages(&[[&self.0, &[]]], HASH_TO_GROUP_TAG)[0])
     }

@@ -99,6 +99,10 @@ define_byte_array!(
     /// The RFC 9807 `KE3` message.
     Ke3, 64
 );
+define_byte_array!(
+    /// A Schnorr signature over ristretto255: the commitment `R`, then the scalar `s`.
+    ClientSignature, 64
+);
 
 impl Ke1 {
     /// Returns the blinded element.

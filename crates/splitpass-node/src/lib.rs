@@ -198,7 +198,7 @@ impl Node {
     ) -> Result<Response, Refusal> {
         let partition = request.get_account().map(|account| self.get_partition(&account));
         let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
-            return self.serve_request(request).await;
+            return self.dispatch_request(request, hop).await;
         };
         let cluster = self.get_cluster();
         let owner = cluster.get_owner(self.operator, partition);
@@ -208,7 +208,7 @@ impl Node {
         } else if holder.id != self.id && self.is_reachable(self.operator, holder.id) {
             (holder, PeerRequest::ForwardToHolder(Box::new(request)))
         } else {
-            return self.serve_request(request).await;
+            return self.dispatch_request(request, hop).await;
         };
         let result =
             Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
@@ -218,14 +218,29 @@ impl Node {
         })
     }
 
-    /// Each handler is boxed, so that a request allocates and copies only its own handler's state.
+    /// Serves a request that another node has forwarded, and that is not forwarded again.
     async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
+        self.dispatch_request(request, Hop::Node).await
+    }
+
+    /// Each handler is boxed, so that a request allocates and copies only its own handler's state.
+    async fn dispatch_request(
+        self: &Arc<Self>,
+        request: Request,
+        hop: Hop,
+    ) -> Result<Response, Refusal> {
         match request {
-            Request::Start(request) => Box::pin(login::start(self, request, false)).await,
-            Request::Reserve(request) => Box::pin(login::start(self, request, true)).await,
-            Request::Finish(request) => Box::pin(login::finish(self, request)).await,
+            Request::Start(request) => Box::pin(login::start(self, request, false, hop)).await,
+            Request::Reserve(request) => Box::pin(login::start(self, request, true, hop)).await,
+            Request::Finish(request) => {
+                login::keep_signature(self, &request);
+                Box::pin(login::finish(self, request)).await
+            }
             Request::Release { account, attempt } => login::release(self, account, attempt),
             Request::Confirm(certified) => login::confirm(self, &certified),
+            Request::ProveAttempts { account, proofs } => {
+                Box::pin(login::prove_attempts(self, account, &proofs)).await
+            }
             Request::CheckSession(certified) => {
                 Box::pin(login::check_session(self, &certified)).await
             }

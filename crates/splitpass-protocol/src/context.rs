@@ -49,6 +49,11 @@ pub fn build_owner_proof_input(attempt: &AttemptId, timestamp: Timestamp) -> Vec
     encode_with_domain("splitpass/1/reserve", &(attempt, timestamp))
 }
 
+/// Returns what a credential's client key signs to remove the entries of `attempt`.
+pub fn build_password_proof_input(attempt: &AttemptId) -> Vec<u8> {
+    encode_with_domain("splitpass/5/password-proof", attempt)
+}
+
 /// Returns what a recovery key, or a key that administrators approved, signs to request a reset.
 pub fn build_reset_proof_input(
     cluster_id: &ClusterId,

@@ -79,6 +79,23 @@ impl AccountId {
     }
 }
 
+impl HandshakeId {
+    /// Earlier releases draw all bytes at random, and cannot decode a finish with a signature.
+    const SIGNATURE_SUFFIX: [u8; 4] = *b"sig5";
+
+    /// Returns this identifier, changed so that [`Self::accepts_signature`] holds.
+    #[must_use]
+    pub fn mark_for_signature(mut self) -> Self {
+        self.0[12..].copy_from_slice(&Self::SIGNATURE_SUFFIX);
+        self
+    }
+
+    /// Returns whether the handshake's finish may have a [`crate::message::FinishRequest::signature`].
+    pub fn accepts_signature(&self) -> bool {
+        self.0.ends_with(&Self::SIGNATURE_SUFFIX)
+    }
+}
+
 impl AttemptId {
     /// Hashes the blinded element of a login.
     pub fn derive(cluster_id: &ClusterId, account: &AccountId, blinded_element: &Element) -> Self {

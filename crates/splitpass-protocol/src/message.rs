@@ -1,13 +1,17 @@
 //! Requests from clients to nodes, and their replies.
 
+use std::fmt;
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{Digest, Element, Ke1, Ke2, Ke3, Signature, SymmetricKey, WrappedDeviceKey};
+use splitpass_crypto::{
+    ClientSignature, Digest, Element, Ke1, Ke2, Ke3, Signature, SymmetricKey, WrappedDeviceKey,
+};
 
 use crate::account::{WriteIntent, WriteValue};
 use crate::cluster::{AcceptedEpochs, ClusterDocument};
-use crate::encoding::{DecodeError, decode, encode};
+use crate::encoding::{DecodeError, decode, encode, read_extension, write_extension};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};
 use crate::transport::PriorityToken;
@@ -19,6 +23,8 @@ pub const MAX_REQUEST_BYTES: usize = 4096;
 pub const MAX_REPLY_BYTES: usize = 7 << 20;
 /// The longest audience of a session.
 pub const MAX_AUDIENCE_BYTES: usize = 255;
+/// The most proofs in one [`Request::ProveAttempts`], which then fits a datagram.
+pub const MAX_PASSWORD_PROOF_COUNT: usize = 8;
 /// The furthest that an authorization's expiry may be ahead of an operator's time.
 pub const MAX_AUTHORIZATION_LIFETIME: Duration = Duration::from_secs(4);
 /// How far ahead a client proposes an authorization's expiry, which so dates the write. The remainder
@@ -59,6 +65,23 @@ pub enum Request {
     /// Asks for the key of this audience in `cluster.json`, which itself fits no datagram. Answered
     /// by [`Response::ApplicationKey`]. Release 0.2.0 refuses it as invalid.
     GetApplicationKey(String),
+    /// Removes the entries of attempts whose `KE3` may not have arrived. Answered by
+    /// [`Response::Done`], even for invalid proofs. Earlier releases refuse it as invalid.
+    ProveAttempts {
+        /// The account.
+        account: AccountId,
+        /// The newest first, because a node ignores those after an invalid one.
+        proofs: Vec<PasswordProof>,
+    },
+}
+
+/// A proof that an attempt has opened the envelope, which needs no handshake to verify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PasswordProof {
+    /// The node derives the attempt from it, so that a proof cannot name another account's attempt.
+    pub blinded_element: Element,
+    /// By the credential's client key, over [`crate::context::build_password_proof_input`].
+    pub signature: ClientSignature,
 }
 
 /// What a login is for.
@@ -113,7 +136,7 @@ pub enum OwnerProof {
 }
 
 /// The second round of a login.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct FinishRequest {
     /// The account.
     pub account: AccountId,
@@ -121,6 +144,9 @@ pub struct FinishRequest {
     pub handshake: HandshakeId,
     /// The proof of the password.
     pub ke3: Ke3,
+    /// As in [`PasswordProof`], for the operator to pass on to peers that miss their own `KE3`. Present
+    /// only if [`HandshakeId::accepts_signature`].
+    pub signature: Option<ClientSignature>,
     /// The expiry of the authorization, for [`Purpose::Write`]. For a session it is optional, and
     /// can only shorten the token's lifetime.
     pub expiry: Option<Timestamp>,
@@ -273,6 +299,34 @@ pub struct FinishPayload {
     pub priority_token: PriorityToken,
 }
 
+/// Omits an absent `signature`, as the encoding does.
+impl fmt::Debug for FinishRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { account, handshake, ke3, signature, expiry, ticket } = self;
+        let mut fields = formatter.debug_struct("FinishRequest");
+        fields.field("account", account).field("handshake", handshake).field("ke3", ke3);
+        if let Some(signature) = signature {
+            fields.field("signature", signature);
+        }
+        fields.field("expiry", expiry).field("ticket", ticket).finish()
+    }
+}
+
+impl BorshSerialize for FinishRequest {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.account, self.handshake, self.ke3).serialize(writer)?;
+        write_extension(writer, &self.signature, &(self.expiry, &self.ticket))
+    }
+}
+
+impl BorshDeserialize for FinishRequest {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (account, handshake, ke3) = BorshDeserialize::deserialize_reader(reader)?;
+        let (signature, (expiry, ticket)) = read_extension(reader)?;
+        Ok(Self { account, handshake, ke3, signature, expiry, ticket })
+    }
+}
+
 impl FinishPayload {
     /// Encrypts the payload under the OPAQUE `session_key`, which encrypts nothing else.
     pub fn encrypt(&self, session_key: &SymmetricKey) -> Vec<u8> {
@@ -358,7 +412,7 @@ impl Request {
         match self {
             Self::Start(request) | Self::Reserve(request) => Some(request.account),
             Self::Finish(request) => Some(request.account),
-            Self::Release { account, .. } => Some(*account),
+            Self::Release { account, .. } | Self::ProveAttempts { account, .. } => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),

@@ -22,7 +22,7 @@ pub(super) const UNREACHABLE_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 2);
 pub(super) const RELAY_BYPASS_DURATION: Duration = scale(REQUEST_TIMEOUT, 60, 1);
 
 /// How long after the third operator's reply the client waits for the others before it retries.
-pub(super) const STRAGGLER_DELAY: Duration = scale(BASE_TIMEOUT, 1, 2);
+pub(crate) const STRAGGLER_DELAY: Duration = scale(BASE_TIMEOUT, 1, 2);
 /// The first backoff, and the first while no three operators have capacity. Both double.
 pub(super) const MIN_BACKOFFS: [Duration; 2] =
     [scale(BASE_TIMEOUT, 1, 10), scale(BASE_TIMEOUT, 8, 5)];

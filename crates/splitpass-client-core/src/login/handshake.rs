@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, KeyExchange, OpenedEnvelope,
-    OprfOutput, StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
+    OprfOutput, PublicSigningKey, StretchedOutput, SymmetricKey, is_on_polynomial,
+    validate_element,
 };
 use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Evaluation;
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::exchange::Exchange;
 use crate::operation::Operation;
-use crate::shared::BlindSeed;
 use crate::{ClientError, PlatformRng};
 
 /// The most Argon2id results that one login keeps: one per subset of three operators.
@@ -26,13 +26,34 @@ pub(super) const MIN_TIME_AFTER_SEARCH: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(crate) struct Handshake {
     login: ClientLogin,
-    /// Present if the client may keep it. The first use of the handshake takes it.
-    pub(super) blind_seed: Option<BlindSeed>,
-    /// Whether an earlier operation has used that seed.
-    pub(super) is_repetition: bool,
+    /// Present if the client may keep it for an [`UndecidedAttempt`].
+    pub(super) blind_seed: Option<SymmetricKey>,
+    pub(super) origin: ElementOrigin,
     /// The epoch of each 3DH key in `login`.
     key_epochs: [u32; OPERATOR_COUNT],
     stretched: Vec<(OprfOutput, Argon2Profile, StretchedOutput)>,
+}
+
+/// Which login has blinded the element of a [`Handshake`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ElementOrigin {
+    ThisLogin,
+    SamePassword,
+    /// The handshake opens nothing. Until three evaluations combine, it must be used exactly as one
+    /// of [`Self::SamePassword`], so that operators count the comparison before they learn its result.
+    OtherPassword,
+}
+
+/// The blinded element of a login without a verdict.
+///
+/// Operators count attempts by blinded element. So a password that is repeated with its seed is one
+/// attempt, and its success removes the earlier entries.
+pub(crate) struct UndecidedAttempt {
+    pub(super) account: AccountId,
+    /// A login with other keys repeats nothing, because it may have only one entry to use.
+    pub(super) owner_keys: Vec<PublicSigningKey>,
+    pub(super) seed: SymmetricKey,
+    pub(super) element: Element,
 }
 
 /// An evaluation and the OPAQUE context string that it must verify under.
@@ -68,13 +89,7 @@ impl Handshake {
         let server_keys = OperatorIndex::ALL
             .map(|operator| cluster.get_operator(operator).get_current_keys().exchange_key);
         let rng = &mut PlatformRng(operation.get_platform());
-        const LABEL: &str = "splitpass/2/blind-input";
-        // Another password discards the seed, so an element is compared with at most one guess.
-        let is_single_user = operation.client.config.is_single_user;
-        let seed = is_single_user.then(|| operation.client.shared.take_blind_seed()).flatten();
-        let seed = seed.filter(|(seed, mac)| seed.verify_mac(LABEL, &[oprf_input], mac));
-        let is_repetition = seed.is_some();
-        let seed = seed.map_or_else(|| SymmetricKey::generate(rng), |it| it.0);
+        let seed = SymmetricKey::generate(rng);
         let (login, exchange) = ClientLogin::start_with_seed(
             oprf_input,
             &cluster.get_id().0,
@@ -83,10 +98,24 @@ impl Handshake {
             peer_key,
             rng,
         )?;
-        let blind_seed =
-            is_single_user.then(|| (seed.clone(), seed.compute_mac(LABEL, &[oprf_input])));
-        let key_epochs = cluster.get_key_epochs();
-        Ok((Self { login, blind_seed, is_repetition, key_epochs, stretched: Vec::new() }, exchange))
+        let blind_seed = operation.client.config.is_single_user.then_some(seed);
+        let (origin, key_epochs) = (ElementOrigin::ThisLogin, cluster.get_key_epochs());
+        Ok((Self { login, blind_seed, origin, key_epochs, stretched: Vec::new() }, exchange))
+    }
+
+    /// Returns a copy that sends the element of `attempt`.
+    pub(super) fn repeat_attempt(&self, attempt: &UndecidedAttempt) -> Self {
+        let (login, is_same_password) = self.login.repeat_element(&attempt.seed, &attempt.element);
+        let origin = match is_same_password {
+            true => ElementOrigin::SamePassword,
+            false => ElementOrigin::OtherPassword,
+        };
+        Self { login, origin, blind_seed: Some(attempt.seed.clone()), ..self.clone() }
+    }
+
+    /// Returns a copy for a refresh, which neither repeats an attempt nor leaves one to repeat.
+    pub(super) fn clone_without_seed(&self) -> Self {
+        Self { blind_seed: None, ..self.clone() }
     }
 
     pub fn get_ke1(&self) -> &Ke1 {

@@ -3,16 +3,25 @@
 //! Until three operators' answers open one envelope and their MACs verify, nothing that the client
 //! does depends on the password. No step waits for a particular operator.
 
+mod cleanup;
 mod decision;
 mod handshake;
+mod pending_proofs;
 mod state;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::channel::oneshot;
+use futures::future::{Either, select};
 use splitpass_crypto::{
-    ClientSession, Digest, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey,
+    ClientSession, ClientSignature, Digest, OpenedEnvelope, SigningKey, SymmetricKey,
+    WrappedDeviceKey,
 };
-use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
+use splitpass_protocol::context::{
+    build_opaque_context, build_owner_proof_input, build_password_proof_input,
+};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
     FinishPayload, FinishRequest, OwnerProof, Purpose, Refusal, Request, Response, StartRequest,
@@ -25,16 +34,16 @@ use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_action};
-pub(super) use self::handshake::Handshake;
-use self::handshake::{Candidate, MIN_TIME_AFTER_SEARCH, SearchResult};
+use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
+pub(super) use self::handshake::{Handshake, UndecidedAttempt};
+pub(super) use self::pending_proofs::ProofCache;
+use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
-use super::delivery::timers::LINGER_DURATION;
-use super::delivery::{Mode, Scheduler};
+use super::delivery::Scheduler;
 use super::device::Device;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::{SignatureCollector, TicketRefusals};
-use super::shared::BlindSeedGuard;
 use super::{ClientError, DeviceState, Ticket};
 
 /// What three operators returned for the password.
@@ -73,10 +82,15 @@ struct Login {
     ticket_refusals: TicketRefusals,
     /// The envelope and its Argon2 profile, once three operators have proved to hold it.
     opened: Option<(OpenedEnvelope, u8)>,
+    signature: Option<ClientSignature>,
     expiry: Option<Timestamp>,
     payloads: SignatureCollector<Statement, CredentialDetails>,
     refresh_interval: u32,
     priority_tokens: [Option<PriorityToken>; OPERATOR_COUNT],
+    /// Whether a proof of the attempt is among the client's pending ones.
+    has_saved_proof: bool,
+    /// Whether the attempt was offered to the next login, as [`UndecidedAttempt`].
+    is_undecided: bool,
 }
 
 /// Why a key may admit the login to a reserved part of the guess limit.
@@ -88,46 +102,43 @@ enum OwnerKeyKind {
 
 type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
 
-/// Proves the password in `handshake`. The attempt's cleanup continues in the background.
+/// Proves the password in `handshake`. The attempt's cleanup continues in the background, also if
+/// the future is dropped.
 pub(super) async fn prove_password(
     operation: &mut Operation,
-    mut handshake: Handshake,
+    handshake: Handshake,
     purpose: Purpose,
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
     let state = device.get_state();
     operation.priority_token.clone_from(&state.priority_token);
-    let is_repetition = handshake.is_repetition;
-    let mut seed_guard =
-        BlindSeedGuard(Arc::clone(&operation.client.shared), handshake.blind_seed.take());
-    let mut login = Login::new(operation.clone(), handshake, purpose, state, ticket);
-    let result = login.run().await;
-    operation.clone_from(&login.exchange.operation);
-    if matches!(result, Ok(_) | Err(ClientError::InvalidCredentials)) {
-        seed_guard.1 = None;
-    }
-    match &result {
+    deliver_proofs(operation).await;
+    let outcome = loop {
+        let login = Login::new(operation.clone(), &handshake, purpose.clone(), state, ticket);
+        let outcome = login.run_to_completion().await;
+        operation.clone_from(&outcome.operation);
+        if !outcome.needs_own_element {
+            break outcome;
+        }
+        // A node prefers only the first attempt of a channel.
+        operation.channels = Arc::default();
+    };
+    match &outcome.result {
         Ok(proof) => {
+            operation.save_clock_correction();
             state.failed_on_partial_answers = false;
-            if let Some(token) = login.find_priority_token() {
-                state.priority_token = Some(token.clone());
-            }
+            state.priority_token = outcome.priority_token.or(state.priority_token.take());
             if let Some(device_key) = proof.unwrap_device_key() {
                 device.record_current_key(proof.get_version(), Some(device_key));
             }
         }
         Err(ClientError::InvalidCredentials) => {
-            state.failed_on_partial_answers = !login.state.has_all_answers();
+            state.failed_on_partial_answers = !outcome.has_all_answers;
         }
         _ => {}
     }
-    if result.is_ok() {
-        operation.save_clock_correction();
-    }
-    let certified = result.as_ref().ok().map(|proof| proof.certified.clone());
-    operation.client.spawn(login.clean_up(certified, is_repetition));
-    result
+    outcome.result
 }
 
 impl Proof {
@@ -153,12 +164,11 @@ impl Proof {
 impl Login {
     fn new(
         operation: Operation,
-        handshake: Handshake,
+        handshake: &Handshake,
         purpose: Purpose,
         device: &DeviceState,
         ticket: Option<&Ticket>,
     ) -> Self {
-        let blinded_element = handshake.get_ke1().get_blinded_element();
         let mut owner_keys = Vec::new();
         let mut ticket = ticket.cloned().map(Box::new);
         if let Some(ticket) = ticket.take_if(|ticket| ticket.get_action() == TicketAction::Admit) {
@@ -169,6 +179,12 @@ impl Login {
         }
         owner_keys.extend(device.list_keys().into_iter().map(|key| (key, OwnerKeyKind::Device)));
         let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
+        let undecided = (handshake.blind_seed.as_ref())
+            .and_then(|_| operation.client.shared.undecided_attempt.lock().take())
+            .filter(|it| it.account == operation.account && it.owner_keys == public_keys);
+        let handshake =
+            undecided.map_or_else(|| handshake.clone(), |it| handshake.repeat_attempt(&it));
+        let blinded_element = handshake.get_ke1().get_blinded_element();
         let context = Context {
             timestamp: operation.estimate_time(),
             epochs: operation.epochs,
@@ -191,16 +207,20 @@ impl Login {
             ticket,
             ticket_refusals: TicketRefusals::default(),
             opened: None,
+            signature: None,
             expiry: None,
             payloads: SignatureCollector::default(),
             refresh_interval: u32::MAX,
             priority_tokens: Default::default(),
+            has_saved_proof: false,
+            is_undecided: false,
             exchange: Exchange::new(operation),
             steps: Vec::new(),
         }
     }
 
-    async fn run(&mut self) -> Result<Proof, ClientError> {
+    /// Ends as at a timeout once the sender of `cancellation` is dropped.
+    async fn run(&mut self, mut cancellation: oneshot::Receiver<()>) -> Result<Proof, ClientError> {
         // With fewer than three operators to contact, a start would only use up the guess limit.
         self.exchange.check_permanent_failures()?;
         self.send_start(self.state.contacted, None);
@@ -213,6 +233,9 @@ impl Login {
             }
             self.ticket_refusals.check_count()?;
             self.update_state();
+            if cancellation.try_recv().is_err() {
+                return Err(self.build_error(Verdict::Unavailable));
+            }
             match select_action(&self.state, self.exchange.get_time()) {
                 Action::Claim(operators) => {
                     // Only one group has three members.
@@ -225,11 +248,14 @@ impl Login {
                     }
                     self.send_start(operators, reservation_tag);
                 }
+                Action::ProcessEvaluations if self.needs_own_element() => {
+                    return Err(self.build_error(Verdict::Unavailable));
+                }
                 Action::ProcessEvaluations => self.process_evaluations().await?,
                 Action::Repeat(operators) => self.send_start(operators, None),
                 Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
                 Action::Retry(retry) => self.retry(retry),
-                Action::Wait(time) => match self.exchange.wait_for_event_until(time).await {
+                Action::Wait(time) => match self.wait_for_event(time, &mut cancellation).await {
                     Some(Event::Reply(reply)) => self.handle_replies(reply),
                     Some(Event::Stall) => self.state.phase = Phase::Stalled,
                     Some(Event::Retry) => self.state.phase = Phase::RetryDue,
@@ -239,6 +265,23 @@ impl Login {
                 Action::Fail(verdict) => return Err(self.build_error(verdict)),
             }
         }
+    }
+
+    async fn wait_for_event(
+        &mut self,
+        wake_time: Duration,
+        cancellation: &mut oneshot::Receiver<()>,
+    ) -> Option<Event> {
+        match select(pin!(self.exchange.wait_for_event_until(wake_time)), cancellation).await {
+            Either::Left((event, _)) => event,
+            Either::Right(_) => Some(Event::Deadline),
+        }
+    }
+
+    /// Returns whether three operators have counted the repeated element of another password.
+    fn needs_own_element(&self) -> bool {
+        self.handshake.origin == ElementOrigin::OtherPassword
+            && self.state.find_search_members().is_some()
     }
 
     /// Copies into `state` what the exchange and the clock determine.
@@ -264,6 +307,12 @@ impl Login {
     ) -> Result<(), ClientError> {
         self.exchange.check_permanent_failures()?;
         self.state.phase = Phase::Waiting;
+        // The user may end the process while the second round stalls.
+        if !self.has_saved_proof
+            && let Some(task) = self.save_proof()
+        {
+            self.exchange.operation.client.spawn(task);
+        }
         match key_change {
             Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
             Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
@@ -444,7 +493,8 @@ impl Login {
         ciphertext: &[u8],
     ) -> Result<(), &'static str> {
         let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
-        self.state.get_operator_mut(operator).may_hold_capacity = false;
+        let state = self.state.get_operator_mut(operator);
+        (state.may_hold_capacity, state.has_finished) = (false, true);
         self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
         self.priority_tokens[operator.to_offset()] = Some(payload.priority_token);
         let details = (payload.wrapped_device_key, payload.key_epochs);
@@ -468,7 +518,7 @@ impl Login {
             argon2_profile,
             refresh_interval,
             wrapped_device_key,
-            handshake: self.handshake.clone(),
+            handshake: self.handshake.clone_without_seed(),
             envelope,
         })
     }
@@ -547,6 +597,13 @@ impl Login {
         Some(Timestamp(timestamp.0.saturating_add(lifetime_s.saturating_mul(1000))))
     }
 
+    /// Returns the client key's signature over the attempt, if the envelope is open.
+    fn sign_attempt(&mut self) -> Option<ClientSignature> {
+        let (envelope, _) = self.opened.as_ref()?;
+        let sign = || envelope.sign(&build_password_proof_input(&self.attempt));
+        Some(*self.signature.get_or_insert_with(sign))
+    }
+
     /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
     fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
         let mut ticket = None;
@@ -558,6 +615,7 @@ impl Login {
         } else {
             self.expiry = self.select_token_expiry();
         }
+        let signature = self.sign_attempt();
         for (operator, session) in operators.iter().zip(sessions) {
             if let Some(ClientSession { ke3, session_key }) = session
                 && let Some(Stage::Evaluated(candidate)) =
@@ -567,63 +625,14 @@ impl Login {
                     account: self.exchange.operation.account,
                     handshake: candidate.evaluation.handshake,
                     ke3,
+                    signature: signature
+                        .filter(|_| candidate.evaluation.handshake.accepts_signature()),
                     expiry: self.expiry,
                     ticket: ticket.map(Box::new),
                 });
                 self.exchange.send(operator, &encode(&request));
                 self.steps.push(Some(Step::Finish(session_key)));
             }
-        }
-    }
-
-    /// Frees what the login holds at each operator: by `KE3`, by `certified`, or by a release.
-    ///
-    /// An operator that stays silent drops an abandoned start or asks its peers for signatures.
-    async fn clean_up(mut self, certified: Option<Certified<Statement>>, is_repetition: bool) {
-        let mut end_time = self.exchange.get_time() + LINGER_DURATION;
-        let (account, attempt) = (self.exchange.operation.account, self.attempt);
-        // A relay is not asked for late evaluations, and a silent operator may hold an earlier try's entry.
-        let relayed = self.exchange.driver.scheduler.list_operators(|it| it.awaits_only_relay());
-        let mut unanswered = OperatorSet::from_fn(|it| {
-            let offer = self.state.get_operator(it).offer.as_ref();
-            certified.is_some()
-                && self.state.contacted.contains(it)
-                && offer.is_none_or(|offer| matches!(offer.stage, Stage::Claimed))
-                && (is_repetition || relayed.contains(it))
-        });
-        unanswered.iter().for_each(|it| self.state.get_operator_mut(it).may_hold_capacity = true);
-        let (release, confirm) =
-            (Request::Release { account, attempt }, certified.map(Request::Confirm));
-        loop {
-            let state = &self.state;
-            if state.has_new_evaluation && !state.is_opened && state.rejection.is_none() {
-                // The login timed out. Without a `KE3`, a correct password would count as a guess.
-                self.process_evaluations().await.ok();
-                end_time = self.exchange.get_time() + LINGER_DURATION;
-            } else if state.has_new_evaluation {
-                self.finish_late_evaluations();
-            }
-            let mut holders = self.state.list_operators(|it| it.may_hold_capacity);
-            if confirm.is_none() {
-                holders = holders - self.state.list_evaluated();
-            }
-            let pending = self.exchange.driver.scheduler.list_operators(|it| it.pending.is_some());
-            for operator in (holders - (pending - std::mem::take(&mut unanswered))).iter() {
-                let state = self.state.get_operator_mut(operator);
-                state.may_hold_capacity = false;
-                // A token costs three signature checks, and a mere reservation does not need it.
-                let may_have_entry =
-                    state.may_have_evaluated || is_repetition || relayed.contains(operator);
-                self.exchange.notify(
-                    operator,
-                    confirm.as_ref().filter(|_| may_have_entry).unwrap_or(&release),
-                );
-            }
-            let Some(reply) = self.exchange.wait_for_late_reply(Mode::Lingering, end_time).await
-            else {
-                return;
-            };
-            self.handle_replies(reply);
         }
     }
 }

@@ -74,6 +74,8 @@ pub(super) struct OperatorState {
     pub may_hold_capacity: bool,
     /// Whether it has sent an evaluation in any context, or has been sent a claim.
     pub may_have_evaluated: bool,
+    /// Whether it has answered a `KE3`, and so has durably removed the attempt's entry.
+    pub has_finished: bool,
 }
 
 /// What a reply means for the login's next action.

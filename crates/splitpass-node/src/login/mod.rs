@@ -9,6 +9,7 @@ mod confirmation;
 mod credential;
 mod finish;
 mod gauges;
+mod password_proof;
 mod peer_check;
 mod proof;
 mod refresh;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::SignJob;
+use splitpass_crypto::{ClientSignature, SignJob};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Confirmation, OperatorSignature, Signable};
@@ -35,6 +36,7 @@ pub(super) use self::admission::release;
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
 pub(super) use self::finish::{check_session, finish};
+pub(super) use self::password_proof::{keep_signature, prove_attempts};
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
 pub(super) use self::start::start;
 pub use self::statistics::LoginStatistics;
@@ -46,6 +48,8 @@ use crate::pacer::Pacer;
 
 /// The most confirmed attempts in memory, at about 130 bytes each. The oldest is evicted.
 const MAX_CONFIRMED_COUNT: usize = 1 << 20;
+/// The most client signatures in memory, at about 190 bytes each. The oldest is evicted.
+const MAX_SIGNATURE_COUNT: usize = 1 << 18;
 /// How long a confirmed attempt stays in memory: at least two context lifetimes.
 const CONFIRMED_LIFETIME: Duration = Duration::from_secs(60);
 /// The interval between two passes over the in-memory state.
@@ -56,6 +60,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub enum PeerRequest {
     /// Asks for a signature over each attempt for which the peer has seen proof of the password.
     SignConfirmations(Vec<Confirmation>),
+    /// Asks for the signatures that clients sent with their `KE3`. Earlier releases refuse it.
+    GetClientSignatures(Vec<AttemptId>),
 }
 
 /// The response to a [`PeerRequest`].
@@ -63,6 +69,8 @@ pub enum PeerRequest {
 pub enum PeerResponse {
     /// One element per requested confirmation, in order.
     Signatures(Vec<Option<OperatorSignature>>),
+    /// One element per requested attempt, in order.
+    ClientSignatures(Vec<Option<ClientSignature>>),
 }
 
 pub(super) struct State {
@@ -71,6 +79,7 @@ pub(super) struct State {
     handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
     /// The highest version whose password each recent attempt proved.
     confirmed: ExpiringMap<AttemptId, u64>,
+    signatures: ExpiringMap<AttemptId, ClientSignature>,
     retention: retention::Retention,
     checks: peer_check::Schedule,
     refresh_limiter: refresh::RefreshLimiter,
@@ -84,6 +93,7 @@ impl State {
             admission: admission::Queues::new(),
             handshakes: ExpiringMap::new(parameters.environment.get_max_login_count()),
             confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
+            signatures: ExpiringMap::new(MAX_SIGNATURE_COUNT),
             retention: retention::Retention::new(),
             checks: peer_check::Schedule::default(),
             refresh_limiter: refresh::RefreshLimiter::default(),
@@ -103,8 +113,16 @@ pub(super) async fn handle_peer_request(
     _: OperatorIndex,
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
-    let PeerRequest::SignConfirmations(confirmations) = request;
-    confirmation::sign_confirmations(node, &confirmations).await.map(PeerResponse::Signatures)
+    match request {
+        PeerRequest::SignConfirmations(confirmations) => {
+            confirmation::sign_confirmations(node, &confirmations)
+                .await
+                .map(PeerResponse::Signatures)
+        }
+        PeerRequest::GetClientSignatures(attempts) => {
+            password_proof::list_signatures(node, &attempts).map(PeerResponse::ClientSignatures)
+        }
+    }
 }
 
 async fn run_maintenance(node: Arc<Node>) {
@@ -119,7 +137,9 @@ async fn run_maintenance(node: Arc<Node>) {
         if let Err(error) = result.await {
             tracing::warn!(%error, "cannot store confirmations for a silent peer");
         }
-        node.login.confirmed.remove_older_than(now.saturating_sub(CONFIRMED_LIFETIME), pacer).await;
+        let cutoff = now.saturating_sub(CONFIRMED_LIFETIME);
+        node.login.confirmed.remove_older_than(cutoff, pacer).await;
+        node.login.signatures.remove_older_than(cutoff, pacer).await;
         node.login.admission.remove_expired(now, pacer).await;
         node.records.write_times.remove_expired(now, pacer).await;
     }

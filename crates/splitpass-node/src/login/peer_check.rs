@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures::FutureExt as _;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use splitpass_crypto::ClientSignature;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::statement::{Confirmation, OperatorSignature};
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
-use super::{PeerRequest, PeerResponse, confirmation};
+use super::{PeerRequest, PeerResponse, confirmation, password_proof};
 use crate::Node;
 use crate::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
 
@@ -50,6 +51,7 @@ struct PeerQuery {
     /// Whether every context of the attempt has expired, so that no peer can still confirm it.
     is_final: bool,
     signatures: Vec<OperatorSignature>,
+    client_signatures: Vec<ClientSignature>,
     answer_count: usize,
 }
 
@@ -126,7 +128,8 @@ async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut
     for batch in batches {
         let (queries, cluster) = (batch.await, node.get_cluster());
         for query in queries {
-            let may_verify = query.signatures.len() >= THRESHOLD;
+            let may_verify =
+                query.signatures.len() >= THRESHOLD || !query.client_signatures.is_empty();
             finish_query(node, &cluster, query);
             pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
         }
@@ -148,36 +151,70 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
     }
     let age = entry.get_age(limits, node.get_aging_stamp());
     let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
-    Some(PeerQuery { check, is_final, signatures: Vec::new(), answer_count: 0 })
+    Some(PeerQuery {
+        check,
+        is_final,
+        signatures: Vec::new(),
+        client_signatures: Vec::new(),
+        answer_count: 0,
+    })
 }
 
-/// Sends one request to each peer node that holds any of the accounts, and adds up the answers.
+/// Collects the peers' signatures, and the client's from signers that form no quorum.
 async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuery> {
-    let (node, cluster) = (&*node, &*node.get_cluster());
+    let build_request = PeerRequest::SignConfirmations;
+    for (operator, indices, response) in
+        call_peers(&node, &queries, |_, _| true, build_request).await
+    {
+        let PeerResponse::Signatures(signatures) = response else { continue };
+        for (index, signature) in indices.into_iter().zip(signatures) {
+            queries[index].add_answer(operator, signature);
+        }
+    }
+    let is_asked = |query: &PeerQuery, operator| {
+        // Three signatures that have not ended an earlier round may be forged.
+        (query.signatures.len() < THRESHOLD || query.check.delay > FIRST_DELAY)
+            && query.signatures.iter().any(|it| it.operator == operator)
+    };
+    let build_request = |confirmations: Vec<Confirmation>| {
+        PeerRequest::GetClientSignatures(confirmations.iter().map(|it| it.attempt).collect())
+    };
+    for (_, indices, response) in call_peers(&node, &queries, is_asked, build_request).await {
+        let PeerResponse::ClientSignatures(signatures) = response else { continue };
+        for (index, signature) in indices.into_iter().zip(signatures) {
+            queries[index].client_signatures.extend(signature);
+        }
+    }
+    queries
+}
+
+/// Sends one request to each peer node that holds any account of the `queries` that `is_asked`
+/// selects for its operator. Returns each response with the indices of its queries.
+async fn call_peers(
+    node: &Node,
+    queries: &[PeerQuery],
+    is_asked: fn(&PeerQuery, OperatorIndex) -> bool,
+    build_request: fn(Vec<Confirmation>) -> PeerRequest,
+) -> Vec<(OperatorIndex, Vec<usize>, PeerResponse)> {
+    let cluster = &*node.get_cluster();
     let mut groups = BTreeMap::new();
     for (index, query) in queries.iter().enumerate() {
         let partition = cluster.get_partition(&query.check.confirmation.account);
-        for operator in node.operator.iter_peers() {
+        for operator in node.operator.iter_peers().filter(|it| is_asked(query, *it)) {
             let address = node.get_holder(cluster, operator, partition);
             let group = groups.entry((operator, address.id));
             group.or_insert_with(|| (address, Vec::new())).1.push(index);
         }
     }
-    let calls = groups.iter().map(|((operator, _), (address, indices))| {
+    let calls = groups.into_iter().map(|((operator, _), (address, indices))| {
         let confirmations = indices.iter().map(|index| queries[*index].check.confirmation);
-        let request = PeerRequest::SignConfirmations(confirmations.collect());
-        let request = crate::PeerRequest::Login(request);
-        async move { node.call_node(*operator, address, &request, REQUEST_TIMEOUT).await }
-    });
-    let responses = join_all(calls.collect::<Vec<_>>()).await;
-
-    for (((operator, _), (_, indices)), response) in groups.iter().zip(responses) {
-        let Ok(PeerResponse::Signatures(signatures)) = response else { continue };
-        for (index, signature) in indices.iter().zip(signatures) {
-            queries[*index].add_answer(*operator, signature);
+        let request = crate::PeerRequest::Login(build_request(confirmations.collect()));
+        async move {
+            let response = node.call_node(operator, address, &request, REQUEST_TIMEOUT).await;
+            Some((operator, indices, response.ok()?))
         }
-    }
-    queries
+    });
+    join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect()
 }
 
 fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
@@ -195,6 +232,11 @@ fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
         if confirmation::apply(node, &confirmation).is_ok() {
             node.login.counters.count_peer_confirmation();
         }
+    } else if !query.client_signatures.is_empty()
+        && password_proof::apply_signatures(node, &confirmation, &query.client_signatures)
+            == Ok(true)
+    {
+        node.login.counters.count_peer_confirmation();
     } else if signature_count + silent_count >= THRESHOLD {
         reschedule(node, confirmation, UNREACHABLE_DELAY);
     } else if !is_final {

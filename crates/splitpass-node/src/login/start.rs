@@ -24,7 +24,7 @@ use super::proof::Proof;
 use super::{confirmation, credential};
 use crate::pacer::yield_to_scheduler;
 use crate::records::LoginRecord;
-use crate::{Node, records, repair, tickets};
+use crate::{Hop, Node, records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -34,8 +34,9 @@ pub(crate) async fn start(
     node: &Arc<Node>,
     request: StartRequest,
     needs_reservation: bool,
+    hop: Hop,
 ) -> Result<Response, Refusal> {
-    let result = serve_start(node, request, needs_reservation).await;
+    let result = serve_start(node, request, needs_reservation, hop).await;
     node.login.counters.count_start(&result);
     result.map(|response| Response::Start(Box::new(response)))
 }
@@ -59,6 +60,7 @@ struct Start<'a> {
     account: AccountId,
     attempt: AttemptId,
     needs_reservation: bool,
+    hop: Hop,
     progress: Progress,
     /// When the node began to read the account's record. Real and fake credentials take different
     /// times, and a client could average out the noise over results that cost no guess.
@@ -97,6 +99,7 @@ async fn serve_start(
     node: &Arc<Node>,
     request: StartRequest,
     needs_reservation: bool,
+    hop: Hop,
 ) -> Result<StartResponse, Refusal> {
     validate_purpose(&request.purpose)?;
     let cluster = node.get_cluster();
@@ -124,6 +127,7 @@ async fn serve_start(
         account,
         attempt,
         needs_reservation,
+        hop,
         progress,
         read_time,
     };
@@ -362,6 +366,8 @@ impl Start<'_> {
         check_freshness(self.node, timestamp, &self.limits)?;
 
         let id = HandshakeId(environment.generate_bytes());
+        // The node that forwards the finish may run an earlier release.
+        let id = if self.hop == Hop::Client { id.mark_for_signature() } else { id };
         let state = output.state;
         let credential_digest = credential::get_digest(record);
         let handshake = Handshake {

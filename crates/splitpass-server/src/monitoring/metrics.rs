@@ -137,7 +137,7 @@ impl From<&Request> for RequestKind {
             Request::Start(_) | Request::Reserve(_) => Self::Start,
             Request::Finish(_) => Self::Finish,
             Request::Release { .. } => Self::Release,
-            Request::Confirm(_) => Self::Confirm,
+            Request::Confirm(_) | Request::ProveAttempts { .. } => Self::Confirm,
             Request::Authorize(_) => Self::Authorize,
             Request::Write(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,

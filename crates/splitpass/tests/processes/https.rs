@@ -100,6 +100,7 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
         account: build_start().account,
         handshake: HandshakeId(rand::random()),
         ke3: Ke3([0; 64]),
+        signature: None,
         expiry: None,
     };
     for (body, expected_text) in [

@@ -141,8 +141,14 @@ async fn run_login(cluster: &BenchCluster, account_index: u64) -> anyhow::Result
     let (result, start_duration) = send_request(cluster, request).await;
     let Response::Start(response) = result? else { bail!("the response is not a start") };
     let handshake = response.evaluation.context("the start was not evaluated")?.handshake;
-    let request =
-        FinishRequest { account, handshake, ke3: cluster.ke3, expiry: None, ticket: None };
+    let request = FinishRequest {
+        account,
+        handshake,
+        ke3: cluster.ke3,
+        signature: None,
+        expiry: None,
+        ticket: None,
+    };
     let (result, finish_duration) = send_request(cluster, Request::Finish(request)).await;
     result?;
     Ok(start_duration + finish_duration)

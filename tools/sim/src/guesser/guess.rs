@@ -4,9 +4,12 @@ use itertools::Itertools as _;
 use splitpass_crypto::{
     Answer, ClientLogin, Digest, OpenedEnvelope, OprfOutput, SigningKey, SymmetricKey,
 };
-use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
+use splitpass_protocol::context::{
+    build_opaque_context, build_owner_proof_input, build_password_proof_input,
+};
 use splitpass_protocol::message::{
-    Evaluation, FinishRequest, OwnerProof, Refusal, Request, Response, StartRequest, StartResponse,
+    Evaluation, FinishRequest, OwnerProof, PasswordProof, Refusal, Request, Response, StartRequest,
+    StartResponse,
 };
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -141,10 +144,18 @@ impl Guess {
             account: self.request.account,
             handshake: received.evaluation.handshake,
             ke3: session.ke3,
+            signature: None,
             expiry: None,
             ticket: None,
         };
         Some((request, session.session_key))
+    }
+
+    /// After [`Verdict::Correct`], returns this password's proof for the attempt of `guess`.
+    pub fn build_password_proof(&self, guess: &Self) -> Option<PasswordProof> {
+        let input = build_password_proof_input(&guess.get_attempt());
+        let blinded_element = guess.request.ke1.get_blinded_element();
+        Some(PasswordProof { blinded_element, signature: self.envelope.as_ref()?.sign(&input) })
     }
 
     fn record_response(&mut self, operator: OperatorIndex, response: &StartResponse) {

@@ -1,5 +1,7 @@
 //! Logins with slow, stale, lying and absent operators.
 
+mod unfinished;
+
 use itertools::Itertools;
 use splitpass_node::NetworkError;
 use splitpass_protocol::Epochs;

@@ -101,6 +101,7 @@ fn finish_without_the_password_fails_alike() {
             account: guess.request.account,
             handshake: response.expect("served").evaluation.expect("immediate").handshake,
             ke3: Ke3([0; 64]),
+            signature: None,
             expiry: None,
         };
         assert_eq!(fixture.send(ALL[0], &Request::Finish(request)), Err(Refusal::InvalidProof));

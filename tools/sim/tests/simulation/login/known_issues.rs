@@ -1,11 +1,8 @@
 //! Expected failures: correct passwords that are throttled, and guesses beyond the bound.
 
-use futures::FutureExt as _;
-use futures::future::pending;
 use splitpass_client_core::{ClientConfig, WriteOptions};
-use splitpass_protocol::encoding::decode;
+use splitpass_sim::NetworkConditions;
 use splitpass_sim::malicious::{Behavior, Coalition};
-use splitpass_sim::{Host, NetworkConditions};
 
 use super::*;
 
@@ -26,26 +23,6 @@ fn logins_that_end_between_their_rounds_throttle_no_account() {
     fixture.sleep(2 * CONTEXT_LIFETIME);
     let result = fixture.block_on(fixture.login(PASSWORD));
     assert_not_throttled(result, "interrupted correct logins throttle the account");
-}
-
-#[test]
-#[should_panic(expected = "timed-out correct logins throttle the owner's device")]
-fn logins_whose_second_round_times_out_do_not_throttle_the_device_key() {
-    let fixture = Fixture::new(2);
-    fixture.simulation.network.set_interceptor(|network, call| {
-        match call.source == Host::Client && matches!(decode(&call.request), Ok(Request::Finish(_)))
-        {
-            true => pending().boxed(),
-            false => network.transmit(call),
-        }
-    });
-    for _ in 0..LIMIT {
-        assert!(fixture.block_on(fixture.login_as_owner()).is_err());
-    }
-    fixture.simulation.network.clear_interceptor();
-    fixture.sleep(2 * CONTEXT_LIFETIME);
-    let result = fixture.block_on(fixture.login_as_owner());
-    assert_not_throttled(result, "timed-out correct logins throttle the owner's device");
 }
 
 #[test]

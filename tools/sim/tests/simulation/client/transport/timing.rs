@@ -152,8 +152,8 @@ fn blinded_element_is_kept_only_by_a_single_user_for_consecutive_tries_without_a
     let fixture = Fixture::new(6);
     let device = fixture.configure_client(|config| config.is_single_user = true);
     let get_element = |client: &Client, password, is_refused| {
-        fixture.edit_replies(move |_, reply| {
-            if is_refused {
+        fixture.edit_replies(move |operator, reply| {
+            if is_refused && operator > 1 {
                 reply.result = Err(Refusal::Throttled {
                     retry_after_s: 60,
                     version_tag: splitpass_crypto::Digest([0; 32]),
@@ -164,12 +164,12 @@ fn blinded_element_is_kept_only_by_a_single_user_for_consecutive_tries_without_a
         fixture.list_starts()[0].ke1.get_blinded_element()
     };
     let first = get_element(&device, PASSWORD, true);
-    assert_eq!(get_element(&device, PASSWORD, true), first);
-    assert_ne!(get_element(&device, "wrong", true), first);
-    let second = get_element(&device, PASSWORD, true);
-    assert_ne!(second, first, "an operator could compare any number of guesses with it");
-    assert_eq!(get_element(&device, PASSWORD, false), second);
-    assert_ne!(get_element(&device, PASSWORD, false), second);
+    for password in [PASSWORD, "wrong", PASSWORD] {
+        let element = get_element(&device, password, true);
+        assert_eq!(element, first, "an operator could compare guesses that nobody counts");
+    }
+    assert_eq!(get_element(&device, PASSWORD, false), first);
+    assert_ne!(get_element(&device, PASSWORD, false), first);
     assert_ne!(get_element(&device, "wrong", false), get_element(&device, "wrong", false));
     for back_end in [&fixture.client, &device.for_legacy_accounts()] {
         assert_ne!(get_element(back_end, PASSWORD, true), get_element(back_end, PASSWORD, true));
