@@ -1,17 +1,29 @@
-# A verifier without a store forgets its used tokens (open)
+# A verifier accepted a used token after its restart, and kept retired keys
 
-**Found by** a language model, by reading (KB22).
+**Found by** a language model, by reading.
 
-**Symptom.** A verifier with a static key and no store accepts a used token again after its restart, until the token expires.
-`known_issue_used_token_is_refused_after_the_restart_of_a_verifier_without_a_store` shows it.
+**Symptom.** A verifier with a static key and no store accepted a used token again after its restart. A verifier that got fewer than three
+answers kept its keys without a time limit. `OfflineVerifier` accepts the old password's tokens.
 
-**Options.** These were reasoned about, not built.
+**Cause.** Used tokens were in memory by default. A failed update of `cluster.json` counted as an update.
 
-| Option | Verdict |
+**Fix.** A static key needs a store, as the integration guide always said. Node.js, Python and the JVM refuse to create the verifier without
+one. Rust's constructor cannot fail, so each login without a challenge does. `splitpass verify` already had a store in files.
+A verifier fails with `unavailable` once two minutes have passed since its creation and since the last update that three operators answered.
+
+| Option for used tokens | Verdict, on paper |
 |---|---|
-| Refuse tokens from before the verifier's start | It breaks every program that creates its verifier after the login, as the tests of all three bindings do. A token has its client's time, which may be 30 s off. So it would refuse correct logins after each restart, and still admit a replay from a fast clock. |
-| Also delay each acceptance until the token's second has passed | That closes the gap, but delays a login by up to 31 s, and breaks the same programs. |
-| Keep used tokens in files by default, as `splitpass verify` does | It breaks nothing on one machine, and is the fix left to try. Each package needs it, because the verifier's crate has no I/O. |
+| Refuse tokens from before the verifier's start | A token may be 35 s ahead of the clock, so every start would refuse correct logins for 35 s. Two processes would still accept one token. |
+| Keep used tokens in files by default | A container loses its files at a restart, and two machines have two directories. Nothing would report either. |
+| **Require a store** | The application names what outlasts its restart. A mistake shows at the first start. |
 
-**The other two parts.** `OfflineVerifier` has no network, so it cannot know of a later password. A verifier that gets fewer than three answers keeps its
-keys, because the alternative refuses logins within the lease that need no operator.
+**Cost.** A program with a static key and no store must add one, or use challenges. A back end that is cut off from three operators for two
+minutes refuses all logins, where it accepted those within their lease.
+
+**Tests.** `static_key_accepts_no_token_twice_across_a_restart` and `verifier_without_three_answers_for_two_minutes_accepts_no_token` failed
+before the fix. `sdk/test/verifier.test.js` and `test_static_key_needs_a_store` check the constructors.
+
+**Open: `OfflineVerifier`.** Its result is a function of the token, the proof, a key, the time and one `cluster.json`. All five are equal
+whether or not the password was changed after the login, so no implementation can refuse only the old token. The token's time does not
+bound its age to a lease, because the client chooses it within 30 s. A challenge does, and `Verifier` is that implementation. No default and no
+guide uses the type. `known_issue_offline_verifier_refuses_the_token_of_a_replaced_password` is expected to fail.

@@ -3,6 +3,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import splitpass.Client;
 import splitpass.ClientOptions;
+import splitpass.ExpiringStore;
 import splitpass.Session;
 import splitpass.SplitpassException;
 import splitpass.Verifier;
@@ -10,11 +11,29 @@ import splitpass.VerifierOptions;
 
 /** A device and a back end in Java. test_bindings.py describes the commands. */
 final class JavaParty {
+  /** The process verifies one login, which has no challenge. */
+  private static final class EmptyStore implements ExpiringStore {
+    @Override
+    public boolean add(String key, String value, long lifetimeMs) {
+      return true;
+    }
+
+    @Override
+    public String get(String key) {
+      return null;
+    }
+
+    @Override
+    public boolean delete(String key) {
+      return false;
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     String cluster = Files.readString(Path.of("cluster/cluster.json"));
     String key = Files.readString(Path.of("cluster/application.key"));
     try (Client client = new Client(cluster, new ClientOptions("default", null, null, 60_000));
-        Verifier verifier = new Verifier(cluster, new VerifierOptions("default", key, null, 60_000), null)) {
+        Verifier verifier = new Verifier(cluster, new VerifierOptions("default", key, null, 60_000), new EmptyStore())) {
       switch (arguments[0]) {
         case "register" -> client.register(arguments[1], arguments[2], null);
         case "login" -> {

@@ -3,15 +3,25 @@
 import java.io.File
 import splitpass.Client
 import splitpass.ClientOptions
+import splitpass.ExpiringStore
 import splitpass.SplitpassException
 import splitpass.Verifier
 import splitpass.VerifierOptions
+
+/** The process verifies one login, which has no challenge. */
+private object EmptyStore : ExpiringStore {
+    override fun add(key: String, value: String, lifetimeMs: Long) = true
+
+    override fun get(key: String): String? = null
+
+    override fun delete(key: String) = false
+}
 
 fun main(arguments: Array<String>) {
     val cluster = File("cluster/cluster.json").readText()
     val key = File("cluster/application.key").readText()
     val client = Client(cluster, ClientOptions(timeoutMs = 60_000))
-    val verifier = Verifier(cluster, VerifierOptions(applicationKey = key, timeoutMs = 60_000))
+    val verifier = Verifier(cluster, VerifierOptions(applicationKey = key, timeoutMs = 60_000), EmptyStore)
     try {
         when (arguments[0]) {
             "register" -> client.register(arguments[1], arguments[2])

@@ -8,11 +8,13 @@ const [command, ...values] = process.argv.slice(2);
 const cluster = JSON.parse(readFileSync("cluster/cluster.json", "utf8"));
 const options = { cluster, timeoutMs: 60_000 };
 const formatKey = ({ sessionKey }) => Buffer.from(sessionKey).toString("hex");
+// The process verifies one login, which has no challenge.
+const store = { add: () => true, get: () => undefined, delete: () => false };
 
 try {
   if (command === "verify") {
     const applicationKey = readFileSync("cluster/application.key", "utf8");
-    const verifier = await Verifier.create({ ...options, applicationKey });
+    const verifier = await Verifier.create({ ...options, applicationKey, store });
     console.log(formatKey(await verifier.verify(JSON.parse(values[0]))));
   } else {
     const result = await (await Client.create(options))[command](...values);

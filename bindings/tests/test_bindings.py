@@ -110,7 +110,7 @@ def create_client(audience: str = "default") -> Client:
 
 def create_verifier(store: ExpiringStore | None = None) -> Verifier:
     options = VerifierOptions(application_key=read_file("application.key"), timeout_ms=TIMEOUT_MS)
-    return Verifier(read_file("cluster.json"), options, store)
+    return Verifier(read_file("cluster.json"), options, store or DictionaryStore())
 
 
 def run_python(command: str, *values: str) -> str:
@@ -256,6 +256,11 @@ class BindingsTest(unittest.TestCase):
         session = client.login("carol", PASSWORD, first.create_challenge())
         self.assertEqual(second.verify(session.login).session_key, session.session_key)
         self.assertRaises(ERRORS.InvalidCredentials, first.verify, session.login)
+
+    def test_static_key_needs_a_store(self) -> None:
+        options = VerifierOptions(application_key=read_file("application.key"))
+        with self.assertRaisesRegex(ERRORS.InvalidInput, "store: an application key needs"):
+            Verifier(read_file("cluster.json"), options)
 
     def test_saved_device_key_admits_the_owner_to_a_throttled_account(self) -> None:
         owner, guesser = create_client(), create_client()

@@ -124,15 +124,19 @@ test("verifiers with one store share challenges, but not audiences", async () =>
 test("the static key verifies the CLI's login once, and only where it is configured", async () => {
   const login = cluster.runClient(["login", "alice"], PASSWORD);
   await expectRejection((await Verifier.create(options)).verify(login), /challenge/);
-  const verifier = await Verifier.create({
-    ...options,
-    applicationKey: cluster.readFile("application.key"),
+  const applicationKey = cluster.readFile("application.key");
+  await assert.rejects(Verifier.create({ ...options, applicationKey }), {
+    code: "invalid_input",
+    message: /store: an application key needs/,
   });
+  const keyOptions = { ...options, applicationKey, store: createStore() };
+  const verifier = await Verifier.create(keyOptions);
   assert.equal(
     Buffer.from((await verifier.verify(login)).sessionKey).toString("hex"),
     login.session_key,
   );
   await expectRejection(verifier.verify(login), /used/);
+  await expectRejection((await Verifier.create(keyOptions)).verify(login), /used/);
 });
 
 test("a token from a second ahead is accepted, but not one beyond the tolerance", async (context) => {
@@ -225,7 +229,9 @@ test("the verifier and the client follow a key rotation, and the client saves it
   // A verifier that starts from the first cluster.json must not accept a retired key even once.
   const applicationKey = cluster.readFile("application.key");
   const verifyOldSession = async () =>
-    (await Verifier.create({ ...options, applicationKey })).verify(oldSession);
+    (await Verifier.create({ ...options, applicationKey, store: createStore() })).verify(
+      oldSession,
+    );
   await verifyOldSession();
   const signerDirectory = join(cluster.directory, `operator-${oldSession.operators[0]}`);
   runCommand(BINARY, ["operator", "--dir", signerDirectory, "rotate", "retire", "--immediately"]);

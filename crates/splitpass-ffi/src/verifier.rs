@@ -26,7 +26,8 @@ pub struct VerifierOptions {
     /// The application's name, which tokens must carry.
     #[uniffi(default = "default")]
     pub audience: String,
-    /// The text of the application's key file, to also accept logins without a challenge.
+    /// The text of the application's key file, to also accept logins without a challenge. It needs a
+    /// store that outlasts a restart.
     #[uniffi(default = None)]
     pub application_key: Option<String>,
     /// The URL of a relay to try first.
@@ -88,6 +89,7 @@ impl Verifier {
             store: store.map(|store| Arc::new(StoreAdapter(store)) as _),
             ..VerifierConfig::default()
         };
+        config.check_store().map_err(|error| SplitpassError::blame_argument("store")(error.0))?;
         let client =
             create_client(parse_cluster(cluster_json)?.into(), build_config(relay, timeout_ms)?);
         Ok(Self {

@@ -44,10 +44,10 @@ pub enum VerifyError {
     /// Three operators hold a later password, a reset or a deletion.
     #[error("the token's password was changed, reset or deleted")]
     Revoked,
-    /// The login needed a revocation check or a new key from the operators. The same request may be sent again.
+    /// The login needed a revocation check or the operators' keys. The same request may be sent again.
     #[error("cannot ask the operators about the token: {0}")]
     Unavailable(ClientError),
-    /// The [`crate::ExpiringStore`] failed or is full.
+    /// The [`crate::ExpiringStore`] failed, or a login without a challenge found none.
     #[error(transparent)]
     Store(#[from] StoreError),
 }

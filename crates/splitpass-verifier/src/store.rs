@@ -33,19 +33,9 @@ pub trait ExpiringStore: ThreadSafe + 'static {
 #[error("the verifier's store failed: {0}")]
 pub struct StoreError(pub String);
 
-/// What a full [`ExpiringMap`] does with an insertion.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Overflow {
-    /// Removes the oldest entry. That fails one login, or costs one check.
-    Evict,
-    /// Fails, because the removal of a used token would admit its replay.
-    Refuse,
-}
-
 /// Holds the latest `capacity` insertions. An entry expires once both clocks have passed its
 /// lifetime, and all older entries have expired.
 pub(crate) struct ExpiringMap {
-    overflow: Overflow,
     capacity: usize,
     entries: BTreeMap<String, Entry>,
     /// Each insertion's key, time and lifetime. A removed entry stays here.
@@ -57,38 +47,28 @@ pub(crate) struct Entry {
     pub time: ClockReading,
 }
 
-/// The default store, which one process has to itself.
+/// The default store, which one process has to itself. It evicts, so it must hold no used token.
 pub(crate) struct MemoryStore {
     client: Client,
     map: Mutex<ExpiringMap>,
 }
 
 impl ExpiringMap {
-    pub fn new(overflow: Overflow, capacity: usize) -> Self {
-        Self { overflow, capacity, entries: BTreeMap::new(), insertions: VecDeque::new() }
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, entries: BTreeMap::new(), insertions: VecDeque::new() }
     }
 
-    pub fn add(
-        &mut self,
-        key: &str,
-        value: &str,
-        lifetime: Duration,
-        now: ClockReading,
-    ) -> Result<bool, StoreError> {
+    pub fn add(&mut self, key: &str, value: &str, lifetime: Duration, now: ClockReading) -> bool {
         if self.get(key, now).is_some() {
-            return Ok(false);
+            return false;
         }
         if self.insertions.len() >= self.capacity {
-            if self.overflow == Overflow::Refuse {
-                let capacity = self.capacity;
-                return Err(StoreError(format!("it holds {capacity} tokens; configure a store")));
-            }
             self.remove_oldest();
         }
         let value = Zeroizing::new(value.to_owned());
         self.entries.insert(key.to_owned(), Entry { value, time: now });
         self.insertions.push_back((key.to_owned(), now, lifetime));
-        Ok(true)
+        true
     }
 
     pub fn get(&mut self, key: &str, now: ClockReading) -> Option<&Entry> {
@@ -114,14 +94,15 @@ impl ExpiringMap {
 }
 
 impl MemoryStore {
-    pub fn new(client: &Client, overflow: Overflow, capacity: usize) -> Self {
-        Self { client: client.clone(), map: Mutex::new(ExpiringMap::new(overflow, capacity)) }
+    pub fn new(client: &Client, capacity: usize) -> Self {
+        Self { client: client.clone(), map: Mutex::new(ExpiringMap::new(capacity)) }
     }
 }
 
 impl ExpiringStore for MemoryStore {
     fn add(&self, key: &str, value: &str, lifetime: Duration) -> StoreFuture<bool> {
-        Box::pin(ready(self.map.lock().add(key, value, lifetime, ClockReading::read(&self.client))))
+        let now = ClockReading::read(&self.client);
+        Box::pin(ready(Ok(self.map.lock().add(key, value, lifetime, now))))
     }
 
     fn get(&self, key: &str) -> StoreFuture<Option<String>> {
@@ -148,21 +129,20 @@ mod tests {
 
     #[test]
     fn full_map_evicts_the_oldest_challenge() {
-        let (mut map, now) = (ExpiringMap::new(Overflow::Evict, 2), build_time(0, 0));
+        let (mut map, now) = (ExpiringMap::new(2), build_time(0, 0));
         for key in ["a", "b", "c"] {
-            assert_eq!(map.add(key, key, LIFETIME, now), Ok(true));
+            assert!(map.add(key, key, LIFETIME, now));
         }
         assert_eq!(["a", "b", "c"].map(|key| map.get(key, now).is_some()), [false, true, true]);
     }
 
     #[test]
-    fn used_token_stays_until_both_clocks_pass_its_lifetime() {
-        let mut map = ExpiringMap::new(Overflow::Refuse, 2);
-        let mut add = |key, now| map.add(key, key, LIFETIME, now).ok();
-        let results = ["a", "b", "a", "c"].map(|key| add(key, build_time(0, 0)));
-        assert_eq!(results, [Some(true), Some(true), Some(false), None]);
-        assert_eq!(add("a", build_time(1000, 9)), Some(false));
-        assert_eq!(add("a", build_time(9, 1000)), Some(false));
-        assert_eq!(["c", "a"].map(|key| add(key, build_time(10, 10))), [Some(true); 2]);
+    fn entry_stays_until_both_clocks_pass_its_lifetime() {
+        let mut map = ExpiringMap::new(2);
+        let mut add = |key, now| map.add(key, key, LIFETIME, now);
+        assert_eq!(["a", "b", "a"].map(|key| add(key, build_time(0, 0))), [true, true, false]);
+        assert!(!add("a", build_time(1000, 9)));
+        assert!(!add("a", build_time(9, 1000)));
+        assert!(add("a", build_time(10, 10)));
     }
 }

@@ -11,7 +11,7 @@ use crate::{Client, ClientError};
 /// At this age `cluster.json` is updated in the background.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 /// At this age of `cluster.json`, as after a start or an idle period, a verification waits for its
-/// update.
+/// update, and fails if that does.
 pub const MAX_CLUSTER_AGE: Duration = Duration::from_secs(120);
 /// Anyone can send a token that names an unknown key, so those updates are limited.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,36 +24,52 @@ pub(crate) struct ClusterUpdater {
     state: Mutex<State>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct State {
     started_count: u64,
     finished_count: u64,
     /// When the last finished update began.
     last_time: Option<ClockReading>,
+    /// When the last successful update began, or else when the application supplied `cluster.json`.
+    confirmation_time: ClockReading,
     has_background_update: bool,
 }
 
 impl ClusterUpdater {
     pub fn new(client: Client) -> Arc<Self> {
-        Arc::new(Self { client, update_lock: Default::default(), state: Mutex::default() })
+        let state = Mutex::new(State {
+            started_count: 0,
+            finished_count: 0,
+            last_time: None,
+            confirmation_time: ClockReading::read(&client),
+            has_background_update: false,
+        });
+        Arc::new(Self { client, update_lock: Default::default(), state })
     }
 
     /// Begins the update for which [`Self::limit_age`] would have to wait.
     pub fn prepare_verification(self: &Arc<Self>) {
         let (finished_count, age) = self.measure_age();
-        if age >= MAX_CLUSTER_AGE {
+        if age >= MAX_CLUSTER_AGE || self.is_outdated() {
             self.spawn_update_after(finished_count);
         }
     }
 
-    /// Returns once the client's `cluster.json` is younger than [`MAX_CLUSTER_AGE`].
-    pub async fn limit_age(self: &Arc<Self>) {
+    /// Succeeds once the client's `cluster.json` is younger than [`MAX_CLUSTER_AGE`].
+    pub async fn limit_age(self: &Arc<Self>) -> Result<(), ClientError> {
         let (finished_count, age) = self.measure_age();
-        if age >= MAX_CLUSTER_AGE {
-            self.update_after(finished_count).await;
+        if age >= MAX_CLUSTER_AGE || self.is_outdated() {
+            let error = self.update_after(finished_count).await;
+            return error.filter(|_| self.is_outdated()).map_or(Ok(()), Err);
         } else if age >= UPDATE_INTERVAL {
             self.spawn_update_after(finished_count);
         }
+        Ok(())
+    }
+
+    fn is_outdated(&self) -> bool {
+        let confirmation_time = self.state.lock().confirmation_time;
+        confirmation_time.get_max_age(ClockReading::read(&self.client)) >= MAX_CLUSTER_AGE
     }
 
     /// Returns the number and the age of the last finished update.
@@ -96,6 +112,9 @@ impl ClusterUpdater {
         *error = self.client.update_cluster().await.err();
         let mut state = self.state.lock();
         (state.finished_count, state.last_time) = (state.started_count, Some(start_time));
+        if error.is_none() {
+            state.confirmation_time = start_time;
+        }
         error.clone()
     }
 }

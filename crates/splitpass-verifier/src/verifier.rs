@@ -13,7 +13,7 @@ use crate::challenge::{
     CHALLENGE_LIFETIME, StoredChallenge, VerifierId, build_challenge_nonce, is_challenge_nonce,
 };
 use crate::clock::ClockReading;
-use crate::store::{ExpiringMap, MemoryStore, Overflow};
+use crate::store::{ExpiringMap, MemoryStore};
 use crate::updates::ClusterUpdater;
 use crate::{
     Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey, ExpiringStore,
@@ -21,14 +21,13 @@ use crate::{
 };
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;
-const MAX_USED_TOKEN_COUNT: usize = 1_000_000;
 const MAX_CURRENT_TOKEN_COUNT: usize = 1_000_000;
 
 /// Verifies the logins of one cluster for one application. Clones share their state.
 ///
 /// It asks the operators for their `cluster.json` before its first verification and then once a
-/// minute, so it rejects a retired key within [`crate::MAX_CLUSTER_AGE`] if one honest operator
-/// answers. If none answers within a second, it continues with the keys that it has.
+/// minute. It accepts no token once [`crate::MAX_CLUSTER_AGE`] has passed since its creation and
+/// since three operators last answered, so it accepts a retired key for no longer than that.
 #[derive(Clone)]
 pub struct Verifier(Arc<Shared>);
 
@@ -38,10 +37,10 @@ pub struct VerifierConfig {
     /// The application's name, which tokens must carry. Default: `"default"`.
     pub audience: String,
     /// The application's static key, to also accept logins without a challenge. Each of those needs
-    /// a revocation check, and whoever later steals the key can derive their session keys.
+    /// a revocation check and `store`, and whoever later steals the key can derive their session keys.
     pub application_key: Option<ExchangeKey>,
     /// Must be shared by all processes that verify, and with `application_key` outlast a restart.
-    /// Default: this verifier's memory.
+    /// Default: this verifier's memory, which holds only challenges.
     pub store: Option<Arc<dyn ExpiringStore>>,
     /// How far a token may be ahead of this clock or past its expiry. Default: 35 s.
     pub clock_tolerance: Duration,
@@ -77,8 +76,8 @@ struct Shared {
     config: VerifierConfig,
     id: VerifierId,
     updater: Arc<ClusterUpdater>,
-    challenges: Arc<dyn ExpiringStore>,
-    used_tokens: Arc<dyn ExpiringStore>,
+    /// Holds the challenges, and the used tokens if it is [`VerifierConfig::store`].
+    store: Arc<dyn ExpiringStore>,
     /// The tokens that were recently current, each with the time at which its check began.
     current_tokens: Mutex<ExpiringMap>,
 }
@@ -95,6 +94,18 @@ impl Default for VerifierConfig {
     }
 }
 
+impl VerifierConfig {
+    /// Fails if `application_key` has no `store`. [`Verifier::verify`] then fails in the same way
+    /// for each login without a challenge, because it would accept the token again after a restart.
+    pub fn check_store(&self) -> Result<(), StoreError> {
+        if self.application_key.is_some() && self.store.is_none() {
+            let reason = "an application key needs a store of used tokens that outlasts a restart";
+            return Err(StoreError(reason.to_owned()));
+        }
+        Ok(())
+    }
+}
+
 impl LoginRequest {
     /// Returns a request that expects no particular username or nonce.
     pub fn new(token: Token, proof: Digest) -> Self {
@@ -105,16 +116,13 @@ impl LoginRequest {
 impl Verifier {
     /// Creates a verifier for the cluster of `client`. It contacts no operator.
     pub fn new(client: Client, config: VerifierConfig) -> Self {
-        let select_store = |overflow, capacity| {
-            (config.store.clone())
-                .unwrap_or_else(|| Arc::new(MemoryStore::new(&client, overflow, capacity)))
-        };
+        let store = (config.store.clone())
+            .unwrap_or_else(|| Arc::new(MemoryStore::new(&client, MAX_CHALLENGE_COUNT)));
         Self(Arc::new(Shared {
             id: client.get_platform().generate_bytes(),
             updater: ClusterUpdater::new(client.clone()),
-            challenges: select_store(Overflow::Evict, MAX_CHALLENGE_COUNT),
-            used_tokens: select_store(Overflow::Refuse, MAX_USED_TOKEN_COUNT),
-            current_tokens: Mutex::new(ExpiringMap::new(Overflow::Evict, MAX_CURRENT_TOKEN_COUNT)),
+            store,
+            current_tokens: Mutex::new(ExpiringMap::new(MAX_CURRENT_TOKEN_COUNT)),
             client,
             config,
         }))
@@ -123,16 +131,16 @@ impl Verifier {
     /// Returns a fresh nonce and key for one login within five minutes.
     ///
     /// Have the client fetch it when the user submits the password. A login that arrives within
-    /// [`crate::LEASE_DURATION`] of this call needs no request to the operators.
+    /// [`crate::LEASE_DURATION`] of this call needs no revocation check.
     pub async fn create_challenge(&self) -> Result<Challenge, VerifyError> {
-        let Shared { client, config, id, updater, challenges, .. } = &*self.0;
+        let Shared { client, config, id, updater, store, .. } = &*self.0;
         updater.prepare_verification();
         let key = ExchangeKey::generate(&mut PlatformRng(client.get_platform()));
         let (nonce, public_key) =
             (build_challenge_nonce(client.get_platform().generate_bytes()), key.get_public_key());
         let stored = StoredChallenge { key, issuer: *id, creation: ClockReading::read(client) };
         let challenge_key = build_challenge_key(&nonce);
-        if !challenges.add(&challenge_key, &stored.encode(), CHALLENGE_LIFETIME).await? {
+        if !store.add(&challenge_key, &stored.encode(), CHALLENGE_LIFETIME).await? {
             let reason = "`add` returned false for a new challenge's key";
             return Err(StoreError(reason.to_owned()).into());
         }
@@ -144,11 +152,11 @@ impl Verifier {
     /// Unless the login answers a challenge that is younger than [`crate::LEASE_DURATION`], this
     /// asks three operators whether its password is current.
     pub async fn verify(&self, request: &LoginRequest) -> Result<VerifiedSession, VerifyError> {
-        let Shared { client, config, id, challenges, used_tokens, .. } = &*self.0;
+        let Shared { client, config, id, store, .. } = &*self.0;
         let claims = request.token.decode()?.statement;
         request.check_claims(&claims)?;
         let challenge_key = build_challenge_key(&claims.nonce);
-        let stored_text = Zeroizing::new(challenges.get(&challenge_key).await?);
+        let stored_text = Zeroizing::new(store.get(&challenge_key).await?);
         // The login has arrived by now, however long the update of `cluster.json` takes.
         let now = ClockReading::read(client);
         let challenge = stored_text.as_deref().and_then(StoredChallenge::decode);
@@ -159,6 +167,9 @@ impl Verifier {
         let key = (challenge.as_ref().map(|challenge| &challenge.key))
             .or(config.application_key.as_ref().filter(|_| !is_challenge_nonce(&claims.nonce)))
             .ok_or(VerifyError::UnknownChallenge)?;
+        if challenge.is_none() {
+            config.check_store()?;
+        }
         let session = self.verify_signatures(request, key).await?;
 
         let is_leased =
@@ -169,13 +180,12 @@ impl Verifier {
 
         // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
         let is_first_use = if challenge.is_some() {
-            challenges.delete(&challenge_key).await?
+            store.delete(&challenge_key).await?
         } else {
             // The verifier with the slowest clock accepts the token longest.
             let remaining = session.get_expiry().saturating_duration_since(now.wall_time);
             let lifetime = remaining.saturating_add(config.max_clock_skew);
-            let is_new =
-                used_tokens.add(&format!("token/{}", claims.attempt), "used", lifetime).await?;
+            let is_new = store.add(&format!("token/{}", claims.attempt), "used", lifetime).await?;
             // While this call waited, the entry of an earlier use may have expired with the token.
             is_new && client.get_platform().get_wall_time() < session.get_expiry()
         };
@@ -207,7 +217,7 @@ impl Verifier {
         let mut current_tokens = current_tokens.lock();
         current_tokens.remove(&key);
         if is_current && !options.max_age.is_zero() {
-            current_tokens.add(&key, "", options.max_age, now)?;
+            current_tokens.add(&key, "", options.max_age, now);
         }
         Ok(is_current)
     }
@@ -231,7 +241,7 @@ impl Verifier {
                     )
             })
         };
-        updater.limit_age().await;
+        updater.limit_age().await.map_err(VerifyError::Unavailable)?;
         match verify() {
             Err(error) if error.may_need_cluster_update() => {
                 let update_result = updater.update().await;

@@ -57,6 +57,7 @@ impl VerifierCore {
             clock_tolerance: clock_tolerance_ms.map_or(default.clock_tolerance, to_duration),
             max_clock_skew: max_clock_skew_ms.map_or(default.max_clock_skew, to_duration),
         };
+        config.check_store().map_err(|error| Error::from_argument("store", error.0))?;
         Ok(Self(Verifier::new(core.client.clone(), config)))
     }
 

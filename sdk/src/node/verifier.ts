@@ -12,15 +12,15 @@ export interface VerifierOptions extends CommonOptions {
   audience?: string;
   /**
    * The text of the application's static key file, to also accept logins without a challenge.
-   * Each of those needs a request to the operators, and whoever later steals the key can derive
-   * their session keys.
+   * It needs `store`. Each such login needs a request to the operators, and whoever later steals
+   * the key can derive their session keys.
    */
   applicationKey?: string;
   /** How far a token may be ahead of this clock or past its expiry. Default: 35,000. */
   clockToleranceMs?: number;
   /**
    * Must be shared by all processes that verify, and with `applicationKey` outlast a restart.
-   * Default: this verifier's memory.
+   * Default: this verifier's memory, which holds only challenges.
    */
   store?: ExpiringStore;
   /** The most that the clocks of the verifiers that share `store` differ. Default: 1,000. */
@@ -100,7 +100,7 @@ export class Verifier {
 
   /**
    * Returns a fresh nonce and key for one login within five minutes. Have the page fetch it when the
-   * user submits the password: a login that arrives within 3 s needs no request to the operators.
+   * user submits the password: a login that arrives within 3 s needs no revocation check.
    */
   async createChallenge(): Promise<Challenge> {
     return (await this.#verifier.createChallenge()) as Challenge;

@@ -6,6 +6,7 @@ mod account;
 mod application;
 mod held_login;
 mod stretch_delay;
+mod verifier_store;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,11 +26,12 @@ use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::context::build_owner_proof_input;
 use splitpass_protocol::message::{OwnerProof, Refusal};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD, Timestamp};
-use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier, VerifierConfig};
+use splitpass_verifier::{Challenge, Element, ExchangeKey, LoginRequest, Verifier};
 
 use self::account::Account;
 pub use self::held_login::HeldLogin;
 use self::stretch_delay::StretchDelay;
+pub use self::verifier_store::create_static_key_verifier;
 use crate::guesser::{Guess, Guesser, SUBSETS};
 use crate::hooks::HookedPlatform;
 use crate::{Clock, Simulation};
@@ -124,15 +126,13 @@ impl Workload {
         application_key: ExchangeKey,
     ) -> Self {
         let public_key = application_key.get_public_key();
-        let config =
-            VerifierConfig { application_key: Some(application_key), ..Default::default() };
         Self {
             username_prefix,
             accounts: (0..account_count).map(|_| Mutex::default()).collect(),
             operations: Mutex::default(),
             refusals: Mutex::default(),
             get_time: Box::new(get_time),
-            verifier: Verifier::new(application_client, config),
+            verifier: create_static_key_verifier(application_client, application_key),
             application_key: public_key,
         }
     }

@@ -1,7 +1,9 @@
 //! The single use, the lifetime and the lease of a verifier's challenge.
 
 use splitpass_protocol::Nonce;
-use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig, VerifyError};
+use splitpass_verifier::{
+    LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier, Verifier, VerifierConfig, VerifyError,
+};
 
 use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
 use super::*;
@@ -65,13 +67,61 @@ fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
 }
 
 #[test]
-#[should_panic(expected = "the token works twice")]
-fn known_issue_used_token_is_refused_after_the_restart_of_a_verifier_without_a_store() {
+fn static_key_accepts_no_token_twice_across_a_restart() {
     let fixture = Fixture::new(3);
     let session = fixture.log_in(PASSWORD).0.unwrap();
     let request = LoginRequest::new(session.encode_token(), session.compute_proof());
-    verify_request(&fixture, &create_verifier(&fixture), &request).unwrap();
-    fixture.advance_time(60 * SECOND);
-    let result = verify_request(&fixture, &create_verifier(&fixture), &request);
-    assert!(result.is_err(), "the token works twice");
+    let verify_after_restart = |store: Option<Arc<SharedStore>>| {
+        let (application_key, store) =
+            (Some(fixture.application_key.clone()), store.map(|it| it as _));
+        let config = VerifierConfig { application_key, store, ..Default::default() };
+        fixture.advance_time(10 * SECOND);
+        verify_request(&fixture, &Verifier::new(fixture.create_client(), config), &request)
+    };
+    let result = verify_after_restart(None);
+    assert!(matches!(result, Err(VerifyError::Store(_))), "{result:?}");
+    let store = Some(Arc::default());
+    assert_eq!(verify_after_restart(store.clone()), Ok(()));
+    assert_eq!(verify_after_restart(store), Err(VerifyError::Replayed));
+}
+
+/// Such a verifier cannot tell an active key from a retired one.
+#[test]
+fn verifier_without_three_answers_for_two_minutes_accepts_no_token() {
+    let fixture = Fixture::new(4);
+    let verifier = create_verifier(&fixture);
+    verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
+    fixture.delay_requests(|operator, request| {
+        let is_update = matches!(request, Request::GetCluster | Request::GetStatus);
+        delay_if(operator <= 3 && is_update, NEVER)
+    });
+    fixture.advance_time(MAX_CLUSTER_AGE / 2);
+    verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
+    fixture.advance_time(MAX_CLUSTER_AGE / 2);
+    for _ in 0..2 {
+        let request = log_in_for(&fixture, &verifier);
+        let result = verify_request(&fixture, &verifier, &request);
+        assert!(matches!(result, Err(VerifyError::Unavailable(_))), "{result:?}");
+    }
+    let request = log_in_for(&fixture, &verifier);
+    verify_request(&fixture, &verifier, &request).unwrap_err();
+    fixture.delay_requests(|_, _| Duration::ZERO);
+    verify_request(&fixture, &verifier, &request).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "OfflineVerifier accepts the old password's token")]
+fn known_issue_offline_verifier_refuses_the_token_of_a_replaced_password() {
+    let fixture = Fixture::new(5);
+    let session = fixture.log_in(PASSWORD).0.unwrap();
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    fixture.block_on(change).unwrap();
+    let result = OfflineVerifier::new(fixture.get_cluster(), "default").verify(
+        &session.encode_token(),
+        &session.compute_proof(),
+        &fixture.application_key,
+        fixture.client.get_platform().get_wall_time(),
+    );
+    assert!(result.is_err(), "OfflineVerifier accepts the old password's token");
 }

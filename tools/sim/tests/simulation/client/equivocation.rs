@@ -2,6 +2,7 @@
 
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange};
 use splitpass_sim::equivocation::Equivocation;
+use splitpass_sim::workload::create_static_key_verifier;
 use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
 use super::*;
@@ -16,9 +17,7 @@ fn log_in_and_verify(fixture: &Fixture, client: &Client, verifier_client: Client
     let (session, duration) = fixture.log_in_with(client, PASSWORD, None);
     let session = session.unwrap_or_else(|error| panic!("{label}: {error}"));
     assert!(duration < 3 * ROUND_TRIP, "{label}: {duration:?}");
-    let application_key = Some(fixture.application_key.clone());
-    let verifier =
-        Verifier::new(verifier_client, VerifierConfig { application_key, ..Default::default() });
+    let verifier = create_static_key_verifier(verifier_client, fixture.application_key.clone());
     let request = LoginRequest::new(session.encode_token(), session.compute_proof());
     let result = fixture.block_on(verifier.verify(&request));
     result.unwrap_or_else(|error| panic!("{label}: {error}"));

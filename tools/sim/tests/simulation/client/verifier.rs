@@ -8,6 +8,7 @@ use splitpass_crypto::{Digest, ExchangeKey};
 use splitpass_protocol::cluster::SignatureError;
 use splitpass_protocol::session::Token;
 use splitpass_protocol::{Nonce, Subject, Timestamp};
+use splitpass_sim::workload::create_static_key_verifier;
 use splitpass_verifier::{
     DEFAULT_CLOCK_TOLERANCE, ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier,
     StoreFuture, VerifiedSession, Verifier, VerifierConfig, VerifyError,
@@ -131,8 +132,7 @@ impl ExpiringStore for SharedStore {
 
 /// Returns a verifier that also has the static key.
 pub(super) fn create_verifier(fixture: &Fixture) -> Verifier {
-    let application_key = Some(fixture.application_key.clone());
-    Verifier::new(fixture.create_client(), VerifierConfig { application_key, ..Default::default() })
+    create_static_key_verifier(fixture.create_client(), fixture.application_key.clone())
 }
 
 fn build_request(session: &Session) -> LoginRequest {
