@@ -1,19 +1,31 @@
-# Open: an unseen code is lost if another device changes the password
+# An unseen code was lost if another device changed the password
 
 **Found by** a language model that read the design.
 
 **How it showed.** A registration or reset commits, and its device crashes before it shows the code. Another device changes or refreshes the
-password. No login returns the code.
+password. No login returned the code.
 
-**Cause.** The backup is encrypted under the export key of a credential that no longer exists.
+**Cause.** The backup was encrypted under the export key of a credential that no longer exists.
 
-**Fix.** None. The key of a backup would have to outlast a change, and be available only to a login. The recovery public key outlasts it,
-but one operator has it, and with the device's files could take the account. The device key outlasts a refresh, but is stored next to the
-backup. A new secret that each credential passes on changes the certified record, and any earlier client that writes would drop it. These
-were rejected on paper. One design remains, and was not built: the device seals shares of the backup's key to the operators, who open them
-after a login if the recovery key is unchanged. It needs a new request at every node, and ends when the sealing keys are erased.
+**Fix.** Each credential has an inherited key, which encrypts the backup. The last 12 bytes of the envelope's nonce hold it, under a pad from
+the randomized password. A change or a refresh passes it on, and a write that sets a code draws a new one, so a replaced code is never
+returned. No record, message or node changes, and earlier clients still log in. A change on the backup's device still moves it to a new key.
+Otherwise whoever had the old password could open it, as they always could if another device made the change.
 
-**Cost.** None.
+**Cost.** A login authorizes one fixed value, and only a login reveals the key. So a change logs in twice, unless it moves a backup: two more
+round trips, and one more login's work at each operator. It runs no further Argon2id and is one attempt. A backup's key has 96 bits in place
+of 256, because the nonce also holds the commitment to the shares. It is bound to the account, and only a thief of the device's files can
+search for it. A login reads one more item.
 
-**Test.** `known_issue_backup_outlasts_a_change_on_another_device` is expected to fail. The owner still has the password, and a
-`recovery-code` ticket gives a new code.
+**Wrong guess.** An earlier note held that a secret which credentials pass on needs a new format of the record.
+
+| Rejected on paper | Reason |
+|---|---|
+| The key in the device key's seed | A refresh must keep that seed, which is stored next to the backup. |
+| Shares of the key, sealed to the operators | It needs a new request at every node, and ends when the sealing keys are erased, which is why accounts are refreshed. |
+
+**Tests.** `backup_outlasts_changes_and_refreshes_on_another_device` failed before the fix. `code_that_another_device_has_replaced_is_not_returned`
+and `change_on_the_device_of_a_backup_replaces_its_key` guard the other direction.
+
+**Open.** An earlier release draws a random nonce, and encrypts its backups under the export key. If it wrote the backup or makes the other
+device's change, no remaining secret opens the backup. `known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device` is expected to fail.

@@ -25,6 +25,5 @@ Only the last one was built. The others were rejected on paper, so there are no 
 - Browsers keep it in IndexedDB with strict durability. `localStorage` does not report when an item is on disk.
 - Each login reads two storage items. That cost has not been measured.
 - A change or a refresh on the same device has both export keys once it is authorized. It copies the backup before it sends the
-  write, and removes the original after the commit. On another device neither can, so the backup is then lost. Encrypting under
-  the device key would survive a refresh, but that key is stored next to the backup. A secret that every later credential
-  carries forward would survive both, but it changes the certified format, and whoever ever had a password would keep it.
+  write, and removes the original after the commit. Another device cannot, so the backup's key is now one that
+  [credentials pass on](bug-kb08-code-lost-after-another-device-writes.md), in place of the export key.

@@ -1,13 +1,14 @@
 //! Keeps a new recovery code on the device from before its write until the user has it.
 //!
-//! The code is encrypted under the new credential's export key, so only a login with the new
-//! password opens it. Every write has its own item, so concurrent clients need no lock. A
-//! credential has a backup only if the account has that code at the credential's version.
+//! The code is encrypted under the new credential's [`InheritedKey`], so only a login opens it.
+//! Every write has its own item, so concurrent clients need no lock. A credential has a backup only
+//! if the account has that code at the credential's version. Earlier releases used the export key.
 //!
 //! | Item | Contents |
 //! |---|---|
-//! | `BACKUP_ID.code` | The request's digest and the encrypted code. The export key derives the ID. |
+//! | `BACKUP_ID.code` | The request's digest and the encrypted code. Its key derives the ID. |
 //! | `CODE_ID.copies` | The [`Copies`] of one code. The code derives the ID. |
+//! | `CODE_ID.confirmed` | The user has saved this code, whose backup no `.copies` item lists. |
 //! | `REQUEST_DIGEST.sent` | The device has sent this request, so a refusal may be due to that write. |
 //! | `ACCOUNT_ID.returned` | The [`Returned`] code |
 
@@ -16,7 +17,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
-use splitpass_crypto::{Digest, SigningKey, SymmetricKey, compute_digest};
+use splitpass_crypto::{
+    Digest, InheritedKey, OpenedEnvelope, SigningKey, SymmetricKey, compute_digest,
+};
+use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{AccountId, Timestamp};
 
 use super::items::{Items, log_failure};
@@ -88,6 +92,7 @@ struct Copies {
 /// The code that an operation has last returned to the application, and when it first did.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Returned {
+    /// In an item of 339ba26 or earlier, the ID of the code's backup.
     code_id: Digest,
     time: Timestamp,
 }
@@ -103,8 +108,15 @@ impl Client {
         code: &RecoveryCode,
     ) -> Result<(), ClientError> {
         let account = Username::parse(username)?.derive_account(self.get_cluster().get_id());
-        if let Some(backups) = Backups::new(self, account) {
-            backups.remove_code(&derive_code_id(code)).await;
+        if let Some(backups) = Backups::open(self, account).await {
+            let code_id = derive_code_id(code);
+            // Only a login can tell whether an earlier release's backup holds `code`.
+            if let Some(returned) = backups.returned
+                && backups.load::<EncryptedCode>(&returned.code_id, "code").await.is_some()
+            {
+                log_failure(backups.items.save(&code_id, "confirmed", &()).await);
+            }
+            backups.remove_code(&code_id).await;
         }
         Ok(())
     }
@@ -139,13 +151,14 @@ impl CodeBackup {
         })
     }
 
-    /// Must succeed before a write with the credential of `export_key` is sent.
+    /// Must succeed before a write with the credential of `inherited_key` is sent.
     ///
     /// A failed write's item stays, because an operator can still commit that write until its
     /// authorization expires. If none does, the item's key exists nowhere.
-    pub async fn save(&self, export_key: &SymmetricKey) -> Result<(), InputError> {
+    pub async fn save(&self, inherited_key: &InheritedKey) -> Result<(), InputError> {
         let Self { backups, code, .. } = self;
-        let backup_id = derive_backup_id(export_key);
+        let key = inherited_key.derive_key(&backups.account.0);
+        let backup_id = derive_backup_id(&key);
         // On a slow disk, saving again could outlast every new authorization.
         if *self.saved_id.lock() == Some(backup_id) {
             return Ok(());
@@ -154,7 +167,7 @@ impl CodeBackup {
             *self.is_first_sender.lock() = true;
         }
         let marking = backups.items.save(&code.request_digest, "sent", &());
-        match join(backups.save_code(export_key, code), marking).await {
+        match join(backups.save_code(&key, code), marking).await {
             (Ok(()), Ok(())) => *self.saved_id.lock() = Some(backup_id),
             (Err(error), _) | (_, Err(error)) => {
                 let storage = &backups.items.storage;
@@ -181,11 +194,12 @@ impl CodeBackup {
         self.is_sent().await
     }
 
-    /// Returns the code of this request's copy that set the credential with `export_key`.
-    pub async fn find_code(&self, export_key: &SymmetricKey) -> Option<RecoveryCode> {
-        let saved = self.backups.load_code(export_key).await;
-        let saved = saved.filter(|it| it.request_digest == self.code.request_digest)?;
-        self.backups.mark_returned(derive_backup_id(export_key), &saved).await;
+    /// Returns the code of this request's copy, if it is that of the credential with `envelope`.
+    pub async fn find_code(&self, envelope: &OpenedEnvelope) -> Option<RecoveryCode> {
+        let backup = log_failure(self.backups.find_backup(envelope).await)?;
+        let (backup_id, saved) =
+            backup.filter(|(_, it)| it.request_digest == self.code.request_digest)?;
+        self.backups.mark_returned(backup_id, &saved).await;
         Some(saved.code)
     }
 
@@ -199,29 +213,36 @@ impl BackupTransfer {
         Some(Self { backups: Backups::new(client, account)?, is_refresh, copied: Mutex::default() })
     }
 
-    /// Gives the credential of `new_export_key` the backup of the one in `proof`, which it will
-    /// replace, or none. Must succeed before the write is sent.
+    /// Gives the credential of `inherited_key` the backup of the one in `proof`, which it will
+    /// replace, or none. Returns whether it has a copy. Must succeed before the write is sent.
     pub async fn copy_backup(
         &self,
         proof: &Proof,
-        new_export_key: &SymmetricKey,
-    ) -> Result<(), StorageError> {
+        inherited_key: &InheritedKey,
+    ) -> Result<bool, StorageError> {
         let (backups, earlier) = (&self.backups, self.copied.lock().clone());
-        let (old_export_key, device_key) = (proof.get_export_key(), proof.unwrap_device_key());
-        let (original_id, copy_id) =
-            (derive_backup_id(&old_export_key), derive_backup_id(new_export_key));
-        if earlier.as_ref().is_some_and(|it| (it.original_id, it.copy_id) == (original_id, copy_id))
-        {
-            return Ok(());
+        let (key, device_key) =
+            (inherited_key.derive_key(&backups.account.0), proof.unwrap_device_key());
+        let copy_id = derive_backup_id(&key);
+        let is_copied = |it: &CopiedBackup| {
+            let keys = backups.list_keys(&proof.envelope);
+            it.copy_id == copy_id && keys.iter().any(|key| derive_backup_id(key) == it.original_id)
+        };
+        if earlier.as_ref().is_some_and(is_copied) {
+            return Ok(true);
         }
         let has_copy = earlier.is_some();
-        let saved = match backups.try_load_code(&old_export_key).await {
-            // A device whose storage fails altogether must still be able to change its password.
+        let original = match backups.find_backup(&proof.envelope).await {
+            // The unread item may be under the export key, which no credential passes on. But a
+            // device whose storage fails altogether must still be able to change its password.
             Err(error) if backups.is_readable().await => return Err(error),
             result => log_failure(result).flatten(),
         };
-        let copied = match saved {
-            Some(saved) => Some(CopiedBackup { saved, original_id, copy_id, device_key }),
+        let copied = match original {
+            Some((original_id, _)) if original_id == copy_id => return Ok(has_copy),
+            Some((original_id, saved)) => {
+                Some(CopiedBackup { saved, original_id, copy_id, device_key })
+            }
             // Of the writes that may have won, only a refresh keeps the device key, and so the code.
             None => earlier.map(|it| CopiedBackup { copy_id, ..it }).filter(|it| {
                 let keys = it.device_key.as_ref().zip(device_key.as_ref());
@@ -229,19 +250,18 @@ impl BackupTransfer {
             }),
         };
         match &copied {
-            Some(CopiedBackup { saved, .. }) => {
-                match backups.save_code(new_export_key, saved).await {
-                    Err(error) if !self.is_refresh && !has_copy => {
-                        backups.items.storage.show_unsaved_code(&saved.code, error)?;
-                    }
-                    result => result?,
+            Some(CopiedBackup { saved, .. }) => match backups.save_code(&key, saved).await {
+                Err(error) if !self.is_refresh && !has_copy => {
+                    backups.items.storage.show_unsaved_code(&saved.code, error)?;
                 }
-            }
+                result => result?,
+            },
             None if has_copy => backups.items.remove(&copy_id, "code").await?,
             None => {}
         }
+        let has_copy = copied.is_some();
         *self.copied.lock() = copied;
-        Ok(())
+        Ok(has_copy)
     }
 
     /// Removes the original after the commit, and the copy if the user has confirmed the code meanwhile.
@@ -255,6 +275,10 @@ impl BackupTransfer {
             backups.remove(&copy_id, "code").await;
             backups.remove_code(&code_id).await;
         }
+        if let Some(returned) = backups.load_returned().await.filter(|it| it.code_id == original_id)
+        {
+            backups.save_returned(Returned { code_id, ..returned }).await;
+        }
         backups.remove(&original_id, "code").await;
     }
 }
@@ -267,15 +291,15 @@ impl Backups {
         Some(backups)
     }
 
-    /// Returns the unconfirmed code of the credential with `export_key`. The login must return it
+    /// Returns the unconfirmed code of the credential with `envelope`. The login must return it
     /// without a further wait, because it may be the last one to do so.
-    pub async fn take_unconfirmed_code(self, export_key: &SymmetricKey) -> Option<RecoveryCode> {
-        let saved = self.load_code(export_key).await?;
+    pub async fn take_unconfirmed_code(self, envelope: &OpenedEnvelope) -> Option<RecoveryCode> {
+        let (backup_id, saved) = log_failure(self.find_backup(envelope).await)??;
         let (client, code_id) = (self.client.clone(), derive_code_id(&saved.code));
         if !client.get_platform().admit_result() {
             return None;
         }
-        self.mark_returned(derive_backup_id(export_key), &saved).await;
+        self.mark_returned(backup_id, &saved).await;
         let now = client.get_platform().get_wall_time();
         if let Some(Returned { time, .. }) = self.returned.filter(|it| it.code_id == code_id)
             && now.abs_diff(time) >= RETENTION
@@ -292,34 +316,57 @@ impl Backups {
 
     async fn save_code(
         &self,
-        export_key: &SymmetricKey,
+        key: &SymmetricKey,
         saved @ SavedCode { code, request_digest }: &SavedCode,
     ) -> Result<(), StorageError> {
-        let ciphertext = derive_encryption_key(export_key).encrypt(
+        let ciphertext = derive_encryption_key(key).encrypt(
             &request_digest.0,
             code.expose_text().as_bytes(),
             &mut PlatformRng(self.client.get_platform()),
         );
         let encrypted = EncryptedCode { request_digest: *request_digest, ciphertext };
-        let backup_id = derive_backup_id(export_key);
+        let backup_id = derive_backup_id(key);
         let saving = self.items.save(&backup_id, "code", &encrypted);
         let (code_result, copies_result) = join(saving, self.add_copy(backup_id, saved)).await;
         code_result.and(copies_result)
     }
 
-    async fn load_code(&self, export_key: &SymmetricKey) -> Option<SavedCode> {
-        log_failure(self.try_load_code(export_key).await)?
+    /// Returns the keys under which the credential with `envelope` may have a backup.
+    fn list_keys(&self, envelope: &OpenedEnvelope) -> [SymmetricKey; 2] {
+        [envelope.get_inherited_key().derive_key(&self.account.0), envelope.get_export_key()]
     }
 
-    async fn try_load_code(
+    /// Returns the ID and the contents of the backup of the credential with `envelope`.
+    async fn find_backup(
         &self,
-        export_key: &SymmetricKey,
-    ) -> Result<Option<SavedCode>, StorageError> {
-        let encrypted = self.items.load(&derive_backup_id(export_key), "code").await?;
+        envelope: &OpenedEnvelope,
+    ) -> Result<Option<(Digest, SavedCode)>, StorageError> {
+        let [key, export_key] = self.list_keys(envelope);
+        let (backup, earlier_backup) =
+            join(self.load_code(&key), self.load_code(&export_key)).await;
+        if let Ok(Some(_)) = backup {
+            return backup;
+        }
+        let Some((backup_id, saved)) = earlier_backup? else { return backup };
+        let code_id = derive_code_id(&saved.code);
+        if self.load::<()>(&code_id, "confirmed").await.is_none() {
+            return Ok(Some((backup_id, saved)));
+        }
+        self.remove_code(&backup_id).await;
+        self.remove(&code_id, "confirmed").await;
+        Ok(None)
+    }
+
+    async fn load_code(
+        &self,
+        key: &SymmetricKey,
+    ) -> Result<Option<(Digest, SavedCode)>, StorageError> {
+        let backup_id = derive_backup_id(key);
+        let encrypted = self.items.load(&backup_id, "code").await?;
         Ok(encrypted.and_then(|EncryptedCode { request_digest, ciphertext }| {
-            let text = derive_encryption_key(export_key).decrypt(&request_digest.0, &ciphertext);
+            let text = derive_encryption_key(key).decrypt(&request_digest.0, &ciphertext);
             let code = RecoveryCode::parse(std::str::from_utf8(&text.ok()?).ok()?).ok()?;
-            Some(SavedCode { code, request_digest })
+            Some((backup_id, SavedCode { code, request_digest }))
         }))
     }
 
@@ -339,7 +386,12 @@ impl Backups {
     }
 
     async fn load_returned(&self) -> Option<Returned> {
-        self.load(&Digest(self.account.0), "returned").await
+        let bytes = log_failure(self.items.load_bytes(&Digest(self.account.0), "returned").await)?;
+        let bytes = bytes.as_ref()?;
+        decode(bytes).ok().or_else(|| {
+            let (backup_id, _request_digest, time): (_, Digest, _) = decode(bytes).ok()?;
+            Some(Returned { code_id: backup_id, time })
+        })
     }
 
     /// Starts the retention period of the account's code, and removes the code that it replaced.
@@ -349,10 +401,16 @@ impl Backups {
         let code_id = derive_code_id(&saved.code);
         match self.returned {
             Some(earlier) if earlier.code_id == code_id => return,
-            Some(earlier) => self.remove_copies(&earlier.code_id, Some(saved.request_digest)).await,
-            None => {}
+            Some(earlier) if earlier.code_id != backup_id => {
+                self.remove_copies(&earlier.code_id, Some(saved.request_digest)).await;
+            }
+            _ => {}
         }
-        let returned = Returned { code_id, time: self.client.get_platform().get_wall_time() };
+        let time = self.client.get_platform().get_wall_time();
+        self.save_returned(Returned { code_id, time }).await;
+    }
+
+    async fn save_returned(&self, returned: Returned) {
         log_failure(self.items.save(&Digest(self.account.0), "returned", &returned).await);
     }
 
@@ -363,10 +421,14 @@ impl Backups {
         }
     }
 
-    /// The item `.sent` stays if it is also that of `kept_request_digest`.
+    /// `code_id` may be a backup's ID, as in [`Returned`]. The item `.sent` stays if it is also that of `kept_request_digest`.
     async fn remove_copies(&self, code_id: &Digest, kept_request_digest: Option<Digest>) {
-        let Some(Copies { request_digest, backup_ids }) = self.load(code_id, "copies").await else {
-            return;
+        let (request_digest, backup_ids) = match self.load(code_id, "copies").await {
+            Some(Copies { request_digest, backup_ids }) => (request_digest, backup_ids),
+            None => match self.load::<EncryptedCode>(code_id, "code").await {
+                Some(backup) => (backup.request_digest, vec![*code_id]),
+                None => return,
+            },
         };
         for backup_id in &backup_ids {
             self.remove(backup_id, "code").await;
@@ -386,14 +448,14 @@ impl Backups {
     }
 }
 
-fn derive_backup_id(export_key: &SymmetricKey) -> Digest {
-    export_key.compute_mac("splitpass/1/code-backup-id", &[])
+fn derive_backup_id(key: &SymmetricKey) -> Digest {
+    key.compute_mac("splitpass/1/code-backup-id", &[])
 }
 
 fn derive_code_id(code: &RecoveryCode) -> Digest {
     compute_digest("splitpass/1/code-id", &[code.expose_text().as_bytes()])
 }
 
-fn derive_encryption_key(export_key: &SymmetricKey) -> SymmetricKey {
-    export_key.derive("splitpass/1/code-backup", &[])
+fn derive_encryption_key(key: &SymmetricKey) -> SymmetricKey {
+    key.derive("splitpass/1/code-backup", &[])
 }

@@ -1,16 +1,20 @@
 //! Dealing a credential. No operator takes part, so none can substitute an OPRF key that it knows.
 
+use std::sync::Arc;
+
 use rand_core::CryptoRng;
 use splitpass_crypto::{
-    Argon2Profile, CryptoError, Dealer, OprfOutput, PublicSealingKey, SigningKey, StretchedOutput,
-    SymmetricKey, seal_shares, stretch, wrap_device_key,
+    Argon2Profile, CryptoError, Dealer, InheritedKey, OprfOutput, PublicSealingKey, SigningKey,
+    StretchedOutput, seal_shares, stretch, wrap_device_key,
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_share_context;
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
-use super::{Client, ClientError, Password, PlatformFuture, PlatformRng, RecoveryCode, Username};
+use super::{
+    Client, ClientError, Password, Platform, PlatformFuture, PlatformRng, RecoveryCode, Username,
+};
 
 /// A registration that has not been sent.
 #[derive(Clone, Debug)]
@@ -47,6 +51,39 @@ impl DealingParameters {
     }
 }
 
+/// An OPRF key and the result of Argon2id, from which a credential is built at little cost.
+pub(super) struct Dealing {
+    cluster: Arc<Cluster>,
+    dealer: Dealer,
+    stretched: StretchedOutput,
+}
+
+impl Dealing {
+    pub fn get_parameters(&self) -> DealingParameters {
+        DealingParameters::new(&self.cluster)
+    }
+
+    /// Two results with different `inherited_key`s share a pad, so send at most one of them.
+    pub fn build_credential(
+        &mut self,
+        username: &Username,
+        device_key: &SigningKey,
+        inherited_key: &InheritedKey,
+        platform: &dyn Platform,
+    ) -> Result<Credential, ClientError> {
+        let Self { cluster, dealer, stretched } = self;
+        dealer.set_inherited_key(stretched, inherited_key);
+        seal_credential(
+            cluster,
+            username,
+            dealer,
+            stretched,
+            device_key,
+            &mut PlatformRng(platform),
+        )
+    }
+}
+
 /// Deals a credential, running Argon2id on this thread. It applies no password policy.
 pub fn build_credential(
     cluster: &Cluster,
@@ -57,7 +94,7 @@ pub fn build_credential(
 ) -> Result<Credential, ClientError> {
     let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
     let stretched = stretch(dealer.get_oprf_output(), &get_current_profile(cluster))?;
-    Ok(seal_credential(cluster, username, &dealer, &stretched, device_key, rng)?.0)
+    seal_credential(cluster, username, &dealer, &stretched, device_key, rng)
 }
 
 /// Builds a registration with [`build_credential`], a new device key and a new recovery code.
@@ -92,20 +129,17 @@ impl Client {
         self.shared.platform.stretch(oprf_output, profile)
     }
 
-    /// As [`build_credential`], with Argon2id on the platform. Also returns the export key.
-    pub(super) async fn deal_credential(
+    /// Draws an OPRF key for the latest `cluster.json`, and runs Argon2id on the platform.
+    pub(super) async fn start_dealing(
         &self,
-        cluster: &Cluster,
         username: &Username,
         password: &Password,
-        device_key: &SigningKey,
-    ) -> Result<(Credential, SymmetricKey), ClientError> {
-        let platform = &*self.shared.platform;
-        let rng = &mut PlatformRng(platform);
+    ) -> Result<Dealing, ClientError> {
+        let (cluster, rng) = (self.get_cluster(), &mut PlatformRng(self.get_platform()));
         let dealer = Dealer::new(&password.build_oprf_input(cluster.get_id(), username), rng)?;
         let oprf_output = dealer.get_oprf_output().clone();
-        let stretched = self.stretch(oprf_output, get_current_profile(cluster)).await?;
-        seal_credential(cluster, username, &dealer, &stretched, device_key, rng)
+        let stretched = self.stretch(oprf_output, get_current_profile(&cluster)).await?;
+        Ok(Dealing { cluster, dealer, stretched })
     }
 }
 
@@ -121,7 +155,7 @@ fn seal_credential(
     stretched: &StretchedOutput,
     device_key: &SigningKey,
     rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<(Credential, SymmetricKey), ClientError> {
+) -> Result<Credential, ClientError> {
     let cluster_id = cluster.get_id();
     let dealt = dealer.finish(stretched, &cluster_id.0);
     let header = CredentialHeader {
@@ -136,5 +170,5 @@ fn seal_credential(
     let contexts = OperatorIndex::ALL
         .map(|operator| build_share_context(cluster_id, &account, operator, &digest));
     let sealed_shares = seal_shares(&dealt.shares, &recipients, &contexts, rng)?;
-    Ok((Credential { header, sealed_shares }, dealt.export_key))
+    Ok(Credential { header, sealed_shares })
 }

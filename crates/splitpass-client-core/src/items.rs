@@ -31,8 +31,16 @@ impl Items {
         name: &Digest,
         extension: &str,
     ) -> Result<Option<T>, StorageError> {
-        let bytes = Zeroizing::new(self.storage.load_item(&self.build_key(name, extension)).await?);
+        let bytes = self.load_bytes(name, extension).await?;
         Ok(bytes.as_ref().and_then(|bytes| decode(bytes).ok()))
+    }
+
+    pub async fn load_bytes(
+        &self,
+        name: &Digest,
+        extension: &str,
+    ) -> Result<Zeroizing<Option<Vec<u8>>>, StorageError> {
+        self.storage.load_item(&self.build_key(name, extension)).await.map(Zeroizing::new)
     }
 
     pub fn save(

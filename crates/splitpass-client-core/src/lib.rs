@@ -15,6 +15,7 @@ mod driver;
 mod error;
 mod error_code;
 mod exchange;
+mod inheritance;
 mod input;
 mod items;
 mod login;
@@ -54,7 +55,7 @@ pub use platform::{Platform, PlatformFuture, PlatformRng, ThreadSafe};
 pub use policy::{PasswordCheck, PasswordPolicy};
 pub use raw::RequestError;
 pub use recovery_code::RecoveryCode;
-use splitpass_crypto::{Digest, Element, SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, Element, InheritedKey, SigningKey, SymmetricKey};
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{Cluster, Settings};
 use splitpass_protocol::encoding::encode;
@@ -368,7 +369,7 @@ impl Client {
         let (proof, claims, session_key) = result?;
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
         let recovery_code = match backups {
-            Some(backups) => backups.take_unconfirmed_code(&proof.get_export_key()).await,
+            Some(backups) => backups.take_unconfirmed_code(&proof.envelope).await,
             None => None,
         };
         if self.config.refresh_at_login {
@@ -535,8 +536,9 @@ impl Client {
         username: &'a Username,
         password: &'a Password,
     ) -> NewPassword<'a> {
-        let device_key = SigningKey::generate(&mut PlatformRng(&*self.shared.platform));
-        NewPassword { username, password, device_key, backup: None }
+        let rng = &mut PlatformRng(&*self.shared.platform);
+        let (device_key, inherited_key) = (SigningKey::generate(rng), InheritedKey::generate(rng));
+        NewPassword { username, password, device_key, inherited_key, backup: None }
     }
 }
 

@@ -198,8 +198,7 @@ impl Client {
             }
             result => result?,
         };
-        let (version, code) =
-            (proof.get_version(), backup.find_code(&proof.get_export_key()).await);
+        let (version, code) = (proof.get_version(), backup.find_code(&proof.envelope).await);
         Ok(code.map(|code| WriteReceipt { version, recovery_code: Some(code) }))
     }
 }

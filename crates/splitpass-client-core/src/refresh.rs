@@ -42,6 +42,7 @@ impl Client {
         {
             let (mut operation, handshake) = (operation.clone(), proof.handshake.clone());
             let (client, ticket, version) = (self.clone(), ticket.cloned(), claims.version);
+            let inherited_key = proof.envelope.get_inherited_key().clone();
             let refresh = async move {
                 wait_for_cluster_update(&mut operation).await?;
                 if !is_refresh_due(&client) {
@@ -50,7 +51,8 @@ impl Client {
                 let mut device = Device::default();
                 device.get_state().device_key = Some(device_key.clone());
                 let (username, password) = (&username, &password);
-                let new_password = NewPassword { username, password, device_key, backup: None };
+                let new_password =
+                    NewPassword { username, password, device_key, inherited_key, backup: None };
                 let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
                 let (kind, operation) =
                     (WriteKind::Refresh, &mut Operation::new(&client, operation.account));

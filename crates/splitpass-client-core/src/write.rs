@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join;
-use splitpass_crypto::{SigningKey, SymmetricKey};
+use splitpass_crypto::{InheritedKey, SigningKey};
 use splitpass_protocol::account::{Credential, WriteIntent, WriteKind, WriteValue, is_outdated};
 use splitpass_protocol::context::build_reset_proof_input;
 use splitpass_protocol::encoding::encode;
@@ -15,17 +15,18 @@ use splitpass_protocol::statement::{Authorization, Certified, Statement};
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use super::cluster_update::{wait_for_cluster_update, wait_for_profile_confirmation};
-use super::code_backup::{BackupTransfer, CodeBackup};
-use super::credential::DealingParameters;
+use super::code_backup::CodeBackup;
+use super::credential::{Dealing, DealingParameters};
 use super::device::Device;
 use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
+use super::inheritance::Inheritance;
 use super::login::{Handshake, prove_password};
 use super::operation::{Failure, Operation};
 use super::quorum::{SignatureCollector, TicketRefusals, collect_votes, collect_votes_until};
 use super::{
-    Client, ClientError, InputError, Password, RecoveryCode, Registration, Ticket, Username,
-    WriteReceipt,
+    Client, ClientError, InputError, Password, PlatformRng, RecoveryCode, Registration, Ticket,
+    Username, WriteReceipt,
 };
 
 /// Operators may withhold an acknowledgement for a lease, whatever the client's timeout.
@@ -56,17 +57,19 @@ pub(super) struct Write<'a> {
     /// The new credential's device key, or `None` for a deletion.
     pub device_key: Option<SigningKey>,
     pub recovery_code: Option<RecoveryCode>,
-    /// Is saved under the new credential's export key before the value is sent.
-    pub backup: Option<(&'a CodeBackup, SymmetricKey)>,
-    /// Present if the value replaces the credential and keeps the recovery code.
-    pub transfer: Option<(&'a BackupTransfer, &'a SymmetricKey)>,
+    /// Is saved under the new credential's inherited key before the value is sent.
+    pub backup: Option<(&'a CodeBackup, &'a InheritedKey)>,
+    /// Present, with the new credential's key, if the value keeps the recovery code.
+    pub inheritance: Option<(&'a Inheritance, &'a InheritedKey)>,
 }
 
-/// The password to set, with the device key of its credential.
+/// The password to set, with the keys of its credential.
 pub(super) struct NewPassword<'a> {
     pub username: &'a Username,
     pub password: &'a Password,
     pub device_key: SigningKey,
+    /// A change or a refresh may replace it: see [`Inheritance`].
+    pub inherited_key: InheritedKey,
     pub backup: Option<&'a CodeBackup>,
 }
 
@@ -82,7 +85,7 @@ impl Client {
     pub(super) async fn set_password(
         &self,
         operation: &mut Operation,
-        NewPassword { username, password, device_key, backup }: NewPassword<'_>,
+        NewPassword { username, password, device_key, inherited_key, backup }: NewPassword<'_>,
         kind: WriteKind,
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
@@ -91,36 +94,48 @@ impl Client {
         // An unchanged password stays, whatever its length.
         let new_password = Some(password).filter(|_| !kind.keeps_password());
         let (account, mut is_first_dealing) = (operation.account, true);
-        let transfer = BackupTransfer::new(self, account, kind == WriteKind::Refresh)
-            .filter(|_| recovery_code.is_none());
+        let inheritance = recovery_code.is_none().then(|| {
+            Inheritance::new(self, account, kind == WriteKind::Refresh, inherited_key.clone())
+        });
+        let mut unsent_dealing: Option<Dealing> = None;
         loop {
-            let cluster = self.get_cluster();
-            let dealing = self.deal_credential(&cluster, username, password, &device_key);
-            let check = self.check_raised_minimum(
-                operation.create_successor(),
-                new_password.filter(|_| is_first_dealing),
-            );
-            let ((credential, export_key), ()) =
-                try_join(operation.exclude_from_timeout(dealing), check).await?;
+            let parameters = DealingParameters::new(&self.get_cluster());
+            let mut dealing = match unsent_dealing.take() {
+                Some(dealing) if dealing.get_parameters() == parameters => dealing,
+                _ => {
+                    let check = self.check_raised_minimum(
+                        operation.create_successor(),
+                        new_password.filter(|_| is_first_dealing),
+                    );
+                    let dealing = self.start_dealing(username, password);
+                    try_join(operation.exclude_from_timeout(dealing), check).await?.0
+                }
+            };
+            let key = inheritance.as_ref().map_or_else(|| inherited_key.clone(), |it| it.get_key());
+            let credential =
+                dealing.build_credential(username, &device_key, &key, self.get_platform())?;
             let write = Write {
                 value: build_value(kind, credential, recovery_code.as_ref(), &account),
-                parameters: Some(DealingParameters::new(&cluster)),
+                parameters: Some(dealing.get_parameters()),
                 authority,
                 new_password,
                 device_key: Some(device_key.clone()),
                 recovery_code: recovery_code.clone(),
-                backup: backup.map(|backup| (backup, export_key.clone())),
-                transfer: transfer.as_ref().map(|transfer| (transfer, &export_key)),
+                backup: backup.map(|backup| (backup, &key)),
+                inheritance: inheritance.as_ref().map(|inheritance| (inheritance, &key)),
             };
             operation.adopt_cluster();
             if std::mem::take(&mut is_first_dealing) && self.is_legacy {
                 operation.channels.lock().borrow_from_pool(operation);
             }
             if let Some(receipt) = write.run(operation, device).await? {
-                if let Some(transfer) = &transfer {
-                    transfer.finish().await;
+                if let Some(inheritance) = &inheritance {
+                    inheritance.finish().await;
                 }
                 return Ok(receipt);
+            }
+            if inheritance.as_ref().is_some_and(|it| !it.has_accepted_key()) {
+                unsent_dealing = Some(dealing);
             }
         }
     }
@@ -143,18 +158,20 @@ impl Client {
             device_key: Some(device_key.clone()),
             recovery_code: Some(recovery_code),
             backup: None,
-            transfer: None,
+            inheritance: None,
         };
         let operation = &mut Operation::new(self, account);
         loop {
             if let Some(receipt) = write.run(operation, device).await? {
                 return Ok(receipt);
             }
-            let cluster = self.get_cluster();
-            let dealing = self.deal_credential(&cluster, &username, &password, &device_key);
-            let (credential, _) = operation.exclude_from_timeout(dealing).await?;
+            let dealing = self.start_dealing(&username, &password);
+            let mut dealing = operation.exclude_from_timeout(dealing).await?;
+            let platform = self.get_platform();
+            let key = InheritedKey::generate(&mut PlatformRng(platform));
+            let credential = dealing.build_credential(&username, &device_key, &key, platform)?;
             write.value = WriteValue::Register { credential, recovery_key };
-            write.parameters = Some(DealingParameters::new(&cluster));
+            write.parameters = Some(dealing.get_parameters());
         }
     }
 
@@ -174,7 +191,7 @@ impl Client {
             device_key: None,
             recovery_code: None,
             backup: None,
-            transfer: None,
+            inheritance: None,
         };
         let receipt = write.run(operation, device).await?;
         Ok(receipt.expect("a tombstone has no credential to outdate"))
@@ -204,7 +221,7 @@ impl Client {
 
 impl Write<'_> {
     /// Authorizes and commits the value. Returns `None`, with nothing committed, if the operators'
-    /// `cluster.json` has outdated its credential.
+    /// `cluster.json` has outdated its credential, or that needs another inherited key.
     pub async fn run(
         &self,
         operation: &mut Operation,
@@ -232,12 +249,13 @@ impl Write<'_> {
                 }
                 if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs)
                     || self.parameters != Some(DealingParameters::new(&operation.cluster))
+                    || self.inheritance.is_some_and(|(it, key)| it.get_key() != *key)
                 {
                     return Ok(None);
                 }
             }
-            if let Some((backup, export_key)) = &self.backup {
-                backup.save(export_key).await?;
+            if let Some((backup, inherited_key)) = self.backup {
+                backup.save(inherited_key).await?;
             }
             let version = authorization.statement.instance.version;
             if let Some(key) = &self.device_key {
@@ -317,11 +335,14 @@ impl Write<'_> {
     ) -> Result<Certified<Authorization>, ClientError> {
         let intent = self.value.compute_intent();
         let (cluster_id, account) = (*operation.cluster.get_id(), operation.account);
+        let inheritance = self.inheritance.map(|(inheritance, _)| inheritance);
         match self.authority {
             Authority::Password(input, ticket) => {
-                let handshake = Handshake::start(operation, input)?;
-                authorize_by_login(operation, handshake, intent, device, ticket, self.transfer)
-                    .await
+                let handshake = match inheritance.and_then(Inheritance::take_handshake) {
+                    Some(handshake) => handshake,
+                    None => Handshake::start(operation, input)?,
+                };
+                authorize_by_login(operation, handshake, intent, device, ticket, inheritance).await
             }
             Authority::Refresh(handshake, version, ticket) => {
                 let certified = authorize_by_login(
@@ -330,7 +351,7 @@ impl Write<'_> {
                     intent,
                     device,
                     ticket,
-                    self.transfer,
+                    inheritance,
                 )
                 .await?;
                 let is_same_version = certified.statement.instance.version == version + 1;
@@ -399,12 +420,12 @@ async fn authorize_by_login(
     intent: WriteIntent,
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
-    transfer: Option<(&BackupTransfer, &SymmetricKey)>,
+    inheritance: Option<&Inheritance>,
 ) -> Result<Certified<Authorization>, ClientError> {
     let proof =
         prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await?;
-    if let Some((transfer, new_export_key)) = transfer {
-        transfer.copy_backup(&proof, new_export_key).await.map_err(InputError::Storage)?;
+    if let Some(inheritance) = inheritance {
+        inheritance.select_key(&proof).await.map_err(InputError::Storage)?;
     }
     match proof.certified {
         Certified { statement: Statement::Write(statement), signatures } => {

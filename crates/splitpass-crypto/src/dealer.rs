@@ -75,6 +75,12 @@ impl Dealer {
         &self.oprf_output
     }
 
+    /// Makes a login to the result of [`Self::finish`] reveal `key`.
+    pub fn set_inherited_key(&mut self, stretched: &StretchedOutput, key: &crate::InheritedKey) {
+        let password = RandomizedPassword::new(&self.oprf_output, stretched);
+        key.write_to_nonce(&mut self.envelope_nonce, &password);
+    }
+
     /// Builds the record, whose envelope is bound to `cluster_id`, and deals the shares.
     pub fn finish(&self, stretched: &StretchedOutput, cluster_id: &[u8; 32]) -> NewCredential {
         self.finish_with_identities(stretched, cluster_id, Identities::default())

@@ -8,7 +8,7 @@ use crate::exchange::multiply_generator;
 use crate::hash::compute_hmac;
 use crate::oprf::expand_messages;
 use crate::wire::{concatenate, get_array};
-use crate::{CryptoError, Ke1, Ke2, OprfOutput, StretchedOutput};
+use crate::{CryptoError, InheritedKey, Ke1, Ke2, OprfOutput, StretchedOutput};
 
 /// Offsets of the fields of `KE1`, `KE2` and the registration record.
 pub(crate) mod offset {
@@ -59,6 +59,7 @@ pub(crate) struct EnvelopeContents {
     pub(crate) private_key: Scalar,
     pub(crate) public_key: [u8; 32],
     pub(crate) export_key: Hash,
+    pub(crate) inherited_key: InheritedKey,
     pub(crate) response: Response,
 }
 
@@ -69,6 +70,12 @@ impl RandomizedPassword {
 
     pub(crate) fn derive_masking_key(&self) -> Zeroizing<Hash> {
         compute_hmac(&*self.0, &[b"MaskingKey\x01"])
+    }
+
+    /// Returns the pad of an [`InheritedKey`]. With the 20 bytes of `nonce_start`, its input has
+    /// another length than each of the RFC's.
+    pub(crate) fn derive_inheritance_pad(&self, nonce_start: &[u8]) -> Zeroizing<Hash> {
+        compute_hmac(&*self.0, &[nonce_start, b"InheritedKey\x01"])
     }
 
     /// Computes the RFC's `Store`. `Recover` is the same computation and a comparison.
@@ -88,7 +95,8 @@ impl RandomizedPassword {
         let credentials =
             [nonce, server_key, &encode_length(server)[..], server, &encode_length(client), client];
         let response = concatenate(&[server_key, nonce, &*compute_hmac(&keys[0], &credentials)]);
-        EnvelopeContents { private_key, public_key, export_key: keys[1], response }
+        let inherited_key = InheritedKey::read_from_nonce(nonce, self);
+        EnvelopeContents { private_key, public_key, export_key: keys[1], inherited_key, response }
     }
 }
 

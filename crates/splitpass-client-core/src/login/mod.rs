@@ -56,7 +56,7 @@ pub(super) struct Proof {
     pub refresh_interval: u32,
     pub wrapped_device_key: WrappedDeviceKey,
     pub handshake: Handshake,
-    envelope: OpenedEnvelope,
+    pub envelope: OpenedEnvelope,
 }
 
 /// The request that a reply belongs to.
@@ -148,10 +148,6 @@ impl Proof {
             Statement::Session(claims) => claims.version,
             Statement::Write(authorization) => authorization.instance.version.saturating_sub(1),
         }
-    }
-
-    pub fn get_export_key(&self) -> SymmetricKey {
-        self.envelope.get_export_key()
     }
 
     /// Returns `None` if the credential's author wrapped no key under its export key.

@@ -89,7 +89,10 @@ fn change_that_deals_again_completes_after_a_second_search_that_outlasts_the_tim
 #[test]
 fn second_search_extends_the_timeout_although_the_first_did_not() {
     let fixture = Fixture::new(5);
-    let client = create_slow_client(&fixture, TIMEOUT);
+    // A change that moves an unconfirmed code logs in again only for the new keys, and searches anew.
+    let storage = Arc::new(crate::support::MemoryStorage::default());
+    let client = create_slow_client(&fixture, TIMEOUT).with_storage(Some(storage));
+    fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
     fixture.rotate_keys();
     let scheduler = Arc::clone(&fixture.scheduler);
     // The timeout begins after the first credential's Argon2id run, so this precedes the deadline.
@@ -102,7 +105,7 @@ fn second_search_extends_the_timeout_although_the_first_did_not() {
         delay_if(is_second_login && operator == 5, delay)
     };
     fixture.intercept(get_delay, corrupt_evaluations(2));
-    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let change = client.change_password("bob", PASSWORD, NEW_PASSWORD, Default::default());
     let (result, duration) = fixture.measure(change);
     assert_eq!(result.unwrap().version, 2);
     assert!(duration > TIMEOUT + STRETCH_DURATION, "{duration:?}");

@@ -3,6 +3,7 @@
 
 mod challenges;
 mod cluster_updates;
+mod code_inheritance;
 mod device_storage;
 mod equivocation;
 mod inputs;

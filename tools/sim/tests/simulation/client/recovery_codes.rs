@@ -12,12 +12,12 @@ use splitpass_protocol::ticket::Action;
 use super::*;
 use crate::support::MemoryStorage;
 
-fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
+pub(super) fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
     let storage = Arc::new(MemoryStorage::default());
     (fixture.create_client().with_storage(Some(storage.clone())), storage)
 }
 
-fn has_only_device_keys(storage: &MemoryStorage) -> bool {
+pub(super) fn has_only_device_keys(storage: &MemoryStorage) -> bool {
     let is_device_item =
         |key: &String| [".device", ".keys0", ".keys1"].iter().any(|it| key.ends_with(it));
     storage.items.lock().keys().all(is_device_item)
@@ -36,7 +36,7 @@ async fn write(
     }
 }
 
-fn get_code_at_login(fixture: &Fixture, client: &Client) -> Option<RecoveryCode> {
+pub(super) fn get_code_at_login(fixture: &Fixture, client: &Client) -> Option<RecoveryCode> {
     let request = SessionRequest::default();
     let login = client.login("bob", PASSWORD, &request, Default::default());
     fixture.block_on(login).unwrap().recovery_code
@@ -373,15 +373,4 @@ fn confirmation_of_a_used_code_keeps_the_backup_of_its_successor() {
     assert_eq!(get_code_at_login(&fixture, &client).as_ref(), Some(&code));
     fixture.block_on(client.confirm_saved_code("bob", &code)).unwrap();
     assert!(has_only_device_keys(&storage));
-}
-
-#[test]
-#[should_panic(expected = "the unconfirmed code is lost")]
-fn known_issue_backup_outlasts_a_change_on_another_device() {
-    let fixture = Fixture::new(17);
-    let (client, _) = create_device(&fixture);
-    let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
-    let change = fixture.client.change_password("bob", PASSWORD, PASSWORD, Default::default());
-    fixture.block_on(change).unwrap();
-    assert_eq!(get_code_at_login(&fixture, &client), code, "the unconfirmed code is lost");
 }

@@ -41,7 +41,8 @@ fn new_password_is_never_sent_for_evaluation() {
     fixture.block_on(fixture.client.reset("bob", &code, NEW_PASSWORD, Default::default())).unwrap();
     assert!(fixture.list_starts().is_empty());
     change_password(&fixture, None).unwrap();
-    assert_eq!(fixture.list_starts().len(), 5, "one login, with the old password");
+    let blinded_elements = Vec::from_iter(fixture.list_starts().iter().map(|start| start.ke1));
+    assert_eq!(blinded_elements, [blinded_elements[0]; 10], "one attempt, with the old password");
 }
 
 #[test]
@@ -114,7 +115,8 @@ fn aborted_write_is_authorized_again() {
         _ => Duration::ZERO,
     });
     assert_eq!(change_password(&fixture, None).unwrap().version, 2);
-    assert_eq!(fixture.list_receivers(is_finish).len(), 10);
+    // The first of the three logins only reads the inherited key.
+    assert_eq!(fixture.list_receivers(is_finish).len(), 15);
 }
 
 #[test]
@@ -176,7 +178,8 @@ fn refused_connections_do_not_show_that_a_write_reached_nobody() {
         },
     );
     let crash_all = async {
-        assert!(fixture.wait_until(SECOND, || signature_count.load(Ordering::Relaxed) == 5).await);
+        // The first login only reads the inherited key.
+        assert!(fixture.wait_until(SECOND, || signature_count.load(Ordering::Relaxed) == 10).await);
         (1..=5).for_each(|operator| fixture.crash(get_name(operator)));
     };
     let change =

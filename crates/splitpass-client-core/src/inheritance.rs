@@ -1,0 +1,71 @@
+//! Passes the key of a recovery code's backup on to the credential of a change or a refresh.
+//!
+//! Another device may have that backup, so the new credential gets the old one's
+//! [`InheritedKey`]. Only a login reveals it, and a login authorizes one fixed value. A change
+//! therefore logs in a second time, unless this device has the backup and moves it to a new key.
+
+use parking_lot::Mutex;
+use splitpass_crypto::InheritedKey;
+use splitpass_protocol::AccountId;
+
+use super::code_backup::BackupTransfer;
+use super::login::{Handshake, Proof};
+use super::{Client, StorageError};
+
+/// The inherited key of one write, across its dealings.
+pub(super) struct Inheritance {
+    transfer: Option<BackupTransfer>,
+    state: Mutex<State>,
+}
+
+struct State {
+    key: InheritedKey,
+    /// Of the login that has replaced `key`. Its reuse costs no attempt and no Argon2id run.
+    handshake: Option<Handshake>,
+    /// Whether a login has accepted a key, so that a value with it may have been sent.
+    has_accepted_key: bool,
+}
+
+impl Inheritance {
+    pub fn new(client: &Client, account: AccountId, is_refresh: bool, key: InheritedKey) -> Self {
+        let state = Mutex::new(State { key, handshake: None, has_accepted_key: false });
+        Self { transfer: BackupTransfer::new(client, account, is_refresh), state }
+    }
+
+    /// Returns the key that the credential must have. One with another key must not be sent.
+    pub fn get_key(&self) -> InheritedKey {
+        self.state.lock().key.clone()
+    }
+
+    pub fn has_accepted_key(&self) -> bool {
+        self.state.lock().has_accepted_key
+    }
+
+    pub fn take_handshake(&self) -> Option<Handshake> {
+        self.state.lock().handshake.take()
+    }
+
+    /// Keeps or replaces the key, so that a backup for the credential in `proof` outlasts the write.
+    pub async fn select_key(&self, proof: &Proof) -> Result<(), StorageError> {
+        let key = self.get_key();
+        let has_copy = match &self.transfer {
+            Some(transfer) => transfer.copy_backup(proof, &key).await?,
+            None => false,
+        };
+        let mut state = self.state.lock();
+        if has_copy || key == *proof.envelope.get_inherited_key() {
+            state.has_accepted_key = true;
+        } else {
+            state.key = proof.envelope.get_inherited_key().clone();
+            state.handshake = Some(proof.handshake.clone());
+        }
+        Ok(())
+    }
+
+    /// Call it after the commit.
+    pub async fn finish(&self) {
+        if let Some(transfer) = &self.transfer {
+            transfer.finish().await;
+        }
+    }
+}
