@@ -17,9 +17,16 @@ A command gives its document to the lowest-numbered running node first, and a no
 **Rejected.** A fixed order, such as the lower hash, would let an abandoned proposal win at any later time. One signature per operator and predecessor
 would forbid a corrected proposal.
 
-**What remains.** Three simultaneous proposals can leave none with three holders. With several nodes per operator, three nodes of one partition can
-hold the losing update for a few seconds, in which a client could write under its Argon2 profile. `add-node` in two copies, while no own node runs,
-forks the chain if both new nodes are started.
+**Three more cases** were fixed later, each after a new test had shown it:
+
+| Symptom | Fix | Cost |
+|---|---|---|
+| Three simultaneous proposals split the nodes 2, 2 and 1 for good. | If all five voters hold one and none has three, they take the lowest hash. An abandoned proposal cannot win later, because a majority is never left. | It needs all five. |
+| Three nodes of one partition held the losing `--argon2` for seconds. A password that was set then never logged in. | A node without a vote takes a new profile only once three voters hold it. | Such a node has it a second or two later, and `apply` needs its operator's owner of partition 0. |
+| `add-node` in two copies, while no own node ran, forked the chain once both new nodes started. | Each offers its update to the same peer first, which takes only one. The other node is not ready, and says why. | A new peer request. Nodes of earlier releases refuse it, and two nodes that reach different first peers at the same moment can still fork. |
+
+One signature per operator and profile index would also have prevented the second case. But a split of 2, 2 and 1 signatures would then forbid any new profile.
 
 **Tests.** `of_two_simultaneous_applies_exactly_one_succeeds`, `nodes_and_directories_follow_the_proposal_that_three_operators_hold` and
-`a_rotation_in_two_copies_of_a_directory_forks_no_chain` failed before the fix. There is no reproduction script.
+`a_rotation_in_two_copies_of_a_directory_forks_no_chain` failed before the first fix. `nodes_agree_on_one_of_three_simultaneous_proposals`,
+`password_that_is_set_beside_two_competing_argon2_profiles_logs_in` and `nodes_that_two_copies_of_a_directory_have_added_fork_no_chain` failed before the later ones. There is no reproduction script.

@@ -7,12 +7,16 @@ checks and writes are.
 
 **Cause.** Nodes learned updates only over peer connections, and a client cannot give them one.
 
-**Fix.** A node that cannot reach an operator's peer ports [asks its client ports](bug-keys-02-rebuild-after-rotations.md), and so has the key within
-seconds. The reproductions of core-05 and operator-07 no longer show the bug. No test in the suites cuts only the peer ports.
+**Fix.** A node that reaches no quorum of peer ports [asks the client ports](bug-keys-02-rebuild-after-rotations.md), and has the key within
+seconds if two operators list it. The reproductions of core-05 and operator-07 no longer show the bug.
 
-**What remains.** A node that clients reach, but that can reach no port of any operator with the update. A login under a key that only its owner holds
-could be one that applications refuse. A session check on two verified signatures would let two operators forge a token that `isCurrent` accepts. A
-document from a client would let a thief of a retired key show the node a fork.
+**What remains.** A node that clients reach, but that reaches no peer port and fewer than two client ports of operators with the update. A login under a key that only its owner holds
+could be one that applications refuse. A session check on two verified signatures would let two operators forge a token that `isCurrent` accepts.
+
+**Why no other source helps.** Taking the rotated operator's word was tried, and [let a thief past the runbook's firewall](bug-keyfix-02-blocked-operator-updates.md).
+A document from a client would do the same. For the node, an honest operator that rotated beside two others that are now down looks exactly like a blocked thief.
+Only signed receipts of those two would tell them apart. Operators would have to collect and store them, and clients to carry them with the update to a node that
+reaches nobody. That is a new protocol, and was not built.
 
 **Tests.** `login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
 `session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation` are expected failures.

@@ -1,10 +1,15 @@
-# A node with the Argon2 update of a failed `apply` stays on it (open)
+# A node with the Argon2 update of a failed `apply` stayed on it
 
-**Found by** a language model that tested the fixes to `apply`. Operator 1's node took an `--argon2` update while it was cut off, and stopped. The others applied
-two other settings updates. The node then never followed them, and with the current `cluster.json` it exited at its start. With one later update it follows.
-At 339ba26 it is stranded too, but starts.
+**Found by** a language model that tested the fixes to `apply`.
 
-**Cause, by reading.** The majority's branch is longer, so the merge takes it, and `validate_successor` fails with `InvalidValue`. `ignore_refused_updates` passes only
-`Fork` and `Signature`, so `exchange_cluster` returns before `follow_majority`.
+**Symptom.** Operator 1's node took an `--argon2` update while it was cut off, and stopped. The others applied two other settings updates. The node never
+followed them, and with the current `cluster.json` it exited at its start.
 
-**Fix to try.** Treat that failure on a competing branch as a fork. None was attempted. There is no test, because the reproduction depends on a race.
+**Cause.** The majority's branch was longer, so the merge took it and then failed with `InvalidValue`, because it drops a profile. That error ended the exchange
+before the node asked for the majority, and it failed the start.
+
+**Fix.** The merge treats such a branch as a fork: it skips the settings and keeps the operators' updates. The node then follows three operators.
+
+**Cost.** None.
+
+**Test.** `node_with_an_abandoned_argon2_profile_follows_two_other_updates` failed before the fix. The reproduction no longer shows the bug.

@@ -1,11 +1,20 @@
-# A breached operator's updates arrive although its peer traffic is blocked (open)
+# A breached operator's updates arrived although its peer traffic was blocked
 
-**Found by** a language model that tested the fixes to `cluster.json`. Four operators blocked the fifth's peer traffic, as the runbook said. Whoever ran a node at
-its listed client address forked its updates, and all four took both branches within 9 s. 339ba26 does not have the bug.
+**Found by** a language model that tested the fixes to `cluster.json`. 339ba26 does not have the bug.
 
-**Cause.** `discover_updates` polls the client ports of exactly those operators that answer no heartbeat.
+**Symptom.** Four operators blocked the fifth's peer traffic, as the runbook said. Whoever ran a node at its listed client address forked its updates, and
+all four took both branches within 9 s.
 
-**So far.** The runbook's block now includes those client ports. That is no fix. The discovery stays, because without it a node with an old `cluster.json` never
-rebuilds, which takes no thief.
+**Cause.** `discover_updates` polled the client ports of exactly those operators that answered no heartbeat, and merged what any one of them served.
 
-**Fix to try.** Take an operator's own updates only from other operators' client ports. There is no test, because the reproduction needs the programs of 339ba26.
+**Fix.** A node polls client ports only while fewer than two other operators answer its heartbeats, and takes only the updates that two of them list. The
+runbook no longer asks for a block of the client ports.
+
+**Cost.** A node without peer connections no longer learns a rotation that only the rotated operator can show it. That part of
+[an earlier fix](bug-kb17-operators-without-a-new-key.md) is undone, because the node cannot tell it from a thief's update. Two breached operators
+can still give an update to a node that has also lost its connection to an honest one.
+
+**Rejected.** Taking an operator's updates only from the other operators' ports would still let one thief deliver an abandoned proposal, or a fork under another
+operator's retired key.
+
+**Test.** `client_ports_give_a_node_only_the_updates_that_two_operators_hold` failed before the fix. The reproduction no longer shows the bug.

@@ -6,10 +6,10 @@
 
 **Cause.** It had only its configured `cluster.json`. Peers' certificates chain back four roots, and a node learned updates only over TLS.
 
-**Fix.** While no node of an operator answers a heartbeat, a node asks that operator's client ports for its document, with the client library's sealed
-requests, and merges it as a peer's. That also reaches operators that were replaced meanwhile, and updates a node whose peer connections alone are cut.
+**Fix.** While its heartbeats reach no quorum, a node asks the other operators' client ports for their documents, with the client library's sealed
+requests, and merges [what two of them list](bug-keyfix-02-blocked-operator-updates.md). That also reaches operators that were replaced meanwhile, and updates a node whose peer connections alone are cut.
 
-**Cost.** Such a rebuild starts about 3 s later, and needs outgoing access to one other operator's client port. A node sends an unreachable operator one
+**Cost.** Such a rebuild starts about 3 s later, and needs outgoing access to two other operators' client ports. A node sends an unreachable operator one
 status request at a time, at least 3 s apart.
 
 **Rejected.** Fetching over an unverified peer connection would let anyone on the path with a retired key show a fork.

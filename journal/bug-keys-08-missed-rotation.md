@@ -11,7 +11,7 @@ first few thousand random scenarios then failed: beside slow honest operators, t
 list, which applications refuse. A half-accepted login is worse than a refusal.
 `login_accepts_no_key_that_two_liars_hold_while_the_honest_operators_are_slow` failed with that fix, and passes without it.
 
-**Fix.** A node now fetches `cluster.json` from other operators' client ports, so the third operator learns the rotation unless it can reach no port at all.
+**Fix.** A node now fetches `cluster.json` from other operators' client ports, so the third operator learns the rotation unless it cannot reach both of the others.
 
 **Open.** In that case the login is still refused: `known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation`.
 The reproduction no longer shows the bug.

@@ -6,11 +6,14 @@
 
 **Cause.** A node refused an update under a key that it knew to be retired, unless three operators held it. The replaced operator could not be the third.
 
-**Fix.** For 60 s after it sees a retirement, a node accepts a peer's update under that key. It still refuses one from an administrator, so no
-command starts an update at the end of that period.
+**A fix that was undone.** For 60 s after it saw a retirement, a node accepted a peer's update under that key. Two malicious operators and a thief of that key
+could then complete a proposal after `rotate retire --immediately`, which 339ba26 did not allow.
 
-**Cost.** A retired key counts as one of a proposal's three signatures for another minute. Nodes that are partitioned or restarted in that minute can
-still split. The signer then signs again and applies the same proposal, as the runbook now says.
+**Fix.** A node refuses a retired key at once. Only the signer can tell its own signature from a thief's, so its directory records each proposal that it signs.
+Once the nodes have the retirement, `rotate retire` looks for a recorded proposal that only some operators hold, signs it with the new key and publishes it.
 
-**Tests.** `replacement_that_overlaps_a_signers_retirement_reaches_all_nodes` failed before the fix.
-`replacement_under_a_key_that_was_retired_a_minute_ago_is_refused` guards the limit and the repair. The reproduction no longer shows the bug.
+**Cost.** One new file, `signed-proposals.json`, and one more survey per retirement. The signer must sign and apply by hand if it signed with an earlier release
+or from a lost directory, or if two signers retire at once. If the nodes that hold the proposal were unreachable, it repeats `rotate retire`.
+
+**Tests.** `replacement_under_a_key_that_was_just_retired_is_refused` and `retirement_completes_a_proposal_that_its_operator_has_signed_and_no_other` failed
+with the first fix. They replace its two tests, which required the 60 s. The reproduction does not show the bug.

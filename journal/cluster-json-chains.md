@@ -109,5 +109,4 @@ limit on proofs would have let the forker choose updates above it.
 ## What remains
 
 - An operator that signs two different updates is left out of all quorums until three replace it.
-- Three settings proposals that are applied at the same moment can leave none with three holders.
-  [Two are resolved](bug-kb09-competing-updates.md).
+- [Simultaneous settings proposals](bug-kb09-competing-updates.md) of which none has three holders are resolved only while all five operators run.

@@ -63,7 +63,9 @@ impl PeerRequest {
                 | Takeover::ExportNewAttempts { .. },
             ) => Bulk,
             Self::Ownership(
-                ownership::PeerRequest::ExchangeCluster(_) | ownership::PeerRequest::GetCluster,
+                ownership::PeerRequest::ExchangeCluster(_)
+                | ownership::PeerRequest::OfferCluster(_)
+                | ownership::PeerRequest::GetCluster,
             ) => Bulk,
             Self::Takeover(_) | Self::Ownership(_) => Interactive,
         }

@@ -5,59 +5,90 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 use splitpass_client::{ClientConfig, create_client};
-use splitpass_crypto::Digest;
 use splitpass_node::Node;
+use splitpass_protocol::cluster::{Cluster, Reports};
 use splitpass_protocol::message::{Request, Response};
-use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(3);
+/// How many operators' client ports must list an update. No firewall keeps a node from the client
+/// port of a breached operator, so one is not enough.
+const MIN_HOLDER_COUNT: usize = 2;
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The `cluster.json` that each operator's client port has last served.
+type PortReports = Mutex<[Option<Arc<Cluster>>; OPERATOR_COUNT]>;
 
 /// Runs until it is dropped.
 pub(crate) async fn watch_cluster(node: Arc<Node>, own_operator: OperatorIndex) {
-    let discoveries = own_operator.iter_peers().map(|operator| discover_updates(&node, operator));
+    let reports = PortReports::default();
+    let discoveries = (own_operator.iter_peers())
+        .map(|operator| discover_updates(&node, own_operator, operator, &reports));
     join(join_all(discoveries), report_unusable_keys(&node)).await;
 }
 
-/// Asks the client ports of `operator` for `cluster.json` while none of its nodes answers a heartbeat.
+/// Asks the client ports of `operator` for `cluster.json` while the node's heartbeats reach no quorum.
 ///
 /// A peer's certificate chains back only a few rotations, and to no entry before a replacement.
 /// Sealed requests work from any earlier `cluster.json`.
-async fn discover_updates(node: &Node, operator: OperatorIndex) {
-    let mut merged_digest = None;
+async fn discover_updates(
+    node: &Node,
+    own_operator: OperatorIndex,
+    operator: OperatorIndex,
+    reports: &PortReports,
+) {
     for round in 0.. {
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
-        let liveness = node.get_recovery_statistics().liveness[operator.to_offset()];
-        if liveness.node_count == 0 || liveness.reachable_node_count > 0 {
-            continue;
-        }
-        let cluster = node.get_cluster();
-        let mut nodes = cluster.get_operator(operator).iter_nodes();
-        let target = nodes.nth(round % nodes.len()).map(|address| address.id);
-        match merge_document(node, (operator, target), merged_digest).await {
-            Ok(digest) => merged_digest = Some(digest),
-            Err(error) => tracing::debug!(%operator, %error, "a client port gave no cluster.json"),
+        let liveness = node.get_recovery_statistics().liveness;
+        let peers = own_operator.iter_peers().map(|peer| liveness[peer.to_offset()]);
+        // A node that has yet to send its first heartbeats lists no peer's nodes.
+        let reachable_peers = peers.filter(|it| it.node_count == 0 || it.reachable_node_count > 0);
+        if reachable_peers.count() + 1 >= THRESHOLD {
+            reports.lock()[operator.to_offset()] = None;
+        } else if let Err(error) = merge_report(node, operator, round, reports).await {
+            tracing::debug!(%operator, %error, "a client port gave no cluster.json");
         }
     }
 }
 
-/// Merges the `cluster.json` of `target` unless it has `merged_digest`, and returns its digest.
-async fn merge_document(
+/// Updates the report of `operator`, and merges the updates that [`MIN_HOLDER_COUNT`] reports hold.
+async fn merge_report(
     node: &Node,
-    (operator, target): (OperatorIndex, Option<NodeId>),
-    merged_digest: Option<Digest>,
-) -> Result<Digest, Box<dyn std::error::Error + Send + Sync>> {
-    let cluster = node.get_cluster();
-    let client = create_client(Arc::clone(&cluster), ClientConfig::default());
+    operator: OperatorIndex,
+    round: usize,
+    reports: &PortReports,
+) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    let (cluster, known_reports) = (node.get_cluster(), reports.lock().clone());
+    // The operator may have moved. Only its own keys can sign the updates that say where.
+    let merge = |report: &Arc<Cluster>| cluster.merge(report.get_document()).ok().flatten();
+    let routes = known_reports.iter().flatten().filter_map(merge);
+    let route = routes.max_by_key(|it| it.get_operator(operator).get_revision());
+    let route = route.map_or(Arc::clone(&cluster), Arc::new);
+    let mut nodes = route.get_operator(operator).iter_nodes();
+    let target = nodes.nth(round % nodes.len()).map(|address| address.id);
+    let client = create_client(Arc::clone(&route), ClientConfig::default());
     let digest = client.send_request(operator, target, &Request::GetStatus).await?.cluster_digest;
-    if digest != *cluster.get_digest() && Some(digest) != merged_digest {
-        match client.send_request(operator, target, &Request::GetCluster).await?.result? {
-            Response::Cluster(document) => node.merge_peer_document(*document)?,
-            _ => return Err("the reply is not a cluster.json".into()),
-        }
+    let known_report = known_reports[operator.to_offset()].as_ref();
+    if digest == *cluster.get_digest() || known_report.is_some_and(|it| digest == *it.get_digest())
+    {
+        return Ok(());
     }
-    Ok(digest)
+    let Response::Cluster(document) =
+        client.send_request(operator, target, &Request::GetCluster).await?.result?
+    else {
+        return Err("the reply is not a cluster.json".into());
+    };
+    let report = Arc::new(cluster.verify_report(*document)?);
+    let mut reports = reports.lock();
+    reports[operator.to_offset()] = Some(report);
+    let held = Reports(reports.each_ref().map(Option::as_deref));
+    let results: Vec<_> =
+        held.iter_held_documents(MIN_HOLDER_COUNT).map(|it| node.merge_peer_document(it)).collect();
+    // The next round repeats a merge that the store has refused.
+    let result = results.into_iter().collect::<Result<(), _>>();
+    Ok(result.inspect_err(|_| reports[operator.to_offset()] = None)?)
 }
 
 async fn report_unusable_keys(node: &Node) {

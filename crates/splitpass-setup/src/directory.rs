@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
+use splitpass_crypto::Digest;
 use splitpass_protocol::cluster::{
     Cluster, ClusterDocument, EpochKeys, KeyPolicy, NodeAddress, OperatorChange, OperatorKeys,
     Reports, build_node_tls_name, build_operator_tls_name, parse_versioned_json,
@@ -23,6 +24,7 @@ use crate::files::{
 use crate::node_directory::{
     CONFIG_FILE, IDENTITY_FILE, build_config_text, get_node_path, parse_node_template,
 };
+use crate::signed_proposals::{SignedProposal, read_signed_proposals, record_signed_proposal};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.json";
 pub(crate) const KEY_FILE: &str = "operator.key";
@@ -110,6 +112,19 @@ impl OperatorDirectory {
         let _lock = self.lock()?;
         let expiry = record_token_lifetimes(&self.path, &self.cluster)?;
         Ok((expiry + margin).saturating_duration_since(SystemTime::now().into()))
+    }
+
+    /// Records that the current key signs the update with `update_digest`.
+    pub(crate) fn record_signature(&self, update_digest: Digest) -> Result<()> {
+        let _lock = lock_directory(&self.path)?;
+        let key_epoch = self.get_entry().get_key_epoch();
+        record_signed_proposal(&self.path, SignedProposal { key_epoch, update_digest })
+    }
+
+    /// Returns whether the current key or its predecessor has signed that update in this directory.
+    pub(crate) fn has_signed(&self, update_digest: &Digest) -> Result<bool> {
+        let proposals = read_signed_proposals(&self.path, self.get_entry().get_key_epoch())?;
+        Ok(proposals.iter().any(|it| it.update_digest == *update_digest))
     }
 
     /// Signs and stores `change` to the operator's own entry.

@@ -15,6 +15,7 @@ mod node_directory;
 mod ports;
 mod process;
 mod proposal;
+mod signed_proposals;
 
 pub use backup::{BackupPassphrase, restore_keys};
 pub use directory::OperatorDirectory;

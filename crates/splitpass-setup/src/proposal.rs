@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
-use splitpass_crypto::{SymmetricKey, seal};
+use splitpass_crypto::{Digest, SymmetricKey, seal};
 use splitpass_protocol::cluster::{
     Cluster, ClusterDocument, EpochKeys, KeyPolicy, OperatorChange, OperatorUpdate, Settings,
     SettingsUpdate, SignedUpdate,
@@ -72,6 +72,34 @@ impl Proposal {
         let others = views.iter().filter(|(holder, _)| *holder != operator).map(|(_, view)| view);
         let predecessor = cluster.find_common_link(operator, others);
         Ok(Self::new(Update::Replacement(OperatorUpdate { operator, predecessor, change })))
+    }
+
+    /// Returns the updates in `view` that `directory` lacks although it has signed them, because it
+    /// retired that key before they arrived. Each has a signature by the current key instead.
+    pub fn renew_signatures(directory: &OperatorDirectory, view: &Cluster) -> Result<Vec<Self>> {
+        let (cluster, document) = (directory.get_cluster(), view.get_document());
+        let settings = (document.settings_updates.iter())
+            .map(|it| (Update::Settings(it.update.clone()), &it.signatures));
+        let replacements = (document.operator_updates.iter().flatten())
+            .filter(|it| get_new_entry(&it.update).is_ok())
+            .map(|it| (Update::Replacement(it.update.clone()), &it.signatures));
+        let is_own_retired = |signature: &OperatorSignature| {
+            signature.operator == directory.get_operator() && cluster.has_retired_key(signature)
+        };
+        let mut proposals = Vec::new();
+        for (update, signatures) in settings.chain(replacements) {
+            let mut proposal = Self { signatures: signatures.clone(), ..Self::new(update) };
+            // An update that no longer follows the directory's chain has lost against another.
+            if !proposal.is_applied(cluster)
+                && signatures.iter().any(is_own_retired)
+                && directory.has_signed(&proposal.compute_digest())?
+                && proposal.is_current(cluster)
+            {
+                proposal.add_signature(directory)?;
+                proposals.push(proposal);
+            }
+        }
+        Ok(proposals)
     }
 
     /// Reads a proposal file.
@@ -143,17 +171,18 @@ impl Proposal {
     pub fn add_signature(&mut self, directory: &OperatorDirectory) -> Result<()> {
         let (cluster, keys) = (directory.get_cluster(), directory.get_keys());
         keys.validate(cluster)?;
-        let (signature, is_current) = match &self.update {
+        let signature = match &self.update {
             Update::Settings(update) => {
                 cluster.get_settings().validate_successor(&update.settings)?;
-                let current = cluster.propose_settings(update.settings.clone());
-                (keys.sign(cluster, update), current == *update)
+                keys.sign(cluster, update)
             }
-            Update::Replacement(update) => {
-                (keys.sign(cluster, update), cluster.has_link(update.operator, &update.predecessor))
-            }
+            Update::Replacement(update) => keys.sign(cluster, update),
         };
-        ensure!(is_current, "the proposal does not follow this operator's cluster.json");
+        ensure!(
+            self.is_current(cluster),
+            "the proposal does not follow this operator's cluster.json"
+        );
+        directory.record_signature(self.compute_digest())?;
         let is_other = |other: &OperatorSignature| other.operator != signature.operator;
         if let Update::Replacement(update) = &self.update {
             let update = SealedEnumerationKey(seal(
@@ -215,6 +244,22 @@ impl Proposal {
             |key: &&SymmetricKey| copies.values().filter(|copy| copy == key).count() >= THRESHOLD;
         (copies.values().find(has_quorum).cloned())
             .context("the proposal does not hold one enumeration key from three operators")
+    }
+
+    fn is_current(&self, cluster: &Cluster) -> bool {
+        match &self.update {
+            Update::Settings(update) => {
+                cluster.propose_settings(update.settings.clone()) == *update
+            }
+            Update::Replacement(update) => cluster.has_link(update.operator, &update.predecessor),
+        }
+    }
+
+    fn compute_digest(&self) -> Digest {
+        match &self.update {
+            Update::Settings(update) => update.compute_digest(),
+            Update::Replacement(update) => update.compute_digest(),
+        }
     }
 
     fn new(update: Update) -> Self {

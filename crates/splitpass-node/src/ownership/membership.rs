@@ -1,6 +1,5 @@
 //! Accepting, storing and spreading updates of `cluster.json`.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,26 +10,19 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{OperatorIndex, Partition};
 
-use super::{PeerRequest, PeerResponse, call};
+use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
 use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long after a key's retirement a peer's update may still be signed with it. That peer may have
-/// taken the update just before it saw the retirement, and a refusal would split the nodes.
-const RETIREMENT_GRACE_PERIOD: Duration = Duration::from_secs(60);
-/// Bounds the memory of [`Membership::earlier_clusters`].
-const MAX_EARLIER_CLUSTER_COUNT: usize = 8;
+pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Membership {
     update_lock: Mutex<()>,
-    /// The documents before the latest retirements, oldest first, each with the monotonic time at
-    /// which its grace period ends.
-    earlier_clusters: Mutex<VecDeque<(Duration, Arc<Cluster>)>>,
     /// Is held during [`follow_majority`], which all heartbeats of a round may call for.
     poll_lock: futures::lock::Mutex<()>,
+    pub(super) introduction: introduction::Introduction,
 }
 
 impl Node {
@@ -42,7 +34,7 @@ impl Node {
     pub fn update_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
-            cluster.merge(document)
+            cluster.merge(&self.defer_new_profile(cluster, document.clone()))
         })
     }
 
@@ -50,7 +42,9 @@ impl Node {
     pub fn reload_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
-            ignore_refused_updates(cluster.merge(document))
+            ignore_refused_updates(
+                cluster.merge(&self.defer_new_profile(cluster, document.clone())),
+            )
         })
     }
 
@@ -58,11 +52,21 @@ impl Node {
     pub fn merge_peer_document(&self, mut document: ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.attach_fork_proofs(&mut document);
-            let mut earlier_clusters = self.ownership.membership.earlier_clusters.lock();
-            earlier_clusters
-                .retain(|(end_time, _)| self.environment.get_monotonic_time() < *end_time);
-            let earlier = earlier_clusters.front().map_or(cluster, |(_, earlier)| earlier);
-            ignore_refused_updates(cluster.merge_since(earlier, &document))
+            ignore_refused_updates(cluster.merge(&self.defer_new_profile(cluster, document)))
+        })
+    }
+
+    /// Merges the `document` of a new node of `sender`, unless it forks that operator's chain.
+    pub(super) fn merge_offered_document(
+        &self,
+        sender: OperatorIndex,
+        document: ClusterDocument,
+    ) -> Result<(), Refusal> {
+        self.advance_cluster(|cluster| match cluster.check_same_branch(sender, &document) {
+            Ok(()) => {
+                ignore_refused_updates(cluster.merge(&self.defer_new_profile(cluster, document)))
+            }
+            Err(_) => Ok(None),
         })
     }
 
@@ -77,7 +81,23 @@ impl Node {
         if cluster.get_operator(self.operator).is_forked() {
             return Err(ClusterError::ForkedOperator(self.operator));
         }
+        introduction::check_not_rejected(self, &cluster)?;
         self.get_keys().validate(&cluster)
+    }
+
+    /// Leaves a new Argon2 profile in `document` to [`follow_majority`], unless this node has a vote.
+    ///
+    /// A client writes under a profile that any three operators' nodes list. Only among the owners of
+    /// partition 0 does that prove that no competing update will take the profile's index.
+    fn defer_new_profile(
+        &self,
+        cluster: &Cluster,
+        mut document: ClusterDocument,
+    ) -> ClusterDocument {
+        if !self.is_assigned(cluster, Partition(0)) {
+            document.remove_latest_profile();
+        }
+        document
     }
 
     fn advance_cluster(
@@ -93,26 +113,9 @@ impl Node {
             batch.put(Table::Metadata, CLUSTER_KEY, merged.get_document());
             self.store.write(batch)?;
             log_update(&merged);
-            self.start_grace_period(&merged);
             *self.cluster.write() = Arc::new(merged);
         }
         Ok(())
-    }
-
-    /// Keeps the current `cluster.json` for [`RETIREMENT_GRACE_PERIOD`] if `next` retires a key.
-    fn start_grace_period(&self, next: &Cluster) {
-        let list_epochs = |cluster: &Cluster| {
-            OperatorIndex::ALL.map(|it| cluster.get_operator(it).get_oldest_active_epoch())
-        };
-        let (current, mut earlier_clusters) =
-            (self.get_cluster(), self.ownership.membership.earlier_clusters.lock());
-        if list_epochs(&current) != list_epochs(next) {
-            if earlier_clusters.len() == MAX_EARLIER_CLUSTER_COUNT {
-                earlier_clusters.pop_front();
-            }
-            let end_time = self.environment.get_monotonic_time() + RETIREMENT_GRACE_PERIOD;
-            earlier_clusters.push_back((end_time, current));
-        }
     }
 }
 
@@ -173,6 +176,9 @@ pub(crate) async fn exchange_cluster(
     operator: OperatorIndex,
     address: &NodeAddress,
 ) -> Result<(), PeerError> {
+    if !introduction::publish_own_updates(node, operator, address).await? {
+        return Ok(());
+    }
     let request = PeerRequest::ExchangeCluster(Box::new(node.get_cluster().get_document().clone()));
     let PeerResponse::Cluster(document) =
         call(node, operator, address, request, EXCHANGE_TIMEOUT).await?
@@ -185,14 +191,6 @@ pub(crate) async fn exchange_cluster(
         follow_majority(node).await?;
     }
     Ok(())
-}
-
-pub(crate) fn answer_exchange(
-    node: &Node,
-    document: ClusterDocument,
-) -> Result<PeerResponse, Refusal> {
-    node.merge_peer_document(document)?;
-    Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
 }
 
 /// Turns the error of a merge for an update that is superseded, or needs three holders, into no change.
@@ -222,5 +220,9 @@ async fn follow_majority(node: &Node) -> Result<(), Refusal> {
     };
     let reports = join_all(OperatorIndex::ALL.map(fetch_report)).await;
     let reports = Reports(std::array::from_fn(|offset| reports[offset].as_ref()));
-    node.advance_cluster(|cluster| Ok(cluster.merge_reports(&reports)))
+    node.advance_cluster(|cluster| {
+        let has_vote = node.is_assigned(cluster, Partition(0));
+        let resolve_tie = || cluster.resolve_settings_tie(&reports).filter(|_| has_vote);
+        Ok(cluster.merge_reports(&reports).or_else(resolve_tie))
+    })
 }

@@ -19,6 +19,8 @@ pub enum PeerRequest {
     Heartbeat(Box<HeartbeatRequest>),
     /// Answered by [`PeerResponse::Cluster`], even if the sender's document is on another branch.
     GetCluster,
+    /// As [`Self::ExchangeCluster`], but a fork of the sender's own chain changes nothing.
+    OfferCluster(Box<ClusterDocument>),
 }
 
 /// The response to a [`PeerRequest`].

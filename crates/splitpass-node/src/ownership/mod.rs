@@ -4,6 +4,7 @@
 mod claim;
 mod clock;
 pub(crate) mod heartbeat;
+mod introduction;
 pub(crate) mod membership;
 mod messages;
 pub(crate) mod partitions;
@@ -53,9 +54,14 @@ pub(crate) fn handle_peer_request(
     request: PeerRequest,
 ) -> Result<PeerResponse, Refusal> {
     match request {
-        PeerRequest::ExchangeCluster(document) => membership::answer_exchange(node, *document),
-        PeerRequest::GetCluster => {
-            Ok(PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone())))
+        PeerRequest::ExchangeCluster(document) => {
+            node.merge_peer_document(*document)?;
+            Ok(build_cluster_response(node))
+        }
+        PeerRequest::GetCluster => Ok(build_cluster_response(node)),
+        PeerRequest::OfferCluster(document) => {
+            node.merge_offered_document(sender, *document)?;
+            Ok(build_cluster_response(node))
         }
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
     }
@@ -74,6 +80,10 @@ impl Node {
             PeerResponse::Heartbeat(_) => Err(build_variant_error()),
         }
     }
+}
+
+fn build_cluster_response(node: &Node) -> PeerResponse {
+    PeerResponse::Cluster(Box::new(node.get_cluster().get_document().clone()))
 }
 
 async fn call(

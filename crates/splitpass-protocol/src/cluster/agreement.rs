@@ -41,26 +41,33 @@ impl Reports<'_> {
         document: &ClusterDocument,
         operator: OperatorIndex,
     ) -> usize {
-        self.measure_confirmed_prefix(document, |it| &it.operator_updates[operator.to_offset()])
+        self.measure_held_prefix(document, THRESHOLD, |it| {
+            &it.operator_updates[operator.to_offset()]
+        })
     }
 
-    fn measure_confirmed_prefix<T: PartialEq>(
+    fn measure_held_prefix<T: PartialEq>(
         &self,
         document: &ClusterDocument,
+        holder_count: usize,
         get_chain: impl Fn(&ClusterDocument) -> &Vec<SignedUpdate<T>>,
     ) -> usize {
         let count =
             |it: &Cluster| count_common_updates(get_chain(document), get_chain(&it.document));
         let lengths = self.0.map(|report| report.map_or(0, count));
-        select_by_rank(&lengths, OPERATOR_COUNT - THRESHOLD).unwrap_or(0)
+        select_by_rank(&lengths, OPERATOR_COUNT - holder_count).unwrap_or(0)
     }
 
-    /// Iterates over the distinct reports, each without the updates that fewer than three hold.
+    /// Iterates over the distinct reports, each without the updates that fewer than `holder_count`
+    /// operators hold.
     ///
     /// Copies of an update may differ in their signatures, so one that does not verify hides no other.
-    fn iter_confirmed_documents(&self) -> impl Iterator<Item = ClusterDocument> {
+    pub fn iter_held_documents(
+        &self,
+        holder_count: usize,
+    ) -> impl Iterator<Item = ClusterDocument> {
         let reports: Vec<_> = self.0.into_iter().flatten().map(Cluster::get_document).collect();
-        let count = if reports.len() < THRESHOLD { 0 } else { reports.len() };
+        let count = if reports.len() < holder_count { 0 } else { reports.len() };
         (0..count).filter_map(move |index| {
             let source = reports[index];
             if reports[..index].contains(&source) {
@@ -70,15 +77,18 @@ impl Reports<'_> {
             for (operator, chain) in
                 std::iter::zip(OperatorIndex::ALL, &mut document.operator_updates)
             {
-                chain.truncate(self.count_confirmed_updates(source, operator));
+                chain.truncate(self.measure_held_prefix(source, holder_count, |it| {
+                    &it.operator_updates[operator.to_offset()]
+                }));
             }
-            let settings_count = self.measure_confirmed_prefix(source, |it| &it.settings_updates);
+            let settings_count =
+                self.measure_held_prefix(source, holder_count, |it| &it.settings_updates);
             document.settings_updates.truncate(settings_count);
             document.forked_keys.retain(|signed| {
                 let has_update = |report: &&&ClusterDocument| {
                     report.iter_updates().any(|other| other.update == signed.update)
                 };
-                reports.iter().filter(has_update).count() >= THRESHOLD
+                reports.iter().filter(has_update).count() >= holder_count
             });
             Some(document)
         })
@@ -128,7 +138,7 @@ impl Cluster {
             return None;
         }
         let mut latest = None;
-        for confirmed in reports.iter_confirmed_documents() {
+        for confirmed in reports.iter_held_documents(THRESHOLD) {
             let current: &Self = latest.as_ref().unwrap_or(self);
             let mut document = current.document.clone();
             for (operator, candidate) in
@@ -162,10 +172,36 @@ impl Cluster {
     /// Their signers' keys may be retired by now: an honest operator took them while they were not.
     /// They also replace as many other settings updates or replacements of this cluster.
     pub fn merge_reports(&self, reports: &Reports<'_>) -> Option<Self> {
-        reports.iter_confirmed_documents().fold(None, |latest: Option<Self>, document| {
+        reports.iter_held_documents(THRESHOLD).fold(None, |latest: Option<Self>, document| {
             let current = latest.as_ref().unwrap_or(self);
             current.merge_vouched(&document, Vouching::ThreeOperators).ok().flatten().or(latest)
         })
+    }
+
+    /// Returns this cluster with the lowest of the competing updates in place of its last settings
+    /// update, if each operator holds one of them and none has three holders.
+    ///
+    /// No operator then leaves the lowest, so the result does not depend on the reports' times.
+    pub fn resolve_settings_tie(&self, reports: &Reports<'_>) -> Option<Self> {
+        let (_, prefix) = self.document.settings_updates.split_last()?;
+        let mut candidates = Vec::new();
+        for report in reports.0 {
+            let chain = &report?.document.settings_updates;
+            let is_sibling = count_common_updates(prefix, chain) == prefix.len();
+            candidates.push(chain.get(prefix.len()).filter(|_| is_sibling)?);
+        }
+        let count_holders = |signed: &SignedUpdate<_>| {
+            candidates.iter().filter(|it| it.update == signed.update).count()
+        };
+        if candidates.iter().any(|signed| count_holders(signed) >= THRESHOLD) {
+            return None;
+        }
+        let lowest = candidates.iter().min_by_key(|signed| signed.update.compute_digest().0)?;
+        let mut document = self.document.clone();
+        document.settings_updates.pop();
+        let resolved =
+            Self::verify(document).ok()?.append_settings_update((*lowest).clone()).ok()?;
+        (resolved.digest != self.digest).then_some(resolved)
     }
 
     /// Returns whether `document` has more settings updates or replacements than this cluster.
@@ -201,6 +237,18 @@ impl Cluster {
     pub fn verify_report(&self, document: ClusterDocument) -> Result<Self, ClusterError> {
         self.check_genesis(&document)?;
         Self::verify(document)
+    }
+}
+
+impl ClusterDocument {
+    /// Removes the last settings update if it adds an Argon2 profile.
+    pub fn remove_latest_profile(&mut self) {
+        let updates = self.settings_updates.iter().rev().map(|it| &it.update.settings);
+        let mut profiles =
+            updates.chain(Some(&self.genesis.settings)).map(|it| &it.argon2_profiles);
+        if profiles.next() != profiles.next() {
+            self.settings_updates.pop();
+        }
     }
 }
 

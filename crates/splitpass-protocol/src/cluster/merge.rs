@@ -29,9 +29,9 @@ const SETTINGS_CHAIN: &str = "the settings";
 
 /// Who states that a document's updates were signed while their keys were active.
 #[derive(Clone, Copy)]
-pub(super) enum Vouching<'a> {
-    /// The keys must not be retired in this cluster.
-    Nobody(&'a Cluster),
+pub(super) enum Vouching {
+    /// The keys must not be retired in the pinned cluster.
+    Nobody,
     ThreeOperators,
 }
 
@@ -98,16 +98,7 @@ impl Cluster {
     /// updates, and is an error if nothing else is new. The keys of both branches are kept. A key that
     /// this cluster has retired, or a forked one, cannot sign a new update, whatever `document` claims.
     pub fn merge(&self, document: &ClusterDocument) -> Result<Option<Self>, ClusterError> {
-        self.merge_since(self, document)
-    }
-
-    /// As [`Self::merge`], and also accepts the keys that were retired after `earlier`.
-    pub fn merge_since(
-        &self,
-        earlier: &Self,
-        document: &ClusterDocument,
-    ) -> Result<Option<Self>, ClusterError> {
-        self.merge_vouched(document, Vouching::Nobody(earlier))
+        self.merge_vouched(document, Vouching::Nobody)
     }
 
     pub(super) fn check_genesis(&self, document: &ClusterDocument) -> Result<(), ClusterError> {
@@ -121,12 +112,12 @@ impl Cluster {
     pub(super) fn merge_vouched(
         &self,
         document: &ClusterDocument,
-        vouching: Vouching<'_>,
+        vouching: Vouching,
     ) -> Result<Option<Self>, ClusterError> {
         self.check_genesis(document)?;
         validate_format_version(document)?;
         let reject_retired_keys = |signatures: &[OperatorSignature]| match vouching {
-            Vouching::Nobody(cluster) => cluster.reject_retired_keys(signatures),
+            Vouching::Nobody => self.reject_retired_keys(signatures),
             Vouching::ThreeOperators => Ok(()),
         };
         let mut merged = self.document.clone();
@@ -154,7 +145,7 @@ impl Cluster {
         let signers = cluster.as_ref().unwrap_or(self);
         // A replacement may since have superseded the rotation that added a signer's key.
         let policy = match vouching {
-            Vouching::Nobody(_) => KeyPolicy::Listed,
+            Vouching::Nobody => KeyPolicy::Listed,
             Vouching::ThreeOperators => KeyPolicy::Historical,
         };
         let check_signers = |new: &[SignedUpdate<SettingsUpdate>]| {
@@ -165,14 +156,16 @@ impl Cluster {
         };
         let (chain, candidate) = (&mut merged.settings_updates, &document.settings_updates);
         let name = SETTINGS_CHAIN.to_owned();
-        let result = merge_chain(name, chain, candidate, vouching, |_| true, check_signers);
+        let mut result = merge_chain(name, chain, candidate, vouching, |_| true, check_signers);
         if merged.settings_updates != self.document.settings_updates {
             let verified = Self::verify(merged)?;
             // Clients write under no Argon2 profile of a branch that fewer than three operators hold.
-            if let Vouching::Nobody(_) = vouching {
-                self.settings.validate_successor(&verified.settings)?;
+            match (vouching, self.settings.validate_successor(&verified.settings)) {
+                (Vouching::Nobody, Err(_)) => {
+                    result = Err(ClusterError::Fork(SETTINGS_CHAIN.to_owned()));
+                }
+                _ => cluster = Some(verified),
             }
-            cluster = Some(verified);
         }
         match cluster.filter(|cluster| cluster.digest != self.digest) {
             None => result.and(refusal),
@@ -356,7 +349,7 @@ fn merge_chain<T: Clone + PartialEq>(
     name: String,
     pinned: &mut Vec<SignedUpdate<T>>,
     candidate: &[SignedUpdate<T>],
-    vouching: Vouching<'_>,
+    vouching: Vouching,
     needs_quorum: impl Fn(&T) -> bool,
     check_signers: impl FnOnce(&[SignedUpdate<T>]) -> Result<(), ClusterError>,
 ) -> Result<(), ClusterError> {

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, ensure};
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::OperatorChange;
 use splitpass_server::{AdminError, AdminRequest, NodeStatus};
+use splitpass_setup::Proposal;
 use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
 
-use super::session::{AdminSession, report_failures};
+use super::session::{AdminSession, report_failures, survey_operators};
 use super::shares::ShareLossOption;
 use crate::probe::Unavailable;
 
@@ -150,6 +151,28 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
     report_failures(session.broadcast_request(&session.list_nodes(), &AdminRequest::Reload).await);
     println!("The key epochs before {key_epoch} are retired. Only their HPKE keys are kept.");
     super::print_copy_instructions(&session.directory);
+    complete_proposals(session).await
+}
+
+/// Publishes each proposal that some nodes took just before the retirement of this operator's
+/// signature on it. The others refuse it until it has a new one.
+///
+/// Call it once the nodes have the retirement, after which none takes such a proposal.
+async fn complete_proposals(session: &mut AdminSession) -> Result<()> {
+    for (_, view) in survey_operators(&session.directory).await.0 {
+        for proposal in Proposal::renew_signatures(&session.directory, &view)? {
+            let cluster = match proposal.apply(session.directory.get_cluster()) {
+                Ok(cluster) => cluster,
+                Err(error) => {
+                    eprintln!("warning: only some operators hold a proposal: {error:#}");
+                    continue;
+                }
+            };
+            session.propagate_update(&cluster).await?;
+            session.directory.merge_document(cluster.get_document())?;
+            println!("Signed a proposal again that was applied during the retirement.");
+        }
+    }
     Ok(())
 }
 

@@ -275,7 +275,7 @@ async fn update_directory(path: &Path) -> Result<(OperatorDirectory, Vec<View>)>
 ///
 /// This operator is one of those only if a node that serves partitions has answered. A node with an
 /// empty disk knows no more than the directory from which it was installed.
-async fn survey_operators(directory: &OperatorDirectory) -> (Vec<View>, OperatorSet) {
+pub(super) async fn survey_operators(directory: &OperatorDirectory) -> (Vec<View>, OperatorSet) {
     let (cluster, operator) = (directory.get_cluster(), directory.get_operator());
     let list_others = |views: &[View]| -> OperatorSet {
         views.iter().map(|view| view.0).filter(|other| *other != operator).collect()

@@ -195,3 +195,43 @@ fn a_rotation_in_two_copies_of_a_directory_forks_no_chain() {
     administer(&cluster, 1, &["rotate", "activate"]);
     assert!(!cluster.open_operator(1).get_entry().is_forked());
 }
+
+/// Operators 1 and 2 have taken a proposal while its third signer retired its key.
+fn retire_beside_proposal(cluster: &TestCluster, proposal_path: &str) {
+    for step in ["prepare", "activate"] {
+        administer(cluster, 3, &["rotate", step]);
+    }
+    [1, 2].into_iter().for_each(|operator| cluster.kill_operator(operator));
+    administer(cluster, 3, &["rotate", "retire", "--immediately"]);
+    for operator in [1, 2] {
+        store_proposal(proposal_path, &cluster.read_config(operator, 1).files.cluster);
+    }
+    cluster.start_operators(&[1, 2]);
+}
+
+#[test]
+fn retirement_completes_a_proposal_that_its_operator_has_signed_and_no_other() {
+    for is_replacement in [false, true] {
+        let cluster = TestCluster::start();
+        let path = match is_replacement {
+            true => sign_replacement(&cluster),
+            false => sign_argon2_profile(&cluster, "64,2,1"),
+        };
+        retire_beside_proposal(&cluster, &path);
+        let get_revision =
+            |operator| fetch_node_status(&cluster, operator)["cluster_revision"].clone();
+        let final_revision = if is_replacement { 10_003 } else { 4 };
+        wait_until("operator 1 has the retirement too", || get_revision(1) == final_revision);
+
+        // Without its record, the directory cannot tell the signature from a thief's.
+        let record_path = cluster.get_operator_path(3).join("signed-proposals.json");
+        let moved_path = cluster.build_path("signed-proposals.json");
+        std::fs::rename(&record_path, &moved_path).ok();
+        administer(&cluster, 3, &["rotate", "retire"]);
+        assert_eq!([3, 4].map(get_revision), [3, 3]);
+
+        std::fs::rename(&moved_path, &record_path).unwrap();
+        administer(&cluster, 3, &["rotate", "retire"]);
+        assert_eq!([1, 2, 3, 4].map(get_revision), [final_revision; 4]);
+    }
+}

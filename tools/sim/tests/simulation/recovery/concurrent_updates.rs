@@ -1,8 +1,11 @@
 //! Updates of `cluster.json` that reach the nodes in different orders.
 #![allow(clippy::unwrap_used)]
 
-use splitpass_protocol::cluster::{Cluster, EpochKeys, OperatorChange, SignedUpdate};
-use splitpass_sim::Simulation;
+use std::sync::Arc;
+
+use splitpass_protocol::NodeId;
+use splitpass_protocol::cluster::{Cluster, EpochKeys, NodeAddress, OperatorChange, SignedUpdate};
+use splitpass_sim::{NodeName, Simulation};
 
 use crate::support::{SECOND, get_name, get_operator};
 
@@ -32,25 +35,12 @@ fn list_key_epochs(simulation: &Simulation) -> [u32; 4] {
 }
 
 #[test]
-fn replacement_that_overlaps_a_signers_retirement_reaches_all_nodes() {
-    let simulation = Simulation::new(0);
-    let (replaced, retired) = sign_replacement_and_retirement(&simulation);
-    give_cluster(&simulation, [1, 2], &replaced);
-    give_cluster(&simulation, [3, 4], &retired);
-    simulation.advance_time(5 * SECOND);
-    assert_eq!(list_key_epochs(&simulation), [10_000; 4]);
-}
-
-#[test]
-fn replacement_under_a_key_that_was_retired_a_minute_ago_is_refused() {
+fn replacement_under_a_key_that_was_just_retired_is_refused() {
     let simulation = Simulation::new(1);
     let (replaced, retired) = sign_replacement_and_retirement(&simulation);
-    simulation.partition(&[get_name(1), get_name(2)]);
     give_cluster(&simulation, [1, 2], &replaced);
     give_cluster(&simulation, [3, 4], &retired);
     assert!(simulation.get_node(get_name(3)).update_cluster(replaced.get_document()).is_err());
-    simulation.advance_time(61 * SECOND);
-    simulation.network.heal();
     simulation.advance_time(5 * SECOND);
     assert_eq!(list_key_epochs(&simulation), [10_000, 10_000, 0, 0]);
 
@@ -61,4 +51,38 @@ fn replacement_under_a_key_that_was_retired_a_minute_ago_is_refused() {
     simulation.advance_time(5 * SECOND);
     let digests = [1, 4].map(|it| *simulation.get_node(get_name(it)).get_cluster().get_digest());
     assert_eq!(digests[0], digests[1]);
+}
+
+/// Each node's file comes from its own copy of the directory of operator 2, whose only node is down.
+#[test]
+fn nodes_that_two_copies_of_a_directory_have_added_fork_no_chain() {
+    for (seed, delay) in (2..).zip([0, 0, 0, 5].map(|seconds| seconds * SECOND)) {
+        let simulation = Simulation::new(seed);
+        let (cluster, operator) = (simulation.get_cluster(), get_operator(2));
+        simulation.crash(get_name(2));
+        for id in [2, 3] {
+            let address = format!("node-{id}.example:443");
+            let node = NodeAddress {
+                id: NodeId(id),
+                client_address: address.clone(),
+                peer_address: address,
+            };
+            let change = OperatorChange::PutNodes(vec![node]);
+            let branch = cluster.change_own_entry(&simulation.get_keys(operator), change).unwrap();
+            simulation.set_cluster(Arc::new(branch));
+            simulation.start(NodeName::new(2, id));
+            simulation.advance_time(delay);
+        }
+        simulation.advance_time(10 * SECOND);
+        let clusters = [1, 3, 4, 5].map(|it| simulation.get_node(get_name(it)).get_cluster());
+        for cluster in &clusters {
+            assert!(!cluster.get_operator(operator).is_forked());
+            assert_eq!(
+                (cluster.get_revision(), cluster.get_digest()),
+                (1, clusters[0].get_digest())
+            );
+        }
+        let is_usable = |id| simulation.get_node(NodeName::new(2, id)).check_signing_keys().is_ok();
+        assert_ne!(is_usable(2), is_usable(3));
+    }
 }

@@ -1,0 +1,45 @@
+//! Updates of `cluster.json` that nodes fetch from client ports, because the peer ports are blocked.
+
+use splitpass_protocol::cluster::{Cluster, OperatorChange};
+use splitpass_setup::files::write_cluster;
+use splitpass_testkit::{TestCluster, wait_until};
+
+/// Returns the initial `cluster.json` with `update_count` updates to the entry of `operator`.
+fn sign_updates(cluster: &TestCluster, operator: u8, update_count: usize) -> Cluster {
+    let directory = cluster.open_operator(operator);
+    (0..update_count).fold(directory.get_cluster().clone(), |current, _| {
+        let change = OperatorChange::PutNodes(Vec::new());
+        current.change_own_entry(directory.get_keys(), change).unwrap()
+    })
+}
+
+/// Returns the last revision of `cluster.json` in the audit log of `operator`.
+fn read_revision(cluster: &TestCluster, operator: u8) -> u64 {
+    let path = cluster.read_config(operator, 1).files.audit_log;
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    let lines = text.lines().filter_map(|it| serde_json::from_str::<serde_json::Value>(it).ok());
+    lines.filter_map(|line| line["revision"].as_u64()).next_back().unwrap_or(0)
+}
+
+#[test]
+fn client_ports_give_a_node_only_the_updates_that_two_operators_hold() {
+    let cluster = TestCluster::create(Default::default());
+    let (rotated, stolen) = (sign_updates(&cluster, 3, 1), sign_updates(&cluster, 5, 2));
+    for (operator, document) in [(3, &rotated), (4, &rotated), (5, &stolen)] {
+        write_cluster(&cluster.read_config(operator, 1).files.cluster, document).unwrap();
+    }
+    // The thief's node runs first, so every poll that reaches the others reaches it too.
+    for operator in [5, 4, 3, 2, 1] {
+        let address = cluster.reserve_address();
+        cluster.edit_config(operator, 1, |config| config.listen.peer = address.parse().unwrap());
+        cluster.spawn_node(operator, 1);
+        wait_until("the node runs", || cluster.read_log(operator, 1).contains("listening"));
+    }
+    wait_until("all nodes have the update of operator 3", || {
+        [(1, 0), (2, 0), (5, 2)].iter().all(|it| read_revision(&cluster, it.0) > it.1)
+    });
+    for operator in 1..=4 {
+        cluster.stop_node(operator, 1);
+        assert_eq!(read_revision(&cluster, operator), 1, "operator {operator}");
+    }
+}

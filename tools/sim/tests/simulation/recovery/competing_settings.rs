@@ -1,0 +1,104 @@
+//! Settings updates with one predecessor that reach different nodes.
+#![allow(clippy::unwrap_used)]
+
+use splitpass_crypto::Argon2Profile;
+use splitpass_protocol::cluster::{Cluster, Settings, SignedUpdate};
+
+use super::*;
+use crate::support::get_operator;
+
+fn sign_settings(
+    simulation: &Simulation,
+    cluster: &Cluster,
+    edit: impl FnOnce(&mut Settings),
+) -> Cluster {
+    let mut settings = cluster.get_settings().clone();
+    edit(&mut settings);
+    let update = cluster.propose_settings(settings);
+    let sign = |signer| simulation.get_keys(get_operator(signer)).sign(cluster, &update);
+    let signatures = [1, 2, 3].map(sign).into();
+    cluster.append_settings_update(SignedUpdate { update, signatures }).unwrap()
+}
+
+fn sign_argon2_profile(simulation: &Simulation, iterations: u32) -> Cluster {
+    sign_settings(simulation, &simulation.get_cluster(), |settings| {
+        settings.argon2_profiles.push(Argon2Profile { iterations, ..Argon2Profile::MINIMAL });
+        settings.current_argon2_profile = 1;
+    })
+}
+
+fn give_cluster(simulation: &Simulation, name: NodeName, cluster: &Cluster) {
+    simulation.get_node(name).update_cluster(cluster.get_document()).unwrap();
+}
+
+fn count_holders(simulation: &Simulation, cluster: &Cluster) -> usize {
+    let get_digest = |name| *simulation.get_node(name).get_cluster().get_digest();
+    simulation
+        .list_nodes()
+        .into_iter()
+        .filter(|it| get_digest(*it) == *cluster.get_digest())
+        .count()
+}
+
+#[test]
+fn node_with_an_abandoned_argon2_profile_follows_two_other_updates() {
+    for is_restarted in [false, true] {
+        let simulation = Simulation::new(0);
+        simulation.partition(&[get_name(1)]);
+        give_cluster(&simulation, get_name(1), &sign_argon2_profile(&simulation, 2));
+        let first = sign_settings(&simulation, &simulation.get_cluster(), |it| it.guess_limit = 9);
+        let second = sign_settings(&simulation, &first, |it| it.min_password_length = 10);
+        give_cluster(&simulation, get_name(2), &second);
+        simulation.advance_time(5 * SECOND);
+        if is_restarted {
+            simulation.set_cluster(Arc::new(second.clone()));
+            simulation.restart(get_name(1));
+        }
+        simulation.network.heal();
+        simulation.advance_time(5 * SECOND);
+        assert_eq!(count_holders(&simulation, &second), 5);
+    }
+}
+
+#[test]
+fn nodes_agree_on_one_of_three_simultaneous_proposals() {
+    for holders in [[0, 0, 1, 1, 2], [0, 1, 2, 2, 0], [2, 1, 0, 1, 2]] {
+        let simulation = Simulation::new(1);
+        let branches = [2, 3, 4].map(|iterations| sign_argon2_profile(&simulation, iterations));
+        for (operator, index) in (1..).zip(holders) {
+            give_cluster(&simulation, get_name(operator), &branches[index]);
+        }
+        simulation.advance_time(10 * SECOND);
+        let counts = branches.each_ref().map(|branch| count_holders(&simulation, branch));
+        assert!(counts.contains(&5), "{counts:?}");
+    }
+}
+
+#[test]
+fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
+    let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+    let simulation = Simulation::with_config(2, config);
+    let [losing, winning] = [2, 3].map(|iterations| sign_argon2_profile(&simulation, iterations));
+    let cluster = simulation.get_cluster();
+    let get_owner_id = |username: &String| {
+        let account = splitpass_client_core::Username::parse(username).unwrap();
+        let partition = cluster.get_partition(&account.derive_account(cluster.get_id()));
+        cluster.get_owner(get_operator(1), partition).id
+    };
+    let mut usernames = (0..).map(|index| format!("user-{index}"));
+    let username = usernames.find(|it| get_owner_id(it) == NodeId(2)).unwrap();
+
+    // The owners of partition 0 decide, and the account's nodes have yet to hear of that.
+    drop_peer_requests(&simulation, |sender, receiver, _| sender.id != receiver.id);
+    for operator in 1..=5 {
+        give_cluster(&simulation, get_name(operator), &winning);
+        give_cluster(&simulation, NodeName::new(operator, 2), &losing);
+    }
+    simulation.block_on(register_account(&simulation, &username));
+    simulation.network.clear_interceptor();
+    simulation.advance_time(15 * SECOND);
+    assert_eq!(count_holders(&simulation, &winning), 10);
+    let (client, request) = (simulation.create_client(), SessionRequest::default());
+    let login = client.login(&username, OLD_PASSWORD, &request, Default::default());
+    assert_eq!(get_code(simulation.block_on(login)), "ok");
+}
