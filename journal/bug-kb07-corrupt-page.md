@@ -13,20 +13,19 @@ key range, and those of the neighbors that LMDB may touch.
 A start that finds the database corrupt or truncated copies the rows that valid pages reach, with a damaged range for each gap, and keeps
 the log. The store is then suspect, and the node fetches only what is missing.
 
-The guard file is synced before a group is acknowledged, unless the group has only login attempts.
+The guard file is synced before any group is acknowledged. Groups of login attempts were exempt at first.
 
-**Cost.** A lookup reads three or four pages more, and a write waits for a second sync. With 40,000 accounts at 600 logins a second, in
+**Cost.** A lookup reads three or four pages more, and a write or login waits for a second sync, which doubles the syncs of a busy node. Before
+logins had that sync, with 40,000 accounts at 600 logins a second, in
 debug builds on a shared machine, the cost was below the noise of one run each (635 us of CPU per login and node before, 586 us after). It
 was not measured on a large database. Copying the rows needs room for a second database.
 
-**Tests.** The four tests in `tests::pages` failed before.
+**Tests.** The four tests in `tests::pages` failed before. `corrupt_last_group_is_suspect_after_a_power_loss` failed for attempts until they had the sync.
 `node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_restart` runs real processes. Two tests in `tests::corruption`
 changed: a row on the corrupt page is now refused, and a truncated file no longer has to open empty.
 
 **Still open.** A truncation that takes the roots of the tables still leaves nothing. A scan of all leaves could not tell current pages from
 freed ones, and would bring back old credentials.
-
-A last group of attempts that a power loss corrupts still passes for a torn one. Closing that would add a sync to every login.
 
 The correction of one bit still accepts worse damage to a row of 1 kB with a probability of 8,000 in 2^32. A longer checksum would have to
 rewrite every row, and without the correction one bit at each of three operators could stop a partition.

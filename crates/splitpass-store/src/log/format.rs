@@ -4,7 +4,7 @@
 //! encodings of its batches, padded to [`BLOCK_BYTES`], so a write never touches a synced block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_protocol::store::{Table, WriteBatch};
+use splitpass_protocol::store::WriteBatch;
 
 use crate::engine::validate_batch;
 
@@ -18,7 +18,6 @@ pub const HEADER_BYTES: usize = 32;
 pub struct GroupBuilder {
     bytes: Vec<u8>,
     batch_count: u32,
-    has_only_attempts: bool,
 }
 
 /// Replays segments, which must be given in the order of their first positions.
@@ -65,20 +64,13 @@ impl GroupBuilder {
     pub fn reuse_buffer(mut bytes: Vec<u8>) -> Self {
         bytes.clear();
         bytes.resize(HEADER_BYTES, 0);
-        Self { bytes, batch_count: 0, has_only_attempts: true }
+        Self { bytes, batch_count: 0 }
     }
 
     /// Appends `batch`.
     pub fn push_batch(&mut self, batch: &WriteBatch) {
         batch.serialize(&mut self.bytes).expect("writing to a Vec cannot fail");
         self.batch_count += 1;
-        self.has_only_attempts &=
-            batch.0.iter().all(|it| matches!(it.table, Table::Attempts | Table::Confirmations));
-    }
-
-    /// Returns whether the group changes nothing but login attempts and their confirmations.
-    pub fn has_only_attempts(&self) -> bool {
-        self.has_only_attempts
     }
 
     /// Returns whether the group has no batch.

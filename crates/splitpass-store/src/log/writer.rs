@@ -13,7 +13,7 @@ use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
 /// A larger buffer, left by a bulk write, is not kept for the next group.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 
-const GUARD_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where the next group goes.
 pub(crate) struct LogWriter {
@@ -28,12 +28,8 @@ impl LogWriter {
         let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
         while let Some((group, last_position)) = engine.log.take_group(buffer) {
             let start_time = Instant::now();
-            // Only a synced mark tells a last group that a power loss has corrupted from a torn one.
-            let needs_synced_mark = !group.has_only_attempts();
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
-            while let Err(error) =
-                self.append_group(engine, &buffer, last_position, needs_synced_mark)
-            {
+            while let Err(error) = self.append_group(engine, &buffer, last_position) {
                 if !engine.log.has_failed() {
                     tracing::error!(%error, "cannot write the log; refusing writes until it works");
                 }
@@ -61,7 +57,6 @@ impl LogWriter {
         engine: &Engine,
         group: &[u8],
         last_position: u64,
-        needs_synced_mark: bool,
     ) -> io::Result<()> {
         // Without a free segment the current one grows, which costs a slower sync but no stall.
         let is_full = self.offset + group.len() as u64 > self.segment.length;
@@ -72,31 +67,29 @@ impl LogWriter {
         }
         self.segment.write_durably(self.offset, group)?;
         engine.guard.raise_high_water_mark(last_position)?;
-        if needs_synced_mark {
-            engine.guard.sync_high_water_mark()?;
-        }
+        // Only a synced mark tells a last group that a power loss has corrupted from a torn one.
+        engine.guard.sync_high_water_mark()?;
         self.segment.last_position = last_position;
         self.offset += group.len() as u64;
         Ok(())
     }
 }
 
-/// Prepares free segments and syncs the guard file until the store closes.
+/// Prepares free segments, and makes room for a rebuild, until the store closes.
 pub(crate) fn maintain_files(engine: &Engine) {
-    let mut guard_sync_time = Instant::now();
+    let mut maintenance_time = Instant::now();
     let mut delay = POLL_INTERVAL;
     while !engine.shutdown.wait_for(delay) {
         let written_bytes = engine.counters.log_written_bytes.load(Relaxed);
-        let mut result = engine.segments.maintain_free_segments(written_bytes);
-        if guard_sync_time.elapsed() >= GUARD_SYNC_INTERVAL {
-            guard_sync_time = Instant::now();
+        let result = engine.segments.maintain_free_segments(written_bytes);
+        if maintenance_time.elapsed() >= MAINTENANCE_INTERVAL {
+            maintenance_time = Instant::now();
             crate::scrub::make_room_for_rebuild(engine);
-            result = result.and(engine.guard.sync_high_water_mark());
         }
         delay = result.map_or_else(
             |error| {
-                tracing::warn!(%error, "cannot prepare a log segment or sync the guard file");
-                GUARD_SYNC_INTERVAL
+                tracing::warn!(%error, "cannot prepare a log segment");
+                MAINTENANCE_INTERVAL
             },
             |()| POLL_INTERVAL,
         );

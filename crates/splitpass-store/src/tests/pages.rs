@@ -141,7 +141,7 @@ fn start_after_a_corrupt_page_keeps_the_rows_of_the_other_pages_and_of_the_log()
 /// Writes one row of `table`, and corrupts its group as a power loss ends the process.
 fn corrupt_last_group_in_power_loss(fixture: &Fixture, table: Table) {
     let store = fixture.open_expecting(Intact);
-    // Without the threads that would sync the guard file a second later.
+    // Only the writer of the log remains to sync the guard file.
     store.engine.shutdown.request();
     let position = store.write(WriteBatch::default().put(table, b"a", b"value of a").clone());
     block_on(store.wait_until_durable(position.unwrap())).unwrap();
@@ -156,19 +156,12 @@ fn corrupt_last_group_in_power_loss(fixture: &Fixture, table: Table) {
 }
 
 #[test]
-fn corrupt_last_group_with_a_record_is_suspect_after_a_power_loss() {
-    let fixture = Fixture::new();
-    corrupt_last_group_in_power_loss(&fixture, Table::Records);
-    fixture.open_expecting(Suspect);
-}
-
-#[test]
-#[should_panic(expected = "a synced attempt is lost unnoticed")]
-fn known_issue_corrupt_last_group_of_attempts_passes_for_a_torn_one() {
-    let fixture = Fixture::new();
-    corrupt_last_group_in_power_loss(&fixture, Table::Attempts);
-    let origin = DiskStore::open(&fixture.options).unwrap().get_origin();
-    assert!(origin == Suspect, "a synced attempt is lost unnoticed");
+fn corrupt_last_group_is_suspect_after_a_power_loss() {
+    for table in [Table::Records, Table::Attempts] {
+        let fixture = Fixture::new();
+        corrupt_last_group_in_power_loss(&fixture, table);
+        fixture.open_expecting(Suspect);
+    }
 }
 
 #[test]
