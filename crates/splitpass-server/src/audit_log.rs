@@ -5,15 +5,17 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use splitpass_node::{AuditError, Node};
 use tokio::sync::oneshot;
+use tracing::Metadata;
+use tracing_subscriber::fmt::MakeWriter;
 
 use crate::ServerError;
 
@@ -26,10 +28,28 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The queue of the audit log. Each [`Write::write`] adds one line and never blocks.
+/// The queue of the audit log.
 pub(crate) struct AuditLog {
     commands: SyncSender<Command>,
     state: Arc<State>,
+    retention: Mutex<Retention>,
+}
+
+/// Gives the `tracing` subscriber a writer for each event.
+pub(crate) struct LineWriters(pub(crate) Arc<AuditLog>);
+
+/// Adds the line of one event.
+pub(crate) struct LineWriter<'a> {
+    log: &'a AuditLog,
+    /// False for a line whose emitter stores it.
+    needs_retention: bool,
+}
+
+/// Where a copy of each line stays until the file durably has it.
+enum Retention {
+    /// The lines of a node that is still starting.
+    Pending(Vec<String>),
+    Store(Weak<Node>),
 }
 
 enum Command {
@@ -64,7 +84,22 @@ impl AuditLog {
         let writer = Writer { path: path.to_owned(), file, state: Arc::clone(&state) };
         let builder = std::thread::Builder::new().name("audit-log".to_owned());
         builder.spawn(move || writer.run(&receiver)).map_err(ServerError::Runtime)?;
-        Ok(Arc::new(Self { commands, state }))
+        let retention = Mutex::new(Retention::Pending(Vec::new()));
+        Ok(Arc::new(Self { commands, state, retention }))
+    }
+
+    /// Keeps the earlier and all later lines in the store of `node` until the file durably has them.
+    pub(crate) fn attach_store(&self, node: &Arc<Node>) {
+        let retention = Retention::Store(Arc::downgrade(node));
+        if let Retention::Pending(lines) = std::mem::replace(&mut *self.retention.lock(), retention)
+        {
+            lines.iter().for_each(|line| node.retain_audit_line(line, || ()));
+        }
+    }
+
+    /// Keeps no later line in the store.
+    pub(crate) fn detach_store(&self) {
+        *self.retention.lock() = Retention::Store(Weak::new());
     }
 
     /// Makes later lines go to the file that now has the log's path.
@@ -109,7 +144,7 @@ impl AuditLog {
         }
     }
 
-    /// Completes when this log durably has the line of each decision that `node` has stored.
+    /// Completes when this log durably has each line that `node` has stored.
     pub(crate) async fn settle_backlog(&self, node: &Node) {
         let sync_log = || async {
             while self.sync().await.is_err() {
@@ -117,8 +152,12 @@ impl AuditLog {
             }
             self.get_dropped_count() + self.state.failed_sync_count.load(SeqCst)
         };
+        let repeat_line = |line: &str| {
+            let fields = line.strip_prefix('{').unwrap_or(line);
+            self.append_line(format!(r#"{{"is_repeated":true,{fields}"#).as_bytes());
+        };
         // The store reports its own failures, and the next call continues.
-        while node.settle_audit_backlog(sync_log).await == Ok(true) {}
+        while node.settle_audit_backlog(repeat_line, sync_log).await == Ok(true) {}
     }
 
     /// Calls [`Self::settle_backlog`] for as long as the node runs.
@@ -138,14 +177,54 @@ impl AuditLog {
             _ => self.check_health().and(Err(build_stall_error())),
         }
     }
-}
 
-impl Write for &AuditLog {
-    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+    /// Queues `line` for the file, and never blocks.
+    fn append_line(&self, line: &[u8]) {
         self.state.unwritten_count.fetch_add(1, SeqCst);
         if self.commands.try_send(Command::Append(line.to_vec())).is_err() {
             self.state.unwritten_count.fetch_sub(1, SeqCst);
             self.state.dropped_count.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// As [`Self::append_line`], with a copy in the store.
+    fn retain_line(&self, line: &[u8]) {
+        let text = String::from_utf8_lossy(line);
+        let node = match &mut *self.retention.lock() {
+            Retention::Pending(lines) => {
+                lines.push(text.into_owned());
+                return self.append_line(line);
+            }
+            Retention::Store(node) => node.upgrade(),
+        };
+        match node {
+            Some(node) => node.retain_audit_line(&text, || self.append_line(line)),
+            None => self.append_line(line),
+        }
+    }
+}
+
+impl<'a> MakeWriter<'a> for LineWriters {
+    type Writer = LineWriter<'a>;
+
+    fn make_writer(&'a self) -> Self::Writer {
+        LineWriter { log: &self.0, needs_retention: true }
+    }
+
+    /// The line of a decision is stored in the batch of its record, and has its own `is_repeated`.
+    fn make_writer_for(&'a self, metadata: &Metadata<'_>) -> Self::Writer {
+        LineWriter {
+            log: &self.0,
+            needs_retention: metadata.fields().field("is_repeated").is_none(),
+        }
+    }
+}
+
+impl Write for LineWriter<'_> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        match self.needs_retention {
+            true => self.log.retain_line(line),
+            false => self.log.append_line(line),
         }
         Ok(line.len())
     }
@@ -280,7 +359,7 @@ mod tests {
         assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
         let pipe = File::options().read(true).write(true).open(&path).unwrap();
         let log = AuditLog::open(&path).unwrap();
-        let append_line = || (&*log).write_all(b"a line of the audit log\n").unwrap();
+        let append_line = || log.append_line(b"a line of the audit log\n");
         let line_count = 2 * MAX_QUEUED_LINES;
         (0..line_count).for_each(|_| append_line());
         while log.check_health().is_ok() {

@@ -9,7 +9,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::{Layer, fmt};
 
-use crate::audit_log::AuditLog;
+use crate::audit_log::{AuditLog, LineWriters};
 use crate::shutdown::clean_up_within;
 use crate::{LogConfig, LogFormat, ServerError};
 
@@ -50,7 +50,9 @@ pub(crate) fn install_subscriber(
     };
     let audit_layer = audit_log.map(|audit_log| {
         let layer = fmt::layer().json().flatten_event(true).with_target(false);
-        layer.with_writer(audit_log).with_filter(Targets::new().with_target("audit", Level::INFO))
+        layer
+            .with_writer(LineWriters(audit_log))
+            .with_filter(Targets::new().with_target("audit", Level::INFO))
     });
     let subscriber =
         tracing_subscriber::registry().with(diagnostic_layer.with_filter(filter)).with(audit_layer);

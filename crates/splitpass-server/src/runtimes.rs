@@ -84,9 +84,14 @@ impl Executors {
         }
     }
 
-    /// Returns the upper half of the workers in rotation, because admission fills the lowest first.
+    /// Returns the upper half of the workers, because admission fills the lowest first.
+    pub(crate) fn get_peer_workers(&self) -> &[Handle] {
+        &self.workers[self.workers.len() / 2..]
+    }
+
+    /// Returns [`Self::get_peer_workers`] in rotation.
     pub(crate) fn select_peer_worker(&self) -> &Handle {
-        let workers = &self.workers[self.workers.len() / 2..];
+        let workers = self.get_peer_workers();
         &workers[self.next_worker_index.fetch_add(1, Ordering::Relaxed) % workers.len()]
     }
 }

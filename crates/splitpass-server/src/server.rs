@@ -103,6 +103,7 @@ async fn serve_until_signal(
     tracing::info!("shutting down");
     server.shutdown.drain().await;
     // Otherwise the next start would repeat the last lines.
+    server.audit_log.detach_store();
     let settlement = server.audit_log.settle_backlog(&server.node);
     tokio::time::timeout(FINAL_AUDIT_TIMEOUT, settlement).await.ok();
     let flush = server.store.wait_until_durable(server.store.get_written_position());
@@ -142,7 +143,8 @@ impl Server {
         let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
         let tls = watch::Sender::new(Arc::new(tls));
         let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
-        let environment = SystemEnvironment::new(worker_count, peers, Arc::clone(&audit_log));
+        let environment =
+            SystemEnvironment::new(worker_count, peers.clone(), Arc::clone(&audit_log));
         let node = Node::start(NodeParameters {
             operator: config.operator,
             id: config.node,
@@ -153,6 +155,7 @@ impl Server {
             environment: Arc::new(environment.map_err(ServerError::Runtime)?),
         })
         .map_err(ServerError::for_file(&config.files.data_directory))?;
+        audit_log.attach_store(&node);
         node.tolerate_missing_shares(config.tolerated_missing_shares.unwrap_or(0));
         store.acknowledge_origin()?;
         // The store may hold updates that the pinned file lacks, such as the certificate's root.
@@ -193,7 +196,7 @@ impl Server {
             .map_err(ServerError::Runtime)?;
         let background = &executors.background;
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
-        background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peer_listener));
+        background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peers, peer_listener));
         background.spawn(Arc::clone(&server.audit_log).follow_backlog(Arc::clone(&server.node)));
         background.spawn(watch_cluster(Arc::clone(&server.node), server.config.operator));
         if let Some(listener) = metrics_listener {

@@ -1,7 +1,7 @@
-//! Keeps the audit line of each adopted decision in the store until the audit log durably has it.
+//! Keeps each audit line in the store until the audit log durably has it.
 //!
-//! A node cannot refuse a decision, so that line cannot wait for the audit log. A crash or a full queue
-//! may lose it, and it is then written again from its row.
+//! A node cannot refuse a decision, an update or a start, so those lines cannot wait for the audit log.
+//! A crash or a full queue may lose one, and it is then written again from its row.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,6 +18,8 @@ use crate::{Node, NodeParameters};
 
 /// The first byte of the rows' keys in [`Table::Feed`]. No sequence number of the feed begins with it.
 const KEY_PREFIX: u8 = 0xff;
+/// Ends the key of a row that holds the text of one line. The others hold decisions.
+const TEXT_SUFFIX: u8 = 1;
 /// The rows that are repeated between two syncs of the audit log.
 const PAGE_SIZE: usize = 512;
 
@@ -25,8 +27,8 @@ pub(crate) struct Backlog {
     /// The log position at which this process started, which orders its keys after all earlier ones.
     start_position: u64,
     next_sequence: AtomicU64,
-    /// The sequence numbers of the rows whose lines were emitted since the last round began.
-    emitted: Mutex<Vec<u64>>,
+    /// The sequence numbers and keys of the rows whose lines were emitted since the last round began.
+    emitted: Mutex<Vec<(u64, Vec<u8>)>>,
     losses: futures::lock::Mutex<Losses>,
 }
 
@@ -71,6 +73,10 @@ impl Backlog {
     fn build_key(&self, sequence: u64) -> Vec<u8> {
         [&[KEY_PREFIX][..], &self.start_position.to_be_bytes(), &sequence.to_be_bytes()].concat()
     }
+
+    fn build_text_key(&self, sequence: u64) -> Vec<u8> {
+        [self.build_key(sequence), vec![TEXT_SUFFIX]].concat()
+    }
 }
 
 impl AuditLines {
@@ -101,7 +107,8 @@ impl AuditLines {
     /// Emits the lines, once their batch is written.
     pub(super) fn emit(self, node: &Node) {
         self.lines.iter().for_each(|line| line.emit(None));
-        node.records.audit_backlog.emitted.lock().extend(self.sequence);
+        let backlog = &node.records.audit_backlog;
+        backlog.emitted.lock().extend(self.sequence.map(|it| (it, backlog.build_key(it))));
     }
 }
 
@@ -120,24 +127,40 @@ impl Line {
 }
 
 impl Node {
-    /// Repeats some of the decisions' audit lines that may be lost, and deletes the rows of those that
-    /// are durable. Returns whether more await their repetition.
+    /// Stores `line`, which `emit_line` gives to the audit log. A failing store only loses the copy.
+    pub fn retain_audit_line(&self, line: &str, emit_line: impl FnOnce()) {
+        let backlog = &self.records.audit_backlog;
+        let sequence = backlog.next_sequence.fetch_add(1, SeqCst);
+        let (key, mut batch) = (backlog.build_text_key(sequence), WriteBatch::default());
+        batch.put(Table::Feed, &key, &line);
+        let is_stored = self.store.write(batch).is_ok();
+        emit_line();
+        backlog.emitted.lock().extend(is_stored.then_some((sequence, key)));
+    }
+
+    /// Repeats some of the audit lines that may be lost, and deletes the rows of those that are
+    /// durable. Returns whether more await their repetition.
     ///
+    /// `repeat_line` gets the lines of [`Self::retain_audit_line`].
     /// `sync_log` completes when all emitted lines are durable or lost, with a count that grows with
     /// each loss.
     pub async fn settle_audit_backlog<F: Future<Output = u64>>(
         &self,
+        repeat_line: impl Fn(&str),
         sync_log: impl FnOnce() -> F,
     ) -> Result<bool, StoreError> {
         let backlog = &self.records.audit_backlog;
         let mut losses = backlog.losses.lock().await;
         // Lines whose rows cannot be deleted would be repeated in every round.
         self.store.check_writable()?;
-        let last_key = backlog.build_key(losses.end_sequence);
+        let last_key = backlog.build_text_key(losses.end_sequence);
         let rows = self.store.scan(Table::Feed, &[KEY_PREFIX], &last_key, PAGE_SIZE)?;
         let mut batch = WriteBatch::default();
         for (key, value) in &rows {
-            decode::<Vec<Line>>(value)?.iter().for_each(|line| line.emit(Some(true)));
+            match key.len() == last_key.len() {
+                true => repeat_line(&decode::<String>(value)?),
+                false => decode::<Vec<Line>>(value)?.iter().for_each(|line| line.emit(Some(true))),
+            }
             batch.delete(Table::Feed, key);
         }
         let emitted = std::mem::take(&mut *backlog.emitted.lock());
@@ -151,8 +174,8 @@ impl Node {
             return Ok(true);
         }
         // Earlier rows stay until they are repeated.
-        for sequence in emitted.into_iter().filter(|sequence| *sequence > losses.end_sequence) {
-            batch.delete(Table::Feed, &backlog.build_key(sequence));
+        for (_, key) in emitted.iter().filter(|(sequence, _)| *sequence > losses.end_sequence) {
+            batch.delete(Table::Feed, key);
         }
         // The next start repeats the rows whose deletion the store refuses.
         for page in batch.0.chunks(PAGE_SIZE) {

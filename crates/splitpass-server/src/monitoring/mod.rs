@@ -59,7 +59,7 @@ pub async fn serve_monitoring(
     let connections = AnonymousConnections::new(MAX_CONNECTIONS, timeout);
     loop {
         let (stream, address) = accept_connection(|| listener.accept()).await;
-        let mut slot = connections.acquire_slot(address.ip());
+        let mut slot = connections.acquire_slot(address.ip(), None);
         let server = Arc::clone(&server);
         tokio::spawn(async move {
             let service = service_fn(|request| {

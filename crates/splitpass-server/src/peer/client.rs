@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::Lane;
 use super::frame::{Frame, FrameKind, check_length};
+use super::known_sources::KnownSources;
 use super::link::{Call, Command, Destination, run_link};
 use crate::runtimes::Executors;
 use crate::tls::{TlsContext, TlsIdentity};
@@ -27,12 +28,13 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 /// Sends requests to nodes as one operator. Connections open on first use and close when idle.
 #[derive(Clone)]
-pub struct PeerClient(Arc<Links>);
+pub struct PeerClient(pub(super) Arc<Links>);
 
 pub(super) struct Links {
     pub(super) tls: watch::Receiver<Arc<TlsContext>>,
     /// A link removes its entry under this lock, and only while its queue is empty.
     pub(super) queues: Mutex<HashMap<Destination, Queue>>,
+    pub(super) known_sources: Arc<KnownSources>,
     executors: Executors,
     next_call_id: AtomicU64,
 }
@@ -100,7 +102,8 @@ impl PeerClient {
         executors: Executors,
     ) -> Self {
         let next_call_id = AtomicU64::new(1);
-        Self(Arc::new(Links { tls, queues: Mutex::default(), executors, next_call_id }))
+        let (queues, known_sources) = Default::default();
+        Self(Arc::new(Links { tls, queues, known_sources, executors, next_call_id }))
     }
 
     fn with_context(tls: TlsContext) -> Self {

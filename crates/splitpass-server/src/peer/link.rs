@@ -73,6 +73,11 @@ pub(super) async fn run_link(
         let result = match connect(&context, &destination).await {
             Ok(stream) => {
                 was_reachable = true;
+                if let Some((links, address)) =
+                    links.upgrade().zip(stream.get_ref().0.peer_addr().ok())
+                {
+                    links.known_sources.record_address(destination.operator, address.ip());
+                }
                 exchange_frames(stream, tls, &destination, &mut commands, &pending_calls).await
             }
             Err(error) => {

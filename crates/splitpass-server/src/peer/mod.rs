@@ -6,7 +6,9 @@
 mod client;
 mod dial;
 pub(crate) mod frame;
+mod known_sources;
 mod link;
+mod processor_budget;
 mod server;
 
 use std::io;

@@ -13,7 +13,8 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use splitpass_node::admission::{RateTable, require_nonzero};
 use splitpass_node::{PeerRequest, PeerRequestClass};
-use splitpass_protocol::encoding::decode;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,7 +23,9 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 
 use super::frame::{Frame, FrameKind, FrameReader, write_frames};
-use super::{Lane, Preamble, wait_for_revocation};
+use super::known_sources::KnownSources;
+use super::processor_budget::ProcessorBudget;
+use super::{Lane, PeerClient, Preamble, wait_for_revocation};
 use crate::admin::handle_admin_request;
 use crate::anonymous_connections::{AnonymousConnections, Slot};
 use crate::runtimes::Executors;
@@ -39,6 +42,8 @@ const MAX_CONNECTIONS_PER_OPERATOR: usize = 640;
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 /// Bounds the same over all connections of one operator on one lane.
 const MAX_OPERATOR_IN_FLIGHT_BYTES: usize = 2 * MAX_IN_FLIGHT_BYTES;
+/// Bounds, for one operator and lane, the unsent responses that are larger than their requests counted.
+const MAX_LARGE_RESPONSE_BYTES: usize = 128 << 20;
 /// The least that a request counts toward [`MAX_IN_FLIGHT_BYTES`], for its task and its response.
 const MIN_INTERACTIVE_BYTES: usize = 8 << 10;
 const MIN_BULK_BYTES: usize = 1 << 20;
@@ -46,22 +51,33 @@ const MIN_BULK_BYTES: usize = 1 << 20;
 /// A connection whose caller is not yet authenticated.
 struct Handshake {
     address: SocketAddr,
+    is_source_known: bool,
     limits: Arc<PortLimits>,
     slot: Slot,
 }
 
 struct PortLimits {
     start_time: Instant,
-    handshakes: RateTable,
+    /// For unknown and for known sources, so that the former cannot exhaust the latter's slots.
+    handshakes: [RateTable; 2],
+    known_sources: Arc<KnownSources>,
     operators: [OperatorLimits; OPERATOR_COUNT],
 }
 
 /// What one operator can occupy on this node, so that it cannot starve the others.
 struct OperatorLimits {
     connections: Arc<ConnectionLimit>,
-    /// By lane.
-    free_bytes: [Arc<Semaphore>; 2],
+    lanes: [Arc<LaneLimits>; 2],
 }
+
+struct LaneLimits {
+    free_request_bytes: Arc<Semaphore>,
+    free_response_bytes: Arc<Semaphore>,
+    processor: ProcessorBudget,
+}
+
+/// The permits of a request and its response, which are held until the response is sent.
+type Permits = ([OwnedSemaphorePermit; 2], Option<OwnedSemaphorePermit>);
 
 /// The authenticated end of a connection.
 #[derive(Clone, Copy)]
@@ -71,24 +87,43 @@ struct Caller {
     lane: Lane,
 }
 
-pub(crate) async fn serve_peers(server: Arc<Server>, executors: Executors, listener: TcpListener) {
+pub(crate) async fn serve_peers(
+    server: Arc<Server>,
+    executors: Executors,
+    client: PeerClient,
+    listener: TcpListener,
+) {
+    let thread_counts =
+        [executors.get_peer_workers().len(), executors.background.metrics().num_workers()];
+    let build_lane_limits = |thread_count| {
+        Arc::new(LaneLimits {
+            free_request_bytes: Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES)),
+            free_response_bytes: Arc::new(Semaphore::new(MAX_LARGE_RESPONSE_BYTES)),
+            processor: ProcessorBudget::new(thread_count),
+        })
+    };
     let anonymous_connections = AnonymousConnections::new(MAX_HANDSHAKES, HANDSHAKE_TIMEOUT);
     let limits = Arc::new(PortLimits {
         start_time: Instant::now(),
-        handshakes: RateTable::new(
-            HANDSHAKES_PER_SECOND,
-            HANDSHAKE_BURST_SECONDS,
-            &UnwrapErr(SysRng).random(),
-        ),
+        handshakes: [(); 2].map(|()| {
+            RateTable::new(
+                HANDSHAKES_PER_SECOND,
+                HANDSHAKE_BURST_SECONDS,
+                &UnwrapErr(SysRng).random(),
+            )
+        }),
+        known_sources: Arc::clone(&client.0.known_sources),
         operators: std::array::from_fn(|_| OperatorLimits {
             connections: ConnectionLimit::new(MAX_CONNECTIONS_PER_OPERATOR),
-            free_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES))),
+            lanes: thread_counts.map(build_lane_limits),
         }),
     });
     loop {
         let (stream, address) = accept_connection(|| listener.accept()).await;
-        let slot = anonymous_connections.acquire_slot(address.ip());
-        let handshake = Handshake { address, limits: Arc::clone(&limits), slot };
+        let operator = limits.known_sources.find_operator(address.ip());
+        let slot = anonymous_connections.acquire_slot(address.ip(), operator);
+        let is_source_known = operator.is_some();
+        let handshake = Handshake { address, is_source_known, limits: Arc::clone(&limits), slot };
         let (server, executors) = (Arc::clone(&server), executors.clone());
         tokio::spawn(async move {
             if let Err(error) = dispatch_connection(server, &executors, stream, handshake).await {
@@ -109,6 +144,7 @@ async fn dispatch_connection(
     handshake.slot.run(stream.read_exact(&mut preamble)).await??;
     let preamble = Preamble::parse(preamble)?;
     let PortLimits { start_time, handshakes, .. } = &*handshake.limits;
+    let handshakes = &handshakes[usize::from(handshake.is_source_known)];
     if !handshakes.admit(handshake.address.ip(), start_time.elapsed()) {
         return Err(io::Error::other("the source begins too many handshakes"));
     }
@@ -129,6 +165,7 @@ async fn serve_connection(
     let stream = (handshake.slot.run(accept).await?)
         .inspect_err(|_| _ = server.metrics.peer_handshake_failures.inc())?;
     drop(handshake.slot);
+    handshake.limits.known_sources.record_address(operator, handshake.address.ip());
     let limits = &handshake.limits.operators[operator.to_offset()];
     let _permit = limits
         .connections
@@ -140,20 +177,58 @@ async fn serve_connection(
     let (reader, writer) = tokio::io::split(stream);
     let (response_sender, mut responses) =
         mpsc::channel(MAX_IN_FLIGHT_BYTES / MIN_INTERACTIVE_BYTES);
-    tokio::select! {
-        biased;
-        error = wait_for_revocation(tls, operator, chain) => Err(error),
-        result = write_frames(writer, &mut responses, |(frame, _permits)| Some(frame)) => result,
-        result = read_requests(&server, caller, &limits.free_bytes[lane as usize], reader, response_sender) => result,
+    let limits = &limits.lanes[lane as usize];
+    let serve = async {
+        tokio::select! {
+            biased;
+            error = wait_for_revocation(tls, operator, chain) => Err(error),
+            result = write_frames(writer, &mut responses, |(frame, _permits)| Some(frame)) => result,
+            result = read_requests(&server, caller, limits, reader, response_sender) => result,
+        }
+    };
+    run_for_caller(&server, caller, limits, serve).await
+}
+
+/// Charges the processor time of `future`, unless `caller` is of this node's operator. Its nodes
+/// forward clients' requests, which admission limits.
+async fn run_for_caller<T>(
+    server: &Server,
+    caller: Caller,
+    limits: &LaneLimits,
+    future: impl Future<Output = T>,
+) -> T {
+    match caller.operator == server.config.operator {
+        true => future.await,
+        false => limits.processor.charge_future(future).await,
+    }
+}
+
+/// Reserves memory for a response that exceeds `counted_bytes`, or replaces it with a refusal.
+fn reserve_response(
+    limits: &LaneLimits,
+    payload: Vec<u8>,
+    counted_bytes: usize,
+) -> (Vec<u8>, Option<OwnedSemaphorePermit>) {
+    if payload.len() <= counted_bytes {
+        return (payload, None);
+    }
+    let semaphore = Arc::clone(&limits.free_response_bytes);
+    match semaphore.try_acquire_many_owned(payload.capacity() as u32) {
+        Ok(permit) => (payload, Some(permit)),
+        Err(_) => {
+            let reason =
+                format!("the caller has {MAX_LARGE_RESPONSE_BYTES} bytes of unread responses");
+            (encode(&Err::<(), _>(Refusal::NotReady(reason))), None)
+        }
     }
 }
 
 async fn read_requests(
     server: &Arc<Server>,
     caller: Caller,
-    operator_free_bytes: &Arc<Semaphore>,
+    limits: &Arc<LaneLimits>,
     reader: impl AsyncRead + Unpin,
-    responses: mpsc::Sender<(Frame, [OwnedSemaphorePermit; 2])>,
+    responses: mpsc::Sender<(Frame, Permits)>,
 ) -> io::Result<()> {
     let mut reader = FrameReader::new(reader);
     let free_bytes = Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES));
@@ -162,6 +237,7 @@ async fn read_requests(
     let mut handlers = JoinSet::new();
     let mut cancellable_handlers = HashMap::<u64, AbortHandle>::new();
     loop {
+        limits.processor.wait_for_capacity().await;
         let (kind, call_id, length) = reader.read_header().await?;
         while let Some(result) = handlers.try_join_next() {
             if let Ok(finished_call_id) = result {
@@ -183,11 +259,12 @@ async fn read_requests(
             }
         }
         // The permits come first, so that they also bound the payloads that are being received.
+        let counted_bytes = length.max(min_bytes);
         let acquire = async |semaphore: &Arc<Semaphore>| {
-            let permit = Arc::clone(semaphore).acquire_many_owned(length.max(min_bytes) as u32);
+            let permit = Arc::clone(semaphore).acquire_many_owned(counted_bytes as u32);
             permit.await.map_err(io::Error::other)
         };
-        let permits = [acquire(&free_bytes).await?, acquire(operator_free_bytes).await?];
+        let permits = [acquire(&free_bytes).await?, acquire(&limits.free_request_bytes).await?];
         let payload = reader.read_payload(length).await?;
         let request = match kind {
             FrameKind::AdminRequest => Either::Left(decode(&payload)),
@@ -202,19 +279,22 @@ async fn read_requests(
             return Err(io::Error::other("a bulk request arrived on the interactive lane"));
         }
         let is_cancellable = class == PeerRequestClass::ForwardedStart;
-        let (server, responses) = (Arc::clone(server), responses.clone());
+        let (server, limits, responses) =
+            (Arc::clone(server), Arc::clone(limits), responses.clone());
         let handler = handlers.spawn(async move {
-            let payload = match request {
+            limits.processor.wait_for_capacity().await;
+            let (payload, response_permit) = match request {
                 Either::Left(request) => {
-                    handle_admin_request(&server, caller.address, request).await
+                    (handle_admin_request(&server, caller.address, request).await, None)
                 }
                 Either::Right(request) => {
-                    server.node.serve_peer_request(caller.operator, request).await
+                    let serve = server.node.serve_peer_request(caller.operator, request);
+                    let payload = run_for_caller(&server, caller, &limits, Box::pin(serve)).await;
+                    reserve_response(&limits, payload, counted_bytes)
                 }
             };
-            let _ = responses
-                .send((Frame { kind: FrameKind::Response, call_id, payload }, permits))
-                .await;
+            let frame = Frame { kind: FrameKind::Response, call_id, payload };
+            let _ = responses.send((frame, (permits, response_permit))).await;
             call_id
         });
         if is_cancellable {

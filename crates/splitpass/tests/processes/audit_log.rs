@@ -149,15 +149,23 @@ fn line_of_a_write_that_a_full_queue_drops_is_written_when_the_log_recovers() {
 }
 
 #[test]
-#[should_panic(expected = "the line of the first start is lost")]
-fn known_issue_crash_loses_unwritten_lines_that_record_no_write() {
+fn lines_that_record_no_write_survive_a_crash_too() {
     let cluster = TestCluster::create(Default::default());
     let path = start_with_full_audit_log(&cluster);
+    // Its acknowledgement shows that the store has synced the earlier rows.
+    cluster.register("alice", PASSWORD).assert_result("ok");
     cluster.kill_node(1, 1);
     fs::remove_file(&path).unwrap();
+    let list_starts = || {
+        let text = fs::read_to_string(&path).unwrap();
+        let lines = text.lines().filter(|line| line.contains("node started"));
+        let parse = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+        lines.map(|line| parse(line)["is_repeated"] == true).collect::<Vec<_>>()
+    };
     cluster.start_node(1, 1);
+    wait_until("the line of the first start is repeated", || list_starts().contains(&true));
     assert!(cluster.stop_node(1, 1).success());
-    let start_count = fs::read_to_string(path).unwrap().matches("node started").count();
-    drop(cluster);
-    assert!(start_count == 2, "the line of the first start is lost");
+    let mut starts = list_starts();
+    starts.sort();
+    assert_eq!(starts, [false, true]);
 }

@@ -1,5 +1,7 @@
 //! What the peer port does with frames that no node of this release sends.
 
+mod limits;
+
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -37,6 +39,18 @@ fn connect_as(cluster: &TestCluster, operator: u8, claimed_operator: u8, lane: u
 
 fn connect_with_version(
     cluster: &TestCluster,
+    operators: [u8; 2],
+    lane: u8,
+    version: u8,
+) -> Stream {
+    let socket = TcpStream::connect(cluster.read_config(1, 1).listen.peer).unwrap();
+    open_stream(cluster, socket, operators, lane, version)
+}
+
+/// Sends the preamble on `socket`. The first read or write makes the TLS handshake.
+fn open_stream(
+    cluster: &TestCluster,
+    mut socket: TcpStream,
     [operator, claimed_operator]: [u8; 2],
     lane: u8,
     version: u8,
@@ -53,7 +67,6 @@ fn connect_with_version(
         .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(&path).unwrap())
         .unwrap();
     config.alpn_protocols = vec![format!("splitpass-peer/{version}/{claimed_operator}/1").into()];
-    let mut socket = TcpStream::connect(cluster.read_config(1, 1).listen.peer).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket.write_all(&[1, lane, claimed_operator]).unwrap();
     let name = build_operator_tls_name(callee).try_into().unwrap();
