@@ -1,6 +1,8 @@
 //! Updates of `cluster.json` that reach the nodes in different orders.
 #![allow(clippy::unwrap_used)]
 
+mod competing_settings;
+
 use std::sync::Arc;
 
 use splitpass_protocol::NodeId;

@@ -1,7 +1,6 @@
 //! Lost and old disks, fencing, resharding, clocks and heartbeats.
 
 mod clock;
-mod competing_settings;
 mod concurrent_updates;
 mod corruption;
 mod fencing;

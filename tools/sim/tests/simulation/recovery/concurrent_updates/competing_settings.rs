@@ -4,7 +4,7 @@
 use splitpass_crypto::Argon2Profile;
 use splitpass_protocol::cluster::{Cluster, Settings, SignedUpdate};
 
-use super::*;
+use crate::recovery::*;
 use crate::support::get_operator;
 
 fn sign_settings(
