@@ -9,5 +9,7 @@
 - **Cost:** A column. For those accounts, an interrupted reset that is finished in another browser needs one more link.
 - **Test:** `apps/login/test/transitions.test.ts`, "admits no reset by a ticket from before a suspension, also after the owner's link".
 - **Rerun:** It has no script.
-- **Notes:** Still open: for five minutes the ticket can replace the password at the operators, who verify it without the provider.
-  Only a write voids it. The owner's reset by link, which support's procedure asks for, is such a write.
+- **Still open:** For five minutes the ticket can replace the password at the operators (`scripts/known-issues/login/ticket-from-before-a-suspension.mjs`).
+  They verify it without the provider, and only a write voids it. The only writes that the service can authorize are a reset and an erasure,
+  and either would destroy the owner's password at every suspension. The service admits no login with the ticket's password, and the owner's
+  reset by link voids the ticket.

@@ -10,4 +10,5 @@
   `apps/login/test/transitions.test.ts`, "deletes an account's links to a new address with it".
 - **Rerun:** It has no script.
 - **Notes:** An undelivered logout notice keeps a deleted account's id for up to 12 hours. The notice needs it as its `sub`, and
-  dropping the notice would leave the application's session open. For idle sessions, see [their notices](bug-kb30-idle-sessions.md).
+  dropping the notice would leave the application's session open (`scripts/known-issues/login/undelivered-notice-keeps-id.mjs`).
+  For idle sessions, see [their notices](bug-kb30-idle-sessions.md).

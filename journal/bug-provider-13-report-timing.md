@@ -9,5 +9,6 @@
 - **Test:** `apps/login/test/security.test.ts`, "takes the same commits for a reported failure as a known one, and leaves no row".
 - **Rerun:** The script no longer shows it, but it probes after the responses, which now follow the commit. A copy that times the whole
   burst shows no difference either.
-- **Notes:** Sending a message still takes processor time that an unknown address does not. That allows three samples an hour for each
-  kind of link, each of which mails the owner.
+- **Notes:** After that fix, only a real account's request for a link still cost an SMTP transaction. An unknown address now gets a message
+  too, with the sign-up link that anybody could already request for it, under the same quota ("gets a message for each kind of link, as a known
+  one does"). That costs mail to mistyped addresses.

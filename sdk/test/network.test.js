@@ -36,7 +36,11 @@ async function logInThroughRelay(host, timeoutMs = 10_000) {
 /** Replaces the system's resolver, and the direct queries, for names that end in `.test`. */
 function mockResolver(context, lookUp, query = () => Promise.reject(new Error("no reply"))) {
   const { lookup } = dns;
-  const findAddresses = async (host) => (host.endsWith(".test") ? lookUp(host) : [LOOPBACK]);
+  // A real lookup ends at some time, so none outlasts its test.
+  const end = new Promise((_, reject) => context.after(() => reject(new Error("no reply"))));
+  end.catch(() => undefined);
+  const findAddresses = async (host) =>
+    host.endsWith(".test") ? Promise.race([lookUp(host), end]) : [LOOPBACK];
   context.mock.method(dns.promises, "lookup", findAddresses);
   context.mock.method(dns, "lookup", (host, options, callback) => {
     if (!host.endsWith(".test")) return lookup(host, options, callback);
@@ -66,6 +70,25 @@ test("a name resolves while other names occupy the system's resolver", async (co
     async () => [LOOPBACK.address],
   );
   await logInThroughRelay("queued.test");
+});
+
+test("unanswered names leave a thread to the application, and an answered one goes first", async (context) => {
+  const lookups = [];
+  mockResolver(
+    context,
+    (host) => new Promise((resolve, reject) => lookups.push({ host, resolve, reject })),
+    (host) => (host === "local.test" ? Promise.resolve([]) : new Promise(() => {})),
+  );
+  const hosts = ["down-1.test", "down-2.test", "down-3.test"];
+  const logins = hosts.map((host) => logInThroughRelay(host, 1000));
+  await Promise.all(logins.map((login) => assert.rejects(login, { code: "unavailable" })));
+  await assert.rejects(logInThroughRelay("local.test", 1000), { code: "unavailable" });
+  assert.equal(lookups.length, 1);
+  lookups[0].reject(new Error("no reply"));
+  await waitUntil("the next lookup starts", () => lookups.length > 1);
+  assert.equal(lookups[1].host, "local.test");
+  lookups[1].resolve([LOOPBACK]);
+  await logInThroughRelay("local.test");
 });
 
 test("a name keeps its last address while its name server is down", async (context) => {

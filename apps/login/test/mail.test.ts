@@ -1,11 +1,17 @@
 // A confirmed request for a link gets its message, whatever fails afterwards.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { Readable } from "node:stream";
 import { after, afterEach, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
+import { SMTPServer } from "smtp-server";
 
+import type { Config } from "../src/server/config.js";
 import { MAILS_PER_ADDRESS, MAILS_PER_NEW_ADDRESS } from "../src/server/links.js";
+import { Mailer } from "../src/server/mail.js";
 import {
   createAddress,
   type DatabaseName,
@@ -18,6 +24,32 @@ import { TcpProxy } from "./support/proxy.js";
 import { UserAgent } from "./support/user-agent.js";
 
 const MINUTE_MS = 60_000;
+
+it("retries a message unless the server refuses its recipient", async () => {
+  for (const [hook, responseCode, text, isPermanent] of [
+    ["onRcptTo", 550, "5.1.1 no such user", true],
+    ["onRcptTo", 450, "try again", false],
+    ["onMailFrom", 530, "authentication required", false],
+    ["onMailFrom", 553, "the sender is not verified", false],
+    ["onRcptTo", 530, "authentication required", false],
+    ["onRcptTo", 554, "5.7.1 relay access denied", false],
+    ["onData", 554, "the daily quota is exceeded", false],
+  ] as const) {
+    const refuse = (input: object, _: unknown, callback: (error: Error) => void) => {
+      if (input instanceof Readable) input.resume();
+      callback(Object.assign(new Error(text), { responseCode }));
+    };
+    const server = new SMTPServer({ disabledCommands: ["AUTH", "STARTTLS"], [hook]: refuse });
+    const listener = server.listen(0, "127.0.0.1");
+    await once(listener, "listening");
+    const url = `smtp://127.0.0.1:${(listener.address() as AddressInfo).port}`;
+    const mailer = new Mailer({ name: "Shop", mail: { url, from: "shop@example.com" } } as Config);
+    const failure = await mailer.send({ to: "alice@example.com", template: "deleted" });
+    mailer.close();
+    server.close();
+    assert.equal(failure?.isPermanent, isPermanent, `${hook}: ${text}`);
+  }
+});
 
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();

@@ -301,6 +301,14 @@ describe("an unknown address", () => {
     assert.equal((await query.where("type", "=", "reported_unavailable").execute()).length, 1);
   });
 
+  it("gets a message for each kind of link, as a known one does", async () => {
+    const email = createAddress();
+    for (const kind of ["forgot-password", "login"] as const)
+      await deployment.requestLink(kind, email);
+    for (const { subject } of deployment.listMessages(email))
+      assert.match(subject, /has no account/);
+  });
+
   it("gets the same answers as a known one", async () => {
     const addresses = [(await deployment.createUser()).email, dormantUser.email, createAddress()];
     for (const email of addresses) {

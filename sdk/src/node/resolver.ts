@@ -1,7 +1,8 @@
 // Resolves host names so that one operator's name server cannot delay another operator's name.
 //
-// `dns.lookup` cannot be cancelled, and the whole process runs two at a time. So a name has at most
-// one, and keeps its last addresses. A wrong address is harmless, because messages are sealed.
+// `dns.lookup` cannot be cancelled, and the whole process runs two at a time. So all names share one,
+// which leaves the other to the application, and each keeps its last addresses. A wrong address is
+// harmless, because messages are sealed.
 
 import type { LookupAddress } from "node:dns";
 import { lookup, Resolver } from "node:dns/promises";
@@ -20,6 +21,8 @@ const MAX_PAUSE_MS = 60_000;
 
 class HostName {
   addresses?: LookupAddress[];
+  /** The duration of the last direct query, which is infinite while it runs. */
+  queryDurationMs = 0;
   #result?: Promise<LookupAddress[]>;
   /** When `#result` settled. */
   #resultTime = Infinity;
@@ -46,7 +49,11 @@ class HostName {
     const delay = sleep(FALLBACK_DELAY_MS, undefined, { ref: false });
     const addresses = await Promise.race([systemResult, delay]).catch(() => undefined);
     if (addresses) return addresses;
-    const query = queryNameServer(this.host).then((result) => (this.addresses = result));
+    const startTime = performance.now();
+    this.queryDurationMs = Infinity;
+    const query = queryNameServer(this.host)
+      .then((result) => (this.addresses = result))
+      .finally(() => (this.queryDurationMs = performance.now() - startTime));
     const result = Promise.any([systemResult, query]).catch(() => systemResult);
     if (!this.addresses) return result;
     result.catch(() => undefined);
@@ -54,9 +61,10 @@ class HostName {
   }
 
   async #runSystemLookup(): Promise<LookupAddress[]> {
-    const startTime = performance.now();
     let pauseMs = 0;
     this.#nextSystemLookupTime = Infinity;
+    await acquireSystemResolver(this);
+    const startTime = performance.now();
     try {
       return (this.addresses = await lookup(this.host, { all: true }));
     } catch (error) {
@@ -64,8 +72,25 @@ class HostName {
       throw error;
     } finally {
       this.#nextSystemLookupTime = performance.now() + pauseMs;
+      releaseSystemResolver();
     }
   }
+}
+
+/** The names that wait for `dns.lookup`. It is `undefined` while no lookup runs. */
+let waitingNames: [HostName, () => void][] | undefined;
+
+async function acquireSystemResolver(hostName: HostName): Promise<void> {
+  if (waitingNames) await new Promise<void>((resolve) => waitingNames?.push([hostName, resolve]));
+  waitingNames ??= [];
+}
+
+/** A name whose server has answered goes first, because only `dns.lookup` may know its address. */
+function releaseSystemResolver(): void {
+  waitingNames?.sort(([first], [second]) => first.queryDurationMs - second.queryDurationMs || 0);
+  const next = waitingNames?.shift();
+  if (next) next[1]();
+  else waitingNames = undefined;
 }
 
 /** One entry per host name in `cluster.json`, and for the relay and the proxy. */

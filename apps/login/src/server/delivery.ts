@@ -90,7 +90,7 @@ function isRequest(content: Content): content is LinkRequest {
   return content !== null && "kind" in content;
 }
 
-/** Replaces a request with its message and stores its link. Every address takes the same commits. */
+/** Replaces a request with its message and stores its link. Every address takes the same work. */
 function composeMessage(service: Service, id: string, request: LinkRequest) {
   const { kind, email, returnPath, source } = request;
   return service.runTransaction(source, async ({ accounts, addEvent, links, outbox }) => {
@@ -98,14 +98,15 @@ function composeMessage(service: Service, id: string, request: LinkRequest) {
     let template: ComposedMessage["template"] = kind;
     if (kind === "sign-up" && (account?.subject || account?.has_legacy_account)) {
       template = "already-registered";
+    } else if (kind !== "sign-up" && !account) {
+      template = "no-account"; // Without a message, the sender's load would show the difference.
     } else if (kind === "login" && !account?.subject) {
       template = "forgot-password"; // The cluster may not have a password for it yet.
     }
     const purpose = template === "login" ? "login" : "password";
     const owner = { accountId: account?.id, epoch: account?.link_epoch ?? 0 };
-    const hasLink =
-      (account !== undefined || kind === "sign-up") &&
-      (await links.create(outbox.deriveLinkToken(id), { purpose, email, returnPath, ...owner }));
+    const link = { purpose, email, returnPath, ...owner } as const;
+    const hasLink = await links.create(outbox.deriveLinkToken(id), link);
     const retryPath = kind === "login" ? returnPath : getPagePath(kind, returnPath);
     const message = hasLink ? { to: email, template, retryPath } : null;
     if (!(await outbox.replaceContent(id, request, message))) {

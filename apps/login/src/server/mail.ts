@@ -15,6 +15,10 @@ const TEMPLATES = {
     "You already have an account",
     "Someone tried to sign up with this address, which already has an account. If you forgot its password, open this link to choose a new one.",
   ],
+  "no-account": [
+    "This address has no account",
+    "Someone asked for a link to log in with this address, which has no account. You may have used another address. To create an account for this one, open this link.",
+  ],
   "forgot-password": ["Choose a new password", "Open this link to choose a new password."],
   login: ["Confirm that it is you", "Open this link and enter your password to continue."],
   address: [
@@ -40,6 +44,13 @@ export interface Message {
   to: string;
   template: keyof typeof TEMPLATES;
   url?: string;
+}
+
+interface SmtpError {
+  code?: string;
+  command?: string;
+  response?: string;
+  responseCode?: number;
 }
 
 export class Mailer {
@@ -70,14 +81,16 @@ export class Mailer {
       });
       return undefined;
     } catch (error) {
-      const { code, responseCode = 0 } = error as { code?: string; responseCode?: number };
-      // Any other refusal, such as that of the service's password, is not about this message.
+      const { code, command, response = "", responseCode = 0 } = error as SmtpError;
       const isRefused = code === "EENVELOPE" || code === "EMESSAGE";
+      // Only the recipient differs between users. 530 and 5.7.x are about the service's own rights.
+      const isAboutRecipient = command === "RCPT TO" || command === "API";
+      const isTemporary = /^(4|530|\d+[ -]5\.7\.)/.test(response);
       // The text of a refusal can quote the address.
       const summary = new Error(`${code} with the status ${responseCode}`);
       return {
         error: isRefused || responseCode ? summary : (error as Error),
-        isPermanent: isRefused && Math.floor(responseCode / 100) !== 4,
+        isPermanent: isRefused && isAboutRecipient && !isTemporary,
       };
     }
   }

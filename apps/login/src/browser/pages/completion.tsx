@@ -50,20 +50,15 @@ export function explainUnsentLink(error: unknown): never {
 
 export async function requestLink(kind: MailKind, email: string, returnPath: string) {
   await post("mail", { kind, email, returnPath }).catch(explainUnsentLink);
-  return <MailSentView email={email} returnPath={returnPath} isConditional={kind !== "sign-up"} />;
+  return <MailSentView email={email} returnPath={returnPath} />;
 }
 
-export function MailSentView(props: {
-  email: string;
-  returnPath: string;
-  isConditional?: boolean;
-}) {
-  const { email, returnPath, isConditional } = props;
+export function MailSentView(props: { email: string; returnPath: string }) {
+  const { email, returnPath } = props;
   return (
     <View title="Check your e-mail">
       <p>
-        {isConditional ? "If it has an account, we" : "We"} have sent a link to <b>{email}</b>. Open
-        it in this browser within an hour.
+        We have sent a link to <b>{email}</b>. Open it in this browser within an hour.
       </p>
       <p>
         <small>If you asked several times, any link from the last hour works.</small>

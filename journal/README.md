@@ -1,0 +1,40 @@
+# Journal
+
+A file whose name starts with `bug-` records one bug: who found it, how it showed, its cause, its fix or why it is open, and its test. Every
+other file records a design decision, with the options that were tried. Files describe the code of their time.
+
+A bug's id is the start of its file's name, so `storage/02` and `storage-02` are `bug-storage-02-*.md`, and `KB7` is `bug-kb07-*.md`. The first
+part names the area in which it was found. `KB` bugs were known at commit 339ba26, and `NS` bugs were seen there without a reproduction. These ids share
+another's file:
+
+| Ids | File |
+|---|---|
+| storage/08 | [bug-backup-03-restore-accepts-damaged-copy.md](bug-backup-03-restore-accepts-damaged-copy.md) |
+| keys/12, reports/05, storage/11 | [bug-backup-08-node-check-misses-stored-state.md](bug-backup-08-node-check-misses-stored-state.md) |
+| keys/14 | [bug-backup-11-local-commands.md](bug-backup-11-local-commands.md) |
+| storage/10 | [bug-backup-18-finding-outlasts-files.md](bug-backup-18-finding-outlasts-files.md) |
+| history/07 | [bug-clients-04-login-shows-replaced-code.md](bug-clients-04-login-shows-replaced-code.md) |
+| history/06 | [bug-clients-07-update-gives-up.md](bug-clients-07-update-gives-up.md) |
+| connectors-14 | [bug-clients-12-aborted-login-has-effects.md](bug-clients-12-aborted-login-has-effects.md) |
+| connectors-08 | [bug-connectors-05-policy-header.md](bug-connectors-05-policy-header.md) |
+| clients/02 | [bug-history-01-killed-write-loses-device-key.md](bug-history-01-killed-write-loses-device-key.md) |
+| pages/1 | [bug-history-02-follow-up-login-replaces-result.md](bug-history-02-follow-up-login-replaces-result.md) |
+| clients/03 | [bug-history-04-login-overwrites-device-key.md](bug-history-04-login-overwrites-device-key.md) |
+| core-01, operator-04 | [bug-kb02-fenced-owner-as-source.md](bug-kb02-fenced-owner-as-source.md) |
+| operator-05 | [bug-kb03-share-recovery-races.md](bug-kb03-share-recovery-races.md) |
+| core-05, operator-07 | [bug-kb17-operators-without-a-new-key.md](bug-kb17-operators-without-a-new-key.md) |
+| core-03 | [bug-kb21-approvals-and-cap.md](bug-kb21-approvals-and-cap.md) |
+| nodefix-01 | [bug-keys-01-stale-application-key.md](bug-keys-01-stale-application-key.md) |
+| backup/14 | [bug-keys-02-rebuild-after-rotations.md](bug-keys-02-rebuild-after-rotations.md) |
+| reports/10 | [bug-provider-02-firebase-csv.md](bug-provider-02-firebase-csv.md) |
+| pages/5 | [bug-provider-05-lost-mail-uses-quota.md](bug-provider-05-lost-mail-uses-quota.md) |
+| connectors-09 | [bug-provider-06-mail-confirmed-before-stored.md](bug-provider-06-mail-confirmed-before-stored.md) |
+| appfix-03 | [bug-provider-10-duplicate-id.md](bug-provider-10-duplicate-id.md) |
+| reports/01 | [bug-provider-19-forwarded-port.md](bug-provider-19-forwarded-port.md) |
+| review/08 | [bug-review-04-attempt-flood.md](bug-review-04-attempt-flood.md) |
+| keys/11 | [bug-review-11-show-attempts.md](bug-review-11-show-attempts.md) |
+| backup/12 | [bug-storage-03-stalled-disk-is-ready.md](bug-storage-03-stalled-disk-is-ready.md) |
+| backup/10 | [bug-storage-05-node-init-does-not-resume.md](bug-storage-05-node-init-does-not-resume.md) |
+| backup/09, nodefix-02 | [bug-storage-09-full-disk-sigbus.md](bug-storage-09-full-disk-sigbus.md) |
+| webdemo/4 | [bug-webdemo-03-logout-loses.md](bug-webdemo-03-logout-loses.md) |
+| webdemo/6 | [bug-webdemo-05-false-statements.md](bug-webdemo-05-false-statements.md) |
