@@ -6,9 +6,8 @@
 
 **Cause.** The verifier read its clock for the lease only after the update of `cluster.json` had timed out.
 
-**Fix.** It reads the clock when it has loaded the challenge. A write that is acknowledged after that overlaps the verification. The update now begins with
-the challenge, so the verification rarely waits for it.
+**Fix.** The update now begins with the challenge, so the verification rarely waits for it, and [never beyond its lease](bug-clients2-01-verification-outlasts-its-lease.md).
 
 **Cost.** The first challenge, and the first after two idle minutes, starts a request to the operators in the background.
 
-**Test.** `first_login_of_a_verifier_needs_no_operator_within_its_lease`. It failed before the fix. The reproduction was not run again.
+**Test.** `first_login_of_a_verifier_needs_no_operator_within_its_lease`. It failed before the fix. The reproduction no longer shows the bug.

@@ -61,13 +61,18 @@ impl StoredChallenge {
             || verifier == self.issuer && self.creation.get_monotonic_age(now) > CHALLENGE_LIFETIME
     }
 
-    /// Returns whether each operator that signed this challenge's nonce still withholds the
+    /// Returns for how long each operator that signed this challenge's nonce still withholds the
     /// acknowledgement of a later password: it signed after `creation`, and waits for a lease.
-    pub fn is_leased(&self, verifier: VerifierId, now: ClockReading, max_skew: Duration) -> bool {
+    pub fn get_remaining_lease(
+        &self,
+        verifier: VerifierId,
+        now: ClockReading,
+        max_skew: Duration,
+    ) -> Duration {
         let age = match verifier == self.issuer {
             true => self.creation.get_max_age(now),
             false => now.wall_time.abs_diff(self.creation.wall_time).saturating_add(max_skew),
         };
-        age < LEASE_DURATION - LEASE_MARGIN
+        (LEASE_DURATION - LEASE_MARGIN).saturating_sub(age)
     }
 }

@@ -1,8 +1,10 @@
 //! When a verifier asks the operators for their `cluster.json`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select;
 use parking_lot::Mutex;
 
 use crate::clock::ClockReading;
@@ -15,6 +17,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 pub const MAX_CLUSTER_AGE: Duration = Duration::from_secs(120);
 /// Anyone can send a token that names an unknown key, so those updates are limited.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The part of a lease that a wait for an update leaves for a late timer and for the verification.
+const LEASE_RESERVE: Duration = Duration::from_millis(500);
 
 /// Updates the `cluster.json` of one client. Concurrent callers share an update.
 pub(crate) struct ClusterUpdater {
@@ -56,14 +60,25 @@ impl ClusterUpdater {
     }
 
     /// Succeeds once the client's `cluster.json` is younger than [`MAX_CLUSTER_AGE`].
-    pub async fn limit_age(self: &Arc<Self>) -> Result<(), ClientError> {
+    ///
+    /// The one that a new verifier was given is that young, but may already list a retired key. A
+    /// login with `remaining_lease` waits for its update only while it keeps that lease.
+    pub async fn limit_age(self: &Arc<Self>, remaining_lease: Duration) -> Result<(), ClientError> {
         let (finished_count, age) = self.measure_age();
-        if age >= MAX_CLUSTER_AGE || self.is_outdated() {
-            let error = self.update_after(finished_count).await;
-            return error.filter(|_| self.is_outdated()).map_or(Ok(()), Err);
-        } else if age >= UPDATE_INTERVAL {
+        let is_outdated = self.is_outdated();
+        if is_outdated || age >= UPDATE_INTERVAL {
+            // The update continues if this call is dropped.
             self.spawn_update_after(finished_count);
         }
+        if !is_outdated && age < MAX_CLUSTER_AGE {
+            return Ok(());
+        }
+        let update = self.update_after(finished_count);
+        if is_outdated || remaining_lease.is_zero() {
+            return update.await.map_or(Ok(()), Err);
+        }
+        let timeout = remaining_lease.saturating_sub(LEASE_RESERVE);
+        select(pin!(update), self.client.get_platform().sleep(timeout)).await;
         Ok(())
     }
 

@@ -1,8 +1,10 @@
 //! The policy of a back end: when it accepts a login by itself, and when it asks the operators.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use splitpass_client_core::{PlatformRng, Username};
 use splitpass_crypto::Zeroizing;
@@ -22,6 +24,8 @@ use crate::{
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;
 const MAX_CURRENT_TOKEN_COUNT: usize = 1_000_000;
+/// Lets a request that takes the whole timeout report its own error, which names the operators.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 
 /// Verifies the logins of one cluster for one application. Clones share their state.
 ///
@@ -157,7 +161,6 @@ impl Verifier {
         request.check_claims(&claims)?;
         let challenge_key = build_challenge_key(&claims.nonce);
         let stored_text = Zeroizing::new(store.get(&challenge_key).await?);
-        // The login has arrived by now, however long the update of `cluster.json` takes.
         let now = ClockReading::read(client);
         let challenge = stored_text.as_deref().and_then(StoredChallenge::decode);
         if challenge.as_ref().is_some_and(|challenge| challenge.is_expired(*id, now)) {
@@ -170,13 +173,15 @@ impl Verifier {
         if challenge.is_none() {
             config.check_store()?;
         }
-        let session = self.verify_signatures(request, key).await?;
-
-        let is_leased =
-            challenge.as_ref().is_some_and(|it| it.is_leased(*id, now, config.max_clock_skew));
-        if !is_leased && !self.is_current(&request.token, &CheckOptions::default()).await? {
-            return Err(VerifyError::Revoked);
-        }
+        let check = self.check_login(request, key, challenge.as_ref());
+        let timeout = client.get_timeout().saturating_add(TIMEOUT_MARGIN);
+        let Either::Left((result, _)) =
+            select(pin!(check), client.get_platform().sleep(timeout)).await
+        else {
+            let detail = "no three answered within the timeout".to_owned();
+            return Err(VerifyError::Unavailable(ClientError::Unavailable(detail)));
+        };
+        let session = result?;
 
         // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
         let is_first_use = if challenge.is_some() {
@@ -222,39 +227,59 @@ impl Verifier {
         Ok(is_current)
     }
 
-    /// Runs the [`OfflineVerifier`] with a `cluster.json` that is recent enough for the token.
-    async fn verify_signatures(
+    /// Runs the checks that may wait for operators.
+    async fn check_login(
+        &self,
+        request: &LoginRequest,
+        key: &ExchangeKey,
+        challenge: Option<&StoredChallenge>,
+    ) -> Result<VerifiedSession, VerifyError> {
+        let Shared { client, config, id, updater, .. } = &*self.0;
+        let get_remaining_lease = || {
+            challenge.map_or(Duration::ZERO, |challenge| {
+                challenge.get_remaining_lease(
+                    *id,
+                    ClockReading::read(client),
+                    config.max_clock_skew,
+                )
+            })
+        };
+        let mut update_result = updater.limit_age(get_remaining_lease()).await;
+        let mut result = self.verify_signatures(request, key);
+        if update_result.is_ok() && result.as_ref().is_err_and(VerifyError::may_need_cluster_update)
+        {
+            update_result = updater.update().await;
+            result = self.verify_signatures(request, key);
+            // One operator's answer proves a new key.
+            update_result = update_result.or_else(|error| result.as_ref().map(drop).or(Err(error)));
+        }
+        let session = match (result, update_result) {
+            (Err(error), _) if !error.may_need_cluster_update() => return Err(error),
+            // The operators may have retired the token's keys, or could not name them.
+            (_, Err(cause)) => return Err(VerifyError::Unavailable(cause)),
+            (result, Ok(())) => result?,
+        };
+        // The lease may have ended during an update of `cluster.json`.
+        if get_remaining_lease().is_zero()
+            && !self.is_current(&request.token, &CheckOptions::default()).await?
+        {
+            return Err(VerifyError::Revoked);
+        }
+        Ok(session)
+    }
+
+    /// Runs the [`OfflineVerifier`] with the client's `cluster.json`.
+    fn verify_signatures(
         &self,
         request: &LoginRequest,
         key: &ExchangeKey,
     ) -> Result<VerifiedSession, VerifyError> {
-        let Shared { client, config, updater, .. } = &*self.0;
-        let verify = || {
-            client.verify_with_provisional_keys(|cluster| {
-                OfflineVerifier::new(cluster, &config.audience)
-                    .with_clock_tolerance(config.clock_tolerance)
-                    .verify(
-                        &request.token,
-                        &request.proof,
-                        key,
-                        client.get_platform().get_wall_time(),
-                    )
-            })
-        };
-        updater.limit_age().await.map_err(VerifyError::Unavailable)?;
-        match verify() {
-            Err(error) if error.may_need_cluster_update() => {
-                let update_result = updater.update().await;
-                verify().map_err(|error| match update_result {
-                    // The key may be one that the operators could not name.
-                    Err(cause) if error.may_need_cluster_update() => {
-                        VerifyError::Unavailable(cause)
-                    }
-                    _ => error,
-                })
-            }
-            result => result,
-        }
+        let Shared { client, config, .. } = &*self.0;
+        client.verify_with_provisional_keys(|cluster| {
+            OfflineVerifier::new(cluster, &config.audience)
+                .with_clock_tolerance(config.clock_tolerance)
+                .verify(&request.token, &request.proof, key, client.get_platform().get_wall_time())
+        })
     }
 }
 

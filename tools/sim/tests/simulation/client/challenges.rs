@@ -67,6 +67,41 @@ fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
 }
 
 #[test]
+fn verifier_that_is_cut_off_accepts_a_login_only_within_its_lease() {
+    let fixture = Fixture::new(6);
+    fixture.delay_requests(|_, request| {
+        let is_update = matches!(request, Request::GetCluster | Request::GetStatus);
+        delay_if(is_update || matches!(request, Request::CheckSession(_)), NEVER)
+    });
+    let verifier = create_verifier(&fixture);
+    let request = log_in_for(&fixture, &verifier);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let race = futures::future::select(verifier.verify(&request).boxed(), change.boxed());
+    let futures::future::Either::Left((result, _)) = fixture.block_on(race) else {
+        panic!("the verification outlasts the acknowledgement of a change");
+    };
+    result.unwrap();
+}
+
+#[test]
+fn verification_waits_for_operators_for_one_timeout() {
+    // The update fails, or succeeds just before its timeout.
+    for update_delay in [NEVER, TIMEOUT - 2 * SECOND] {
+        let fixture = Fixture::new(7);
+        let session = fixture.log_in(PASSWORD).0.unwrap();
+        let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+        fixture.delay_requests(move |_, request| match request {
+            Request::CheckSession(_) => NEVER,
+            _ => update_delay,
+        });
+        let (result, duration) = fixture.measure(create_verifier(&fixture).verify(&request));
+        assert!(matches!(result, Err(VerifyError::Unavailable(_))), "{result:?}");
+        assert!(duration <= TIMEOUT + SECOND / 4, "{duration:?}");
+    }
+}
+
+#[test]
 fn static_key_accepts_no_token_twice_across_a_restart() {
     let fixture = Fixture::new(3);
     let session = fixture.log_in(PASSWORD).0.unwrap();
