@@ -324,6 +324,23 @@ class BindingsTest(unittest.TestCase):
 
         create_verifier(ReentrantStore()).create_challenge()
 
+    def test_interruption_of_a_store_reaches_the_caller_and_keeps_the_login(self) -> None:
+        class InterruptedStore(DictionaryStore):
+            is_interrupted = True
+
+            def delete(self, key: str) -> bool:
+                if self.is_interrupted:
+                    raise KeyboardInterrupt
+                return super().delete(key)
+
+        client, store = create_client(), InterruptedStore()
+        client.register("heidi", PASSWORD)
+        verifier = create_verifier(store)
+        login = client.login("heidi", PASSWORD, verifier.create_challenge()).login
+        self.assertRaises(KeyboardInterrupt, verifier.verify, login)
+        store.is_interrupted = False
+        verifier.verify(login)
+
     def test_forked_process_refuses_its_parents_verifier(self) -> None:
         verifier = create_verifier()
         if (process_id := os.fork()) == 0:
