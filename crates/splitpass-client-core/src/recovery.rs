@@ -148,6 +148,8 @@ impl Client {
                 backup.mark_returned().await;
                 Ok(receipt)
             }
+            // Every copy of this request has the same password, which a look-up would try again.
+            Err(error @ ClientError::InvalidCredentials) if kind.keeps_password() => Err(error),
             Err(
                 error @ (ClientError::UsernameTaken
                 | ClientError::Conflict

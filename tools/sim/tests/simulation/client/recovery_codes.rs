@@ -218,22 +218,44 @@ fn get_code_after_a_race(
     get_code_at_login(fixture, &client)
 }
 
+fn issue_code_ticket(fixture: &Fixture, username: &str, registrar: &SigningKey) -> Ticket {
+    let (username, now) =
+        (Username::parse(username).unwrap(), fixture.client.get_platform().get_wall_time());
+    let (cluster, action) = (fixture.get_cluster(), Action::RecoveryCode);
+    fixture.scheduler.sample(|rng| {
+        Ticket::issue(&cluster, &username, action, registrar, now, 60 * SECOND, rng).unwrap()
+    })
+}
+
 #[test]
 fn change_that_loses_to_a_new_code_does_not_keep_the_replaced_one() {
     let (registrar, mut config) = (SigningKey::from_seed(&[7; 32]), SimulationConfig::default());
     config.settings.put_registrar(registrar.get_public_key(), &[Action::RecoveryCode]);
     let fixture = Fixture::with_config(8, config);
     let replace_code = async {
-        let (username, now) =
-            (Username::parse("bob").unwrap(), fixture.client.get_platform().get_wall_time());
-        let (cluster, action) = (fixture.get_cluster(), Action::RecoveryCode);
-        let ticket = fixture.scheduler.sample(|rng| {
-            Ticket::issue(&cluster, &username, action, &registrar, now, 60 * SECOND, rng).unwrap()
-        });
+        let ticket = issue_code_ticket(&fixture, "bob", &registrar);
         let options = WriteOptions { ticket: Some(&ticket), device: None };
         fixture.client.replace_recovery_code("bob", PASSWORD, options).await.unwrap();
     };
     assert_eq!(get_code_after_a_race(&fixture, replace_code), None);
+}
+
+#[test]
+fn wrong_password_for_a_new_code_is_one_attempt_beside_an_unconfirmed_code() {
+    let (registrar, mut config) = (SigningKey::from_seed(&[7; 32]), SimulationConfig::default());
+    config.settings.put_registrar(registrar.get_public_key(), &[Action::RecoveryCode]);
+    let fixture = Fixture::with_config(17, config);
+    let (client, _) = create_device(&fixture);
+    let replace_code = |password| {
+        let ticket = issue_code_ticket(&fixture, USERNAME, &registrar);
+        let options = WriteOptions { ticket: Some(&ticket), device: None };
+        let result = fixture.block_on(client.replace_recovery_code(USERNAME, password, options));
+        fixture.advance_time(TIMEOUT);
+        result
+    };
+    replace_code(PASSWORD).unwrap();
+    assert_eq!(replace_code("a typo"), Err(ClientError::InvalidCredentials));
+    assert_eq!(fixture.count_attempts(1), 1);
 }
 
 #[test]
