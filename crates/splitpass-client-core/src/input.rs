@@ -241,6 +241,19 @@ mod tests {
         }
     }
 
+    /// So no mapping can make each name equal to its upper case, and keep the existing accounts.
+    #[test]
+    fn names_with_one_upper_case_are_separate_accounts() {
+        for (name, other) in
+            [("νικος.παπας", "νικοσ.παπας"), ("straße", "strasse"), ("ılık", "ilik")]
+        {
+            assert_eq!(name.to_uppercase(), other.to_uppercase());
+            for (text, expected) in [(name, name), (other, other), (&name.to_uppercase(), other)] {
+                assert_eq!(Username::parse(text).unwrap().as_str(), expected);
+            }
+        }
+    }
+
     /// Case mapping comes from the standard library. A compiler that changes it changes accounts.
     #[test]
     fn case_mapping_is_that_of_unicode_17() {
