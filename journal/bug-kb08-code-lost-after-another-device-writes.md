@@ -25,7 +25,7 @@ search for it. A login reads one more item.
 | Shares of the key, sealed to the operators | It needs a new request at every node, and ends when the sealing keys are erased, which is why accounts are refreshed. |
 
 **Tests.** `backup_outlasts_changes_and_refreshes_on_another_device` failed before the fix. `code_that_another_device_has_replaced_is_not_returned`
-and `change_on_the_device_of_a_backup_replaces_its_key` guard the other direction.
+and `change_on_the_device_of_a_backup_replaces_its_key` guard the other direction. The reproduction no longer shows the bug.
 
 **Open.** An earlier release draws a random nonce, and encrypts its backups under the export key. If it wrote the backup or makes the other
 device's change, no remaining secret opens the backup. `known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device` is expected to fail.

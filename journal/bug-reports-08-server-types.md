@@ -12,4 +12,5 @@
 
 **Tests.** "the server's entry point type-checks without the DOM library" in `sdk/test/package.test.js`.
 
-**Rerun.** The reproduction was not rerun, and the new test, which runs the same check, was not run before the fix.
+**Rerun.** The reproduction finds no type error. A copy ran without its harness, which only needs a built login service. The new test, which runs
+the same check, was not run before the fix.

@@ -12,4 +12,5 @@ Recording every token was rejected: it costs a write per login, and would fill t
 
 **Cost.** A nonce has 192 random bits in place of 256. Challenges that a verifier of an earlier release issues are not recognized.
 
-**Test.** `token_for_a_challenge_is_not_accepted_under_the_static_key`. It failed before the fix. The reproduction was not run again.
+**Test.** `token_for_a_challenge_is_not_accepted_under_the_static_key`. It failed before the fix. The reproduction no longer shows the bug,
+with its client rebuilt and its verifier given the store that a static key [now needs](bug-kb22-verifier-without-a-store.md).

@@ -42,7 +42,13 @@ export class Host {
     private readonly workers: WorkerPool,
     readonly timeoutMs?: number,
     private readonly onReply?: (reply: OperatorReply) => void,
+    private readonly waitToResume?: () => Promise<void>,
   ) {}
+
+  /** Resolves when an operation that has read its storage may compute. */
+  async resumeOperation(): Promise<void> {
+    await this.waitToResume?.();
+  }
 
   sleep(durationMs: number): Task<void> {
     let timer: ReturnType<typeof setTimeout>;

@@ -18,6 +18,8 @@ export interface Environment {
   prepareStorage?: () => void;
   /** Resolves when an operation may start. */
   waitForTimeSlice?: () => Promise<void>;
+  /** Resolves when an operation that has read its storage may compute. */
+  waitToResume?: () => Promise<void>;
 }
 
 export interface Runtime extends Pick<Environment, "waitForTimeSlice"> {
@@ -51,7 +53,8 @@ export async function createRuntime(
     },
   ));
   workers.source = options.worker ?? workers.source;
-  const host = new Host(environment.carriers, workers, options.timeoutMs, options.onReply);
+  const { carriers, waitToResume } = environment;
+  const host = new Host(carriers, workers, options.timeoutMs, options.onReply, waitToResume);
   host.passwordCheck = passwordPolicy?.check;
   const clusterJson = typeof cluster === "string" ? cluster : JSON.stringify(cluster, null, 1);
   try {

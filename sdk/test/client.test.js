@@ -297,8 +297,8 @@ test("an abort at any reply either prevents the write or is ignored, and costs n
   let [version, controller, remainingCount] = [1];
   const onReply = () => --remainingCount === 0 && controller.abort();
   const aborting = await createClient({ onReply });
-  // A change has 15 replies. The first ten aborts would exhaust the guess limit.
-  for (let replyCount = 1; replyCount <= 14; replyCount++) {
+  // A change has 25 replies. The first ten aborts would exhaust the guess limit.
+  for (let replyCount = 1; replyCount <= 24; replyCount++) {
     [controller, remainingCount] = [new AbortController(), replyCount];
     const passwords = [version - 1, version].map((number) => `password number ${number}`);
     const change = aborting.changePassword("frank", ...passwords, { signal: controller.signal });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { Socket } from "node:dgram";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 
 import { createLocalJWKSet, flattenedVerify, generalVerify } from "jose";
 import { Client, createFileStorage, TicketIssuer, Verifier } from "splitpass";
@@ -66,9 +66,17 @@ test("registration needs a ticket for the same username", async () => {
 
 test("a burst of checks or logins lets the event loop run before all have started", async (t) => {
   const { token } = await logIn();
+  // One reply of a remote storage can complete the reads of many logins.
+  let response;
+  const get = () => (response ??= setTimeout(1000).then(() => void (response = setImmediate())));
+  const remoteClient = await Client.create({ ...options, storage: { get, set() {} } });
+  response = undefined;
+  const logInWith = (client, prefix) => (_, index) =>
+    expectRejection(client.login(`${prefix}-${index}`, PASSWORD), /password/);
   for (const [count, start] of [
     [1000, async () => assert.equal(await verifier.isCurrent(token), true)],
-    [100, (_, index) => expectRejection(client.login(`unknown-${index}`, PASSWORD), /password/)],
+    [100, logInWith(client, "unknown")],
+    [100, logInWith(remoteClient, "remote")],
   ]) {
     const { mock } = t.mock.method(Socket.prototype, "send");
     const results = Promise.all(Array.from({ length: count }, start));

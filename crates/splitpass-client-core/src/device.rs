@@ -59,8 +59,19 @@ struct DeviceStore {
 }
 
 impl Client {
-    /// Returns `provided`, or else the stored state of `username`.
+    /// As [`Self::load_device`], and returns when the operation may compute.
     pub(super) async fn open_device<'a>(
+        &self,
+        username: &Username,
+        provided: Option<&'a mut DeviceState>,
+    ) -> Device<'a> {
+        let device = self.load_device(username, provided).await;
+        self.get_platform().wait_for_time_slice().await;
+        device
+    }
+
+    /// Returns `provided`, or else the stored state of `username`.
+    pub(super) async fn load_device<'a>(
         &self,
         username: &Username,
         provided: Option<&'a mut DeviceState>,

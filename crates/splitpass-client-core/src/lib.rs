@@ -254,6 +254,11 @@ impl Client {
         self.shared.is_rate_limited(operator)
     }
 
+    /// Returns [`ClientConfig::timeout`].
+    pub fn get_timeout(&self) -> Duration {
+        self.config.timeout
+    }
+
     /// Returns the platform that the client was created with.
     pub fn get_platform(&self) -> &dyn Platform {
         &*self.shared.platform
@@ -358,7 +363,8 @@ impl Client {
         let cluster = self.get_cluster();
         let account = username.derive_account(cluster.get_id());
         let (mut device, backups) =
-            join(self.open_device(&username, device), Backups::open(self, account)).await;
+            join(self.load_device(&username, device), Backups::open(self, account)).await;
+        self.get_platform().wait_for_time_slice().await;
         let state = device.get_state();
         state.recovery_code = recovery_code.cloned().or(state.recovery_code.take());
         let mut operation = Operation::new(self, account);

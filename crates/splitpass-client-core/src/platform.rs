@@ -63,6 +63,12 @@ pub trait Platform: ThreadSafe + 'static {
     /// Returns the sockets and connections of one operation.
     fn open_carriers(&self) -> Box<dyn Carriers>;
 
+    /// Completes when an operation that has read its storage may compute. A platform with one thread
+    /// paces them here, because many reads can complete at once.
+    fn wait_for_time_slice(&self) -> PlatformFuture<()> {
+        Box::pin(std::future::ready(()))
+    }
+
     /// Returns whether the operation that is being polled may send its write. If not, it waits
     /// forever. A driver that offers cancellation decides here between that and the write.
     fn admit_write(&self) -> bool {

@@ -30,6 +30,8 @@ extern "C" {
     pub fn is_page(this: &Host) -> bool;
     #[wasm_bindgen(method)]
     fn sleep(this: &Host, duration_ms: f64) -> Task;
+    #[wasm_bindgen(method, js_name = resumeOperation)]
+    fn resume_operation(this: &Host) -> Promise;
     #[wasm_bindgen(method, js_name = reportReply)]
     fn report_reply(this: &Host, operator: u8, duration_ms: f64, error: Option<&str>);
     #[wasm_bindgen(method)]
@@ -127,6 +129,11 @@ impl Platform for WebPlatform {
 
     fn open_carriers(&self) -> Box<dyn Carriers> {
         Box::new(WebCarriers::new(&self.host))
+    }
+
+    fn wait_for_time_slice(&self) -> PlatformFuture<()> {
+        let slice = JsFuture::from(self.host.resume_operation());
+        Box::pin(async { drop(slice.await) })
     }
 
     fn admit_write(&self) -> bool {

@@ -5,7 +5,7 @@ import { Worker } from "node:worker_threads";
 import type { Thread } from "../argon2/pool.js";
 import type { Environment } from "../runtime.js";
 import { carriers } from "./carriers.js";
-import { waitForTimeSlice } from "./event-loop.js";
+import { waitForTimeSlice, waitToResume } from "./event-loop.js";
 import { createFileStorage } from "./file-storage.js";
 
 export const environment: Environment = {
@@ -29,4 +29,5 @@ export const environment: Environment = {
   carriers,
   createStorage: createFileStorage,
   waitForTimeSlice,
+  waitToResume,
 };

@@ -11,15 +11,21 @@ const TIME_SLICE_MS = 5;
 const MAX_QUEUE_DELAY_MS = 30_000;
 
 let queueTail: Promise<void> | undefined;
+let resumptionTail: Promise<void> | undefined;
 let sliceEndTime = 0;
 
 /** Resolves, in the order of the calls, when the operations in progress have had their replies. */
 export async function waitForTimeSlice(): Promise<void> {
   const deadline = performance.now() + MAX_QUEUE_DELAY_MS;
-  await (queueTail = followOperation(queueTail));
+  await (queueTail = followOperation(queueTail).then(() => resumptionTail));
   if (performance.now() > deadline) {
     throw new SplitpassError("unavailable", "this process is overloaded");
   }
+}
+
+/** As `waitForTimeSlice`, for an operation that has started. New operations wait for these. */
+export function waitToResume(): Promise<void> {
+  return (resumptionTail = followOperation(resumptionTail));
 }
 
 async function followOperation(previous?: Promise<void>): Promise<void> {

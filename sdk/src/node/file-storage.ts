@@ -18,7 +18,7 @@ const UNWRITABLE_STORAGE: DeviceStorage = {
 export function createFileStorage(directory = findStateDirectory()): DeviceStorage {
   if (directory === undefined) return UNWRITABLE_STORAGE;
   return {
-    // The files are small, and an operation must reach its key exchanges within its time slice.
+    // The files are small, so a read costs less than a task for the thread pool.
     get(key) {
       try {
         return readFileSync(join(directory, key));
