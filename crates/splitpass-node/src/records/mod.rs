@@ -29,6 +29,7 @@ pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
 pub use self::shares::StateId;
 pub(crate) use self::signatures::SignatureChecks;
 pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
+pub use self::storage::decode_sealed_shares;
 pub(crate) use self::storage::{is_committed, read_record, read_write_kind, rewrite_feed_end};
 pub use self::summary::{BucketRange, Summary};
 pub use self::undecided::{Accepted, AcceptorState, Ballot, Proposal};

@@ -173,6 +173,11 @@ pub(crate) fn read_record(node: &Node, account: &AccountId) -> Result<Record, St
     })
 }
 
+/// Returns the sealed shares in a stored value of [`Table::Records`], for an audit of a node's files.
+pub fn decode_sealed_shares(value: &[u8]) -> Option<[SealedShare; OPERATOR_COUNT]> {
+    Some(decode::<RecordRow>(value).ok()?.shares?.1)
+}
+
 /// Returns the position of the account's record in the adoption order.
 pub(crate) fn read_version(
     node: &Node,

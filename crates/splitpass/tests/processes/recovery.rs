@@ -148,7 +148,8 @@ fn truncated_database_fails_the_check_and_is_rebuilt() {
 fn deleted_account_leaves_all_files() {
     let cluster = start_with_account();
     let (_, record) = list_rows(&cluster, 1, Table::Records).remove(0);
-    let sealed_share = &record[record.len() - 40..];
+    let [.., sealed_share] = splitpass_node::records::decode_sealed_shares(&record).unwrap();
+    let sealed_share = &sealed_share.0[sealed_share.0.len() - 40..];
     let directories = [1, 2, 3, 4, 5].map(|it| cluster.read_config(it, 1).files.data_directory);
     assert!(directories.iter().all(|directory| contains_bytes(directory, sealed_share)));
     cluster.run_client(&["delete", "alice"], &[OLD_PASSWORD]).assert_result("ok");

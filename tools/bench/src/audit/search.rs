@@ -14,7 +14,7 @@ use splitpass_crypto::{
     Answer, ClientLogin, ExchangeKey, Ke2, SealedShare, Share, StartJob, Zeroizing, evaluate_batch,
     stretch,
 };
-use splitpass_node::records::{LoginCredential, LoginRecord};
+use splitpass_node::records::{LoginCredential, LoginRecord, decode_sealed_shares};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_share_context;
 use splitpass_protocol::encoding::decode;
@@ -113,16 +113,15 @@ fn recover_shares(
         let share = credential.decrypt_share(keys, account);
         shares.extend(share.map(|share| (keys.get_operator().get(), share)));
     }
-    // A record ends with the five sealed shares.
     let rows = evidence.rows.iter().filter(|(table, _)| *table == Table::Records);
     let sealed_shares: BTreeSet<_> =
-        rows.flat_map(|(_, row)| row.as_rchunks().1.iter().rev().take(OPERATOR_COUNT)).collect();
+        rows.filter_map(|(_, row)| decode_sealed_shares(row)).flatten().map(|it| it.0).collect();
     for (keys, operator, sealed_share) in
         iproduct!(&evidence.keys, OperatorIndex::ALL, &sealed_shares)
     {
         let context = build_share_context(cluster.get_id(), account, operator, credential_digest);
         let share = (keys.get_sealing_key(header.key_epochs[keys.get_operator().to_offset()]))
-            .and_then(|key| key.open_share(&context, &SealedShare(**sealed_share)).ok());
+            .and_then(|key| key.open_share(&context, &SealedShare(*sealed_share)).ok());
         shares.extend(share.map(|share| (operator.get(), share)));
     }
     let list_points = |offset: usize| -> Vec<Point> {
