@@ -155,6 +155,33 @@ test("an unknown id has a stable report, and is throttled as a known one is", as
   assert.deepEqual([...new Set(codes)], ["invalid_credentials", "throttled"]);
 });
 
+test("a locked, read-only or closed table makes each call unavailable", async () => {
+  const path = join(createTemporaryDirectory(), "table");
+  options.table.prepare("VACUUM INTO ?").run(path);
+  const [table, writer] = [new DatabaseSync(path), new DatabaseSync(path)];
+  const accounts = await LegacyAccounts.open({ ...options, table });
+  const expect = (message) => ({ name: "SplitpassError", code: "unavailable", message });
+  table.exec("PRAGMA busy_timeout = 0");
+  writer.exec("BEGIN EXCLUSIVE");
+  await assert.rejects(accounts.deleteAccount("nobody"), expect(/locked/));
+  await assert.rejects(LegacyAccounts.open({ ...options, table }), expect(/locked/));
+  writer.close();
+  table.exec("PRAGMA query_only = ON");
+  await assert.rejects(accounts.deleteAccount("nobody"), expect(/readonly/));
+  table.exec("PRAGMA query_only = OFF");
+  // SQLite ends the transaction itself after this error, as it may on a full disk.
+  table.exec(`CREATE TEMP TRIGGER fault BEFORE INSERT ON moved
+    BEGIN SELECT RAISE(ROLLBACK, 'disk is full'); END`);
+  await assert.rejects(accounts.deleteAccount("nobody"), expect(/disk is full/));
+  table.exec("DROP TRIGGER fault");
+  await accounts.deleteAccount("nobody");
+  table.exec("CREATE TEMP VIEW pending AS SELECT x'00' AS key, '{' AS parameters");
+  await assert.rejects(accounts.checkPassword("nobody", "other"), expect(/malformed/));
+  table.close();
+  await assert.rejects(accounts.isPending("nobody"), expect(/not open/));
+  await assert.rejects(accounts.checkPassword("nobody", "other"), expect(/not open/));
+});
+
 test("wrong files and arguments are invalid input", async () => {
   const otherKey = options.migrationKey.replace(/[0-9a-f]{64}/, "0".repeat(64));
   for (const [change, message] of [

@@ -6,7 +6,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { checkText } from "../arguments.js";
 import { BaseClient } from "../client.js";
-import { SplitpassError } from "../error.js";
+import { describeError, SplitpassError } from "../error.js";
 import type { Core } from "../generated/splitpass.js";
 import type { CommonOptions } from "../types.js";
 import { environment } from "./environment.js";
@@ -94,7 +94,7 @@ export class LegacyAccounts {
   static async open(options: LegacyAccountsOptions): Promise<LegacyAccounts> {
     const accounts = new LegacyAccounts(await LegacyClient.create(options), options);
     accounts.#checkTable();
-    options.table.exec(
+    accounts.#execute(
       `PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`,
     );
     return accounts;
@@ -129,9 +129,7 @@ export class LegacyAccounts {
     type Row = { key: Uint8Array; parameters: string };
     const query = "SELECT key, parameters FROM pending WHERE key >= ? ORDER BY key LIMIT 1";
     const row = this.#readRow<Row>(query, rowKey) ?? this.#readRow<Row>(query, Buffer.alloc(1));
-    const digests = row
-      ? await computeDigests(JSON.parse(row.parameters) as HashParameters, bytes)
-      : [undefined];
+    const digests = row ? await hashPassword(row.parameters, bytes) : [undefined];
     const isOwnRow = row && Buffer.compare(rowKey, row.key) === 0;
     for (;;) {
       const digest = digests.shift();
@@ -203,12 +201,16 @@ export class LegacyAccounts {
 
   #recordMove(rowKey: Uint8Array): void {
     const key = `x'${Buffer.from(rowKey).toString("hex")}'`;
-    this.#table.exec("BEGIN IMMEDIATE");
+    this.#execute("BEGIN IMMEDIATE");
     try {
-      this.#table.exec(`INSERT OR IGNORE INTO moved VALUES (${key});
+      this.#execute(`INSERT OR IGNORE INTO moved VALUES (${key});
         DELETE FROM pending WHERE key = ${key}; COMMIT`);
     } catch (error) {
-      this.#table.exec("ROLLBACK");
+      try {
+        this.#execute("ROLLBACK");
+      } catch {
+        // After some errors, such as a full disk, SQLite has ended the transaction itself.
+      }
       throw error;
     }
   }
@@ -218,11 +220,11 @@ export class LegacyAccounts {
    * the log may have earlier ones. A wait for readers would block the thread.
    */
   #truncateLog(): boolean {
-    this.#table.exec("PRAGMA busy_timeout = 0");
+    this.#execute("PRAGMA busy_timeout = 0");
     try {
       return !this.#readRow<{ busy: number }>("PRAGMA wal_checkpoint(TRUNCATE)")?.busy;
     } finally {
-      this.#table.exec(`PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`);
+      this.#execute(`PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`);
     }
   }
 
@@ -232,7 +234,10 @@ export class LegacyAccounts {
       const query = "SELECT format_version AS version, fingerprint FROM migration";
       row = this.#readRow<{ version: number; fingerprint: Uint8Array }>(query);
     } catch (error) {
-      throw createInputError(`table must be a connection to an import's table: ${String(error)}`);
+      const { message } = error as SplitpassError;
+      // The drivers' error codes differ, and SQLite's message does not.
+      if (message.includes("is locked")) throw error;
+      throw createInputError(`table must be a connection to an import's table; ${message}`);
     }
     if (!row || !FORMAT_VERSIONS.includes(row.version)) {
       throw createInputError(`the table's format_version is ${row?.version}; expected 1 or 2`);
@@ -243,12 +248,35 @@ export class LegacyAccounts {
   }
 
   #readRow<T>(query: string, ...values: Uint8Array[]): T | undefined {
-    return this.#table.prepare(query).get(...values) as T | undefined;
+    return useTable(() => this.#table.prepare(query).get(...values) as T | undefined);
+  }
+
+  #execute(statements: string): void {
+    useTable(() => this.#table.exec(statements));
   }
 
   #deriveAccount(id: string, digest: Uint8Array = new Uint8Array()): LegacyAccount {
     const { core } = this.#client;
     return core.deriveLegacyAccount(this.#key, checkText("id", id), digest) as LegacyAccount;
+  }
+}
+
+async function hashPassword(parameters: string, password: Buffer): Promise<Buffer[]> {
+  try {
+    return await computeDigests(JSON.parse(parameters) as HashParameters, password);
+  } catch (error) {
+    if (error instanceof SplitpassError) throw error;
+    // The message of a syntax error would quote the salt.
+    const cause = error instanceof SyntaxError ? "a row is malformed" : describeError(error);
+    throw new SplitpassError("unavailable", `the legacy hash failed: ${cause}`);
+  }
+}
+
+function useTable<T>(use: () => T): T {
+  try {
+    return use();
+  } catch (error) {
+    throw new SplitpassError("unavailable", `the table failed: ${describeError(error)}`);
   }
 }
 
