@@ -13,6 +13,7 @@
 //! | [`ownership`] | Partitions, the clock and heartbeats |
 
 pub mod admission;
+mod audit_budget;
 mod endpoint;
 mod environment;
 mod expiring_map;

@@ -86,6 +86,18 @@ pub fn read_extension<E: BorshDeserialize, F: BorshDeserialize>(
     Ok((extension, F::deserialize_reader(&mut [first_byte].chain(reader))?))
 }
 
+/// Reads a `Vec` of at most `MAX_LENGTH` elements, for a type that is much larger than its shortest
+/// encoding.
+pub fn read_bounded_vec<const MAX_LENGTH: usize, T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        return Err(io::Error::other(format!("{length} elements exceed {MAX_LENGTH}")));
+    }
+    (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 fn append_borsh(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
     value.serialize(bytes).expect("writing to a Vec cannot fail");
 }

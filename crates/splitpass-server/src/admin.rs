@@ -138,9 +138,20 @@ pub enum AdminError {
     /// The node did not carry out the request.
     #[error("the node refused: {0}")]
     Refused(String),
+    /// The node cannot decode the request.
+    #[error("the node runs an earlier release that lacks this request; upgrade it first")]
+    Unsupported,
     /// The response does not decode.
     #[error("the node's response is invalid: {0}")]
     Invalid(#[from] DecodeError),
+}
+
+impl AdminError {
+    /// Converts the `reason` in a node's response. Every release sends only that text.
+    pub(crate) fn from_refusal(reason: String) -> Self {
+        let prefix = DecodeError::Malformed("Unexpected variant tag".to_owned()).to_string();
+        if reason.starts_with(&prefix) { Self::Unsupported } else { Self::Refused(reason) }
+    }
 }
 
 /// Returns an encoded `Result<AdminResponse, String>`. The caller is of this node's operator.
@@ -224,7 +235,7 @@ async fn serve_request(
                     let (target, replacement) = ((operator, &address), (replaced, revision));
                     server.node.request_reservation(target, replacement, PEER_TIMEOUT).await?
                 }
-                None => server.node.reserve_replacement(replaced, revision),
+                None => server.node.reserve_replacement(operator, replaced, revision),
             };
             return Ok(AdminResponse::Reservation { is_granted });
         }
@@ -314,6 +325,18 @@ impl AdminRequest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refusal_of_an_unknown_request_names_the_upgrade() {
+        let error = splitpass_protocol::encoding::decode::<AdminRequest>(&encode(&u8::MAX));
+        // The second is the response to `CatchUp` of the release before it.
+        let released_reason = "malformed encoding: Unexpected variant tag: 13".to_owned();
+        for reason in [error.unwrap_err().to_string(), released_reason] {
+            assert_eq!(AdminError::from_refusal(reason), AdminError::Unsupported);
+        }
+        let reason = "the disk is full".to_owned();
+        assert_eq!(AdminError::from_refusal(reason.clone()), AdminError::Refused(reason));
+    }
 
     #[test]
     fn message_fixtures_are_unchanged() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustix::fs::{Access, access};
 use splitpass_node::check_stored_state;
-use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::cluster::{Cluster, OperatorChange};
 use splitpass_store::{DiskError, StoreExcerpt};
 
 use crate::audit_log::find_standard_stream;
@@ -39,9 +39,24 @@ pub(crate) fn check_start(
     };
     let cluster = check_stored_state(&excerpt, pinned_cluster, &credentials.keys)
         .map_err(ServerError::for_file(data_path))?;
+    check_node_number(config, &cluster)?;
     credentials.build_tls(config, &cluster)?;
     RelayLinks::new(config, cluster.get_id())?;
     Ok((cluster, damage))
+}
+
+/// Under a mistyped number a node would be ready without partitions, and give up its data.
+fn check_node_number(config: &NodeConfig, cluster: &Cluster) -> Result<(), ServerError> {
+    let NodeConfig { operator, node, .. } = *config;
+    let updates = &cluster.get_document().operator_updates[operator.to_offset()];
+    let is_removed = updates.iter().any(|it| it.update.change == OperatorChange::RemoveNode(node));
+    if cluster.get_operator(operator).get_node(node).is_none() && !is_removed {
+        return Err(ServerError::Config(format!(
+            "node is {0}, but cluster.json has never listed node {0} of operator {operator}",
+            node.0
+        )));
+    }
+    Ok(())
 }
 
 /// Checks everything that [`crate::run`] or a browser needs. The node may be running.

@@ -68,9 +68,9 @@ pub enum PeerRequest {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
     /// One element per requested confirmation, in order.
-    Signatures(Vec<Option<OperatorSignature>>),
+    Signatures(#[borsh(deserialize_with = "read_answers")] Vec<Option<OperatorSignature>>),
     /// One element per requested attempt, in order.
-    ClientSignatures(Vec<Option<ClientSignature>>),
+    ClientSignatures(#[borsh(deserialize_with = "read_answers")] Vec<Option<ClientSignature>>),
 }
 
 pub(super) struct State {
@@ -159,4 +159,26 @@ async fn sign_statement(
     };
     let signature = node.environment.sign(job).await;
     OperatorSignature { operator: node.operator, key_epoch, signature }
+}
+
+fn read_answers<T: BorshDeserialize>(reader: &mut impl std::io::Read) -> std::io::Result<Vec<T>> {
+    splitpass_protocol::encoding::read_bounded_vec::<{ peer_check::MAX_CHECKS_PER_REQUEST }, T>(
+        reader,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_with_more_answers_than_any_request_has_checks_is_not_decoded() {
+        use splitpass_protocol::encoding::{decode, encode};
+        for (length, is_valid) in [(1024, true), (1025, false)] {
+            let signatures = PeerResponse::Signatures(vec![None; length]);
+            for response in [signatures, PeerResponse::ClientSignatures(vec![None; length])] {
+                assert_eq!(decode::<PeerResponse>(&encode(&response)).is_ok(), is_valid);
+            }
+        }
+    }
 }

@@ -139,7 +139,13 @@ async fn seal_terms(
 
     let (account_count, first_account) = (shares.iter().flatten().count(), batch.states[0].account);
     node.shares.contributed_count.fetch_add(account_count as u64, Ordering::Relaxed);
-    tracing::info!(target: "audit", %requester, account_count, %first_account, "helped to recover shares");
+    let budget = &node.shares.audit_budgets[requester.to_offset()];
+    if let Some(omitted_count) = budget.admit_line(node.environment.get_monotonic_time()) {
+        tracing::info!(
+            target: "audit",
+            %requester, account_count, %first_account, omitted_count, "helped to recover shares"
+        );
+    }
     Ok(sealed)
 }
 

@@ -27,6 +27,7 @@ pub use self::messages::{Batch, Holding, MAX_BATCH_SIZE, PeerRequest, PeerRespon
 pub(crate) use self::pass::recover_shares;
 pub use self::replacement::RESERVATION_LIFETIME;
 pub use self::session::Session;
+use crate::audit_budget::AuditBudget;
 use crate::peer::build_variant_error;
 use crate::{Node, PeerError};
 
@@ -37,7 +38,10 @@ const COMMITMENT_COST: usize = 128;
 
 #[derive(Default)]
 pub(super) struct State {
-    reservation: Mutex<Option<replacement::Reservation>>,
+    /// By requester.
+    reservations: Mutex<[Option<replacement::Reservation>; OPERATOR_COUNT]>,
+    /// Limits each requester's lines in the audit log.
+    audit_budgets: [AuditBudget; OPERATOR_COUNT],
     /// This operator's newest key epoch when the invalid shares were last examined.
     examined_key_epoch: Mutex<Option<u32>>,
     /// See [`Node::tolerate_missing_shares`].
@@ -148,7 +152,7 @@ pub(super) async fn handle_peer_request(
             Ok(PeerResponse::Counts(counts))
         }
         PeerRequest::ReserveReplacement { replaced, revision } => Ok(PeerResponse::Reservation {
-            is_granted: node.reserve_replacement(replaced, revision),
+            is_granted: node.reserve_replacement(sender, replaced, revision),
         }),
         PeerRequest::Prove(batch) => helper::prove_shares(node, sender, &batch).await,
         PeerRequest::Contribute(batch, proofs) => {

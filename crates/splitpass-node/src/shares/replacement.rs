@@ -2,6 +2,9 @@
 //!
 //! Before it counts the shares for the last time, the command that applies a replacement reserves it
 //! at one node of each other operator. Two such commands ask three of the same nodes.
+//!
+//! An operator's reservation does not hold up its own replacement, or it could veto that. Two
+//! replacements can therefore overlap, but not three, so three operators keep their shares.
 
 use std::time::Duration;
 
@@ -26,12 +29,18 @@ pub(super) struct Reservation {
 }
 
 impl Node {
-    /// Reserves the replacement of `replaced` for a command whose `cluster.json` has `revision`.
-    /// Returns false if another operator's is reserved, or may have been applied since `revision`.
-    pub fn reserve_replacement(&self, replaced: OperatorIndex, revision: u64) -> bool {
-        let mut reservation = self.shares.reservation.lock();
+    /// Reserves the replacement of `replaced` for a command of `requester`, whose `cluster.json` has
+    /// `revision`. Returns false if another operator's is reserved, or may have been applied since.
+    pub fn reserve_replacement(
+        &self,
+        requester: OperatorIndex,
+        replaced: OperatorIndex,
+        revision: u64,
+    ) -> bool {
+        let mut reservations = self.shares.reservations.lock();
         let (cluster, now) = (self.get_cluster(), self.environment.get_monotonic_time());
-        let is_conflict = reservation.is_some_and(|other| {
+        let mut others = replaced.iter_peers().filter_map(|it| reservations[it.to_offset()]);
+        let is_conflict = others.any(|other| {
             let is_applied = other.signing_key != get_signing_key(&cluster, other.operator);
             other.operator != replaced
                 && now < other.expiry
@@ -40,7 +49,8 @@ impl Node {
         if !is_conflict {
             let (signing_key, expiry) =
                 (get_signing_key(&cluster, replaced), now + RESERVATION_LIFETIME);
-            *reservation = Some(Reservation { operator: replaced, signing_key, expiry });
+            reservations[requester.to_offset()] =
+                Some(Reservation { operator: replaced, signing_key, expiry });
         }
         !is_conflict
     }

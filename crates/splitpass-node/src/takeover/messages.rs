@@ -61,6 +61,8 @@ pub enum PeerRequest {
     },
     /// Answered by [`PeerResponse::Lineages`]. Releases before format version 5 refuse it as invalid.
     ExportLineages(ExportRequest),
+    /// Answered by [`PeerResponse::FirstRecord`], even if the receiver does not serve the partition.
+    GetFirstRecord(Partition),
 }
 
 /// The response to a [`PeerRequest`].
@@ -110,6 +112,8 @@ pub enum PeerResponse {
     OperatorState(OperatorState),
     /// One page of lineages. A page that is not full is the last.
     Lineages(Vec<ExportedLineage>),
+    /// The record with the lowest account in the partition.
+    FirstRecord(Option<Box<crate::records::Record>>),
 }
 
 /// What a fenced node has of a partition, and no other operator.

@@ -108,6 +108,7 @@ pub(super) async fn handle_peer_request(
             source::set_leaving(node, sender, partitions, is_leaving)
         }
         PeerRequest::GetUsage(partition) => new_cluster::report_usage(node, sender, partition),
+        PeerRequest::GetFirstRecord(partition) => new_cluster::read_first_record(node, partition),
         PeerRequest::AnnounceClaim(claim) => {
             heartbeat::record_relayed_claims(node, &[claim]).map(|()| PeerResponse::Done)
         }

@@ -6,6 +6,7 @@
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{LogPosition, Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
@@ -14,12 +15,15 @@ use super::pass::{REQUEST_TIMEOUT, list_missing_partitions, list_reachable_peers
 use super::{PeerRequest, PeerResponse};
 use crate::ownership::PartitionRange;
 use crate::ownership::partitions::DataState;
-use crate::records::BucketRange;
+use crate::records::storage::RecordRow;
+use crate::records::{self, BucketRange, SignatureChecks};
 use crate::{Node, paxos};
 
 /// The row exists from [`declare_new_cluster`] until the node is first ready.
 const DECLARATION_KEY: &[u8] = b"recovery/new-cluster";
 const MAX_CONCURRENT_PARTITION_COUNT: usize = 256;
+/// How often a peer that reports a partition as used is asked for a record.
+const MAX_PROOF_REQUEST_COUNT: usize = 3;
 
 /// Records in an empty `store` that its administrator believes the cluster to be new.
 pub fn declare_new_cluster(store: &dyn Store) -> Result<LogPosition, StoreError> {
@@ -87,21 +91,58 @@ pub(super) fn report_usage(
     Ok(PeerResponse::Usage { is_used })
 }
 
+pub(super) fn read_first_record(
+    node: &Node,
+    partition: Partition,
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    PartitionRange::from_partition(partition).validate(&cluster)?;
+    let accounts = partition.get_account_range(cluster.get_settings().partition_count);
+    let _guard = node.lock_partition(partition);
+    let row = RecordRow::scan(node, &accounts, 1)?.pop();
+    let record = row.map(|(account, _)| records::read_record(node, &account)).transpose()?;
+    Ok(PeerResponse::FirstRecord(record.map(Box::new)))
+}
+
 /// A position that an earlier store of this node signed disproves the declaration.
 pub(crate) fn is_declared_new(node: &Node) -> Result<bool, StoreError> {
     Ok(node.ownership.positions.get_rollback_count() == 0
         && node.store.get(Table::Metadata, DECLARATION_KEY)?.is_some())
 }
 
-/// Returns whether three peers report `partition` as unused, and the fourth does not contradict them.
+/// Returns whether three peers report `partition` as unused, and the fourth does not disprove that.
 async fn is_unused_at_peers(node: &Node, partition: Partition) -> bool {
     let request = crate::PeerRequest::Takeover(PeerRequest::GetUsage(partition));
-    let ask_peer = |peer| node.call_owner(peer, partition, &request, REQUEST_TIMEOUT);
-    let responses = join_all(list_reachable_peers(node, partition).into_iter().map(ask_peer)).await;
-    let get_usage = |response| match response {
-        Ok(PeerResponse::Usage { is_used }) => Some(is_used),
-        _ => None,
-    };
-    let usages: Vec<bool> = responses.into_iter().filter_map(get_usage).collect();
-    usages.len() >= THRESHOLD && !usages.contains(&true)
+    let fetch_usage =
+        async |peer| match node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await {
+            Ok(PeerResponse::Usage { is_used }) => Some((peer, is_used)),
+            _ => None,
+        };
+    let usages = join_all(list_reachable_peers(node, partition).into_iter().map(fetch_usage)).await;
+    let (users, others): (Vec<_>, Vec<_>) = usages.into_iter().flatten().partition(|it| it.1);
+    others.len() >= THRESHOLD
+        && match users.first() {
+            Some((peer, _)) => !has_certified_record(node, *peer, partition).await,
+            None => true,
+        }
+}
+
+/// A peer's word alone would let one operator keep a new cluster from starting.
+async fn has_certified_record(node: &Node, peer: OperatorIndex, partition: Partition) -> bool {
+    let request = crate::PeerRequest::Takeover(PeerRequest::GetFirstRecord(partition));
+    for _ in 0..MAX_PROOF_REQUEST_COUNT {
+        if let Ok(PeerResponse::FirstRecord(record)) =
+            node.call_owner(peer, partition, &request, REQUEST_TIMEOUT).await
+        {
+            let cluster = node.get_cluster();
+            let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Historical);
+            return record.is_some_and(|record| {
+                cluster.get_partition(&record.account) == partition
+                    && record.write_certificate.or(record.abort_certificate).is_some()
+                    && record.add_checks(record.compute_version().digest, &mut checks).is_ok()
+                    && checks.verify().is_ok()
+            });
+        }
+    }
+    false
 }

@@ -94,7 +94,7 @@ impl PeerClient {
         let operator = self.0.tls.borrow().identity.operator;
         let (kind, class) = (FrameKind::AdminRequest, PeerRequestClass::Bulk);
         let response = self.send_frame(operator, node, kind, class, encode(request)).await?;
-        decode::<Result<_, String>>(&response)?.map_err(AdminError::Refused)
+        decode::<Result<_, String>>(&response)?.map_err(AdminError::from_refusal)
     }
 
     pub(crate) fn with_executors(

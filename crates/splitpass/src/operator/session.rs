@@ -84,7 +84,11 @@ impl AdminSession {
             };
             match count_result {
                 // The node runs an earlier release.
-                Err(error) if matches!(error.downcast_ref(), Some(AdminError::Refused(_))) => {}
+                Err(error)
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(AdminError::Unsupported | AdminError::Refused(_))
+                    ) => {}
                 Err(error) => return Err(error),
                 Ok(_) => {}
             }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use splitpass_node::shares::{RESERVATION_LIFETIME, ShareCounts};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Partition};
-use splitpass_server::{AdminRequest, AdminResponse};
+use splitpass_server::{AdminError, AdminRequest, AdminResponse};
 use splitpass_setup::OperatorDirectory;
 
 use super::session::{AdminSession, select_source};
@@ -66,6 +66,9 @@ impl ShareLossOption {
                 Ok(_) => {}
                 Err(error) if self.accept_share_loss == Some(None) => {
                     eprintln!("warning: {error:#}")
+                }
+                Err(error) if error.downcast_ref() == Some(&AdminError::Unsupported) => {
+                    return Err(error);
                 }
                 Err(error) => bail!(Unavailable(format!(
                     "erasing the keys could lose shares: {error:#}. Repeat the command when three operators are ready, or add --accept-share-loss"

@@ -90,3 +90,17 @@ fn a_limit_on_address_space_is_named() {
         run_command(&mut command, "").assert_error("(RLIMIT_AS, ulimit -v) is 8192 MiB");
     }
 }
+
+#[test]
+fn a_node_number_that_was_never_listed_fails_the_check_and_leaves_the_data_intact() {
+    let cluster = crate::raw_http::start_single_node(|_| {});
+    cluster.stop_node(1, 1);
+    let set_number = |id| cluster.edit_config(1, 1, |config| config.node.0 = id);
+    set_number(2);
+    cluster.run_node_command(1, 1, &["check"]).assert_error("has never listed node 2");
+    cluster.spawn_node(1, 1);
+    wait_until("the start is refused", || cluster.read_log(1, 1).contains("never listed"));
+    cluster.kill_node(1, 1);
+    set_number(1);
+    cluster.start_node(1, 1);
+}

@@ -5,6 +5,7 @@ mod competing_settings;
 
 use std::sync::Arc;
 
+use splitpass_node::{PeerRequest, shares};
 use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{Cluster, EpochKeys, NodeAddress, OperatorChange, SignedUpdate};
 use splitpass_sim::{NodeName, Simulation};
@@ -87,4 +88,22 @@ fn nodes_that_two_copies_of_a_directory_have_added_fork_no_chain() {
         let is_usable = |id| simulation.get_node(NodeName::new(2, id)).check_signing_keys().is_ok();
         assert_ne!(is_usable(2), is_usable(3));
     }
+}
+
+#[test]
+fn operator_cannot_block_its_own_replacement_with_a_reservation() {
+    let simulation = Simulation::new(6);
+    let reserve = |sender, replaced| {
+        let replaced = get_operator(replaced);
+        let request = shares::PeerRequest::ReserveReplacement { replaced, revision: 0 };
+        let call = super::send_peer_request(&simulation, (sender, 5), PeerRequest::Shares(request));
+        matches!(
+            simulation.block_on(call),
+            Ok(shares::PeerResponse::Reservation { is_granted: true })
+        )
+    };
+    assert!(reserve(1, 2));
+    assert!(reserve(3, 1));
+    // Both reservations still exclude every other replacement.
+    assert!(!reserve(1, 2) && !reserve(4, 3));
 }

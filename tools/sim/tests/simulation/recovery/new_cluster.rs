@@ -113,3 +113,23 @@ fn earlier_position_disproves_the_declaration_although_no_peer_has_data() {
         }
     });
 }
+
+#[test]
+fn peer_that_claims_data_without_a_certified_record_vetoes_no_first_start() {
+    let simulation = &Simulation::new(7);
+    simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Takeover(takeover::PeerRequest::GetUsage(_))))
+            if call.destination == get_name(5) =>
+        {
+            let response: RecoveryResult = Ok(PeerResponse::Usage { is_used: true });
+            futures::future::ready(Ok(encode(&response))).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    simulation.block_on(async {
+        initialize_nodes(simulation, &[1, 2, 3, 4, 5]);
+        start_nodes(simulation, &[1, 2, 3, 4, 5]);
+        simulation.sleep(MINUTE).await;
+        assert_eq!([1, 2, 3, 4].map(|it| count_served_partitions(simulation, it)), [4; 4]);
+    });
+}
