@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::OperatorSet;
 
 use super::{Action, KeyChange, MIN_RETRY_AFTER_S, Verdict, list_releasable};
@@ -150,9 +151,11 @@ fn classify_latest_reply(
 }
 
 /// Returns whether an operator that seems out of service still gets the whole timeout to return.
+///
+/// Any three evaluations are consistent, so a single liar among three members goes unnoticed.
 fn is_awaited_until_timeout(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
     !rejection.is_consistent && !operator.is_malicious(rejection)
-        || state.requires_all_answers
+        || (state.requires_all_answers || rejection.members.count() == THRESHOLD)
             && operator.reply.is_none()
             && operator.reachability != Reachability::Unreachable
 }

@@ -170,8 +170,17 @@ fn disagreement_is_retried_with_sync_and_ends_as_unavailable() {
 }
 
 #[test]
-fn rejection_waits_equally_for_a_silent_fourth_and_fifth_operator() {
-    for others in [[Silent, Silent], [EVALUATES, Silent], [Unreachable, Silent]] {
+fn rejection_by_three_operators_waits_for_a_silent_one_until_the_timeout() {
+    for others in [[Silent, Silent], [Unreachable, Silent], [THROTTLES, Silent]] {
+        assert_eq!(select_at(&build_rejected(others, 0), 9000), WAIT, "{others:?}");
+    }
+    let state = State { phase: Phase::Expired, ..build_rejected([Silent, Silent], 0) };
+    assert_eq!(select_at(&state, 9000), INVALID);
+}
+
+#[test]
+fn rejection_waits_equally_for_a_silent_fifth_operator_and_unreachable_ones() {
+    for others in [[EVALUATES, Silent], [EVALUATES, Unreachable], [Unreachable, Unreachable]] {
         let state = build_rejected(others, 0);
         assert_eq!(select_at(&state, 1749), wait_until(1750), "{others:?}");
         assert_eq!(select_at(&state, 1750), INVALID, "{others:?}");
@@ -180,7 +189,7 @@ fn rejection_waits_equally_for_a_silent_fourth_and_fifth_operator() {
 
 #[test]
 fn rejection_follows_a_repetition_to_each_silent_operator_and_a_pause_after_the_search() {
-    let mut state = build_rejected([Silent, Silent], 0);
+    let mut state = build_rejected([EVALUATES, Silent], 0);
     state.operators[4].reachability = Reachability::Pending { due_time: Duration::from_secs(1) };
     let repeat = Action::Repeat(build_set(&[5]));
     for (time_ms, expected) in [(0, wait_until(1000)), (1000, repeat)] {
@@ -311,7 +320,7 @@ fn rejection_is_throttled_if_an_absent_operator_is_at_its_guess_limit() {
         ([THROTTLES, Throttles(0, 90)], 0, Phase::Waiting, fail_as_throttled(60)),
         ([EVALUATES, THROTTLES], 1, Phase::Waiting, fail_as_throttled(1)),
         ([Unreachable, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
-        ([Silent, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
+        ([Silent, THROTTLES], 0, Phase::Waiting, WAIT),
         ([THROTTLES, THROTTLES], 2, Phase::Waiting, back_off(&[], Some(KeyChange::Discard))),
         // A stale operator does not know the device key.
         ([THROTTLES, Throttles(1, 60)], 1, Phase::Waiting, WAIT),

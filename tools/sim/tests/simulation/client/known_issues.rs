@@ -90,19 +90,6 @@ fn old_password_fails_beside_one_malicious_and_two_stale_operators() {
 }
 
 #[test]
-#[should_panic(expected = "the correct password is reported as wrong")]
-fn one_liar_and_two_slow_operators_do_not_reject_the_correct_password() {
-    let fixture = Fixture::new(5);
-    fixture.intercept(|operator, _| delay_if(operator >= 4, 3 * SECOND), corrupt_evaluations(1));
-    let error = fixture.log_in(PASSWORD).0.err();
-    assert_ne!(
-        error,
-        Some(ClientError::InvalidCredentials),
-        "the correct password is reported as wrong"
-    );
-}
-
-#[test]
 #[should_panic(expected = "a username and its upper case are two accounts")]
 fn username_with_a_final_sigma_before_a_full_stop_equals_its_upper_case() {
     let (fixture, username) = (Fixture::new(6), "νικος.παπας@example.gr");

@@ -96,12 +96,10 @@ fn wrong_password_is_reported_after_five_answers_or_1750_ms_after_the_third() {
 }
 
 #[test]
-fn fast_liar_blocks_one_login_but_not_the_next() {
+fn fast_liar_beside_two_slow_operators_blocks_no_login() {
     let (fixture, mut device) = (Fixture::new(6), DeviceState::default());
     fixture.intercept(|operator, _| delay_if(operator >= 4, 4 * SECOND), corrupt_evaluations(1));
-    let mut log_in = || fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
-    assert_eq!(log_in().unwrap_err(), ClientError::InvalidCredentials);
-    log_in().unwrap();
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
 }
 
 #[test]
@@ -133,22 +131,28 @@ fn rejection_by_exactly_three_operators_waits_for_one_that_is_busy() {
 }
 
 #[test]
-fn wrong_password_with_two_silent_operators_is_reported_within_two_seconds() {
+fn wrong_password_with_two_stopped_operators_is_reported_within_two_seconds() {
     // A refused connection is no faster, because anyone on the path can forge it.
-    for stop_node in [Simulation::pause, Simulation::crash] {
-        let fixture = Fixture::new(25);
-        [4, 5].into_iter().for_each(|operator| stop_node(&fixture, get_name(operator)));
-        let (result, duration) = fixture.log_in("wrong");
-        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-        assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
-    }
+    let fixture = Fixture::new(25);
+    [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
 }
 
 #[test]
-fn second_wrong_password_with_two_silent_operators_waits_until_the_timeout() {
+fn wrong_password_with_two_silent_operators_is_reported_at_the_timeout() {
+    let fixture = Fixture::new(25);
+    [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!((result.unwrap_err(), duration), (ClientError::InvalidCredentials, TIMEOUT));
+}
+
+#[test]
+fn second_wrong_password_with_a_silent_operator_waits_until_the_timeout() {
     let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
     fixture.network.set_interceptor(|network, call| {
-        match call.source == Host::Client && call.destination.operator.get() >= 4 {
+        match call.source == Host::Client && call.destination.operator.get() == 5 {
             true => futures::future::err(NetworkError("Failed to fetch".to_owned())).boxed(),
             false => network.transmit(call),
         }
@@ -160,7 +164,7 @@ fn second_wrong_password_with_two_silent_operators_waits_until_the_timeout() {
     };
     let duration = measure_failure();
     assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
-    assert_eq!(measure_failure(), TIMEOUT, "the previous login had three answers");
+    assert_eq!(measure_failure(), TIMEOUT, "the previous login had four answers");
 }
 
 #[test]
