@@ -11,4 +11,6 @@ reset was acknowledged, and its login was throttled for an hour.
 
 **Test.** `simultaneous_typos_after_a_change_leave_the_held_entry_for_a_reset` got `throttled` before the fix. The reproduction no longer shows the bug.
 
-**Left, by reading.** A thief who fills three entries between a change's authorization and its commit can still use the held one afterwards.
+**A second way.** A thief filled three entries between a change's authorization and its commit, and the change then opened the held one to it.
+Only a reset or a registration opens it now: whoever changes a password has just had capacity. That costs one more read for a start in the owner's part.
+`typos_around_the_commit_of_a_change_leave_the_held_entry_for_a_reset` got `throttled` before.

@@ -43,11 +43,14 @@ impl PaddingTimer {
         let time_ns = (time.as_nanos() as u64).next_multiple_of(RESOLUTION.as_nanos() as u64);
         let deadline = self.start_time + Duration::from_nanos(time_ns);
         let (sender, receiver) = oneshot::channel();
-        let mut state = self.shared.state.lock();
-        if state.senders.first_key_value().is_none_or(|(first, _)| deadline < *first) {
-            self.shared.has_changed.notify_one();
+        // An evaluation's disk sync has usually outlasted the deadline.
+        if deadline > Instant::now() {
+            let mut state = self.shared.state.lock();
+            if state.senders.first_key_value().is_none_or(|(first, _)| deadline < *first) {
+                self.shared.has_changed.notify_one();
+            }
+            state.senders.entry(deadline).or_default().push(sender);
         }
-        state.senders.entry(deadline).or_default().push(sender);
         async { drop(receiver.await) }
     }
 }

@@ -22,6 +22,7 @@ struct State {
     wall_offset_ms: i64,
     /// The virtual time that the monotonic clock has not counted.
     monotonic_lag: Duration,
+    padded_duration: Duration,
 }
 
 impl Clock {
@@ -49,6 +50,15 @@ impl Clock {
     /// Sets the monotonic clock while no task of the machine runs: at a boot or after a suspension.
     pub(crate) fn set_monotonic_time(&self, time: Duration) {
         self.state.lock().monotonic_lag = self.scheduler.get_elapsed_time() - time;
+    }
+
+    /// Sets how long work lasts that the machine's node pads. It is zero at first, as is the work.
+    pub fn set_padded_duration(&self, duration: Duration) {
+        self.state.lock().padded_duration = duration;
+    }
+
+    pub(crate) fn get_padded_duration(&self) -> Duration {
+        self.state.lock().padded_duration
     }
 
     /// Completes when the monotonic clock shows `deadline`.

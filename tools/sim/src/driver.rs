@@ -61,6 +61,10 @@ macro_rules! implement_shared_methods {
 impl Environment for Driver {
     implement_shared_methods!();
 
+    fn pad_duration(&self, start_time: Duration) -> BoxFuture<'static, ()> {
+        Arc::clone(&self.clock).sleep_until(start_time + self.clock.get_padded_duration()).boxed()
+    }
+
     fn call_peer(
         &self,
         operator: OperatorIndex,

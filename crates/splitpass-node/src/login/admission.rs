@@ -116,7 +116,7 @@ pub(super) fn compute_retry_delay(
     let mut usage = Usage::new(&entries, request.access.generation);
     let blocking_entries = entries.iter().take_while(|entry| {
         let is_full = select_class(request.access, &usage, limits).is_none();
-        *usage.get_count_mut(entry.class) -= 1;
+        *usage.get_count_mut(entry.class.get_class()) -= 1;
         is_full
     });
     let remaining = blocking_entries.last()?.get_expiry().saturating_sub(node.get_aging_time());
@@ -183,7 +183,8 @@ impl Queue {
             request.access.class.includes(*class) && log.permits(key.attempt, *class, limits)
         };
         if let Some(entry) = log.find_entry(&key.attempt)
-            && let Some(class) = [entry.class, Class::Owner].into_iter().find(is_permitted)
+            && let Some(class) =
+                [entry.class.get_class(), Class::Owner].into_iter().find(is_permitted)
         {
             // The entry holds the capacity. An evaluation at another version needs a claim, because
             // a proof at the entry's version would no longer remove it.

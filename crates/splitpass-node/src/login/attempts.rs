@@ -50,6 +50,17 @@ pub(super) enum Class {
     Ticket,
 }
 
+/// The [`Class`] of an entry, and what is known of its requests' tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum EntryClass {
+    Open,
+    Owner,
+    Ticket,
+    /// As `Open`, and no operator with at most this many settings updates can have admitted the
+    /// entry's guess to the ticket holders' part. Since format version 5.
+    Ticketless(u32),
+}
+
 /// An account's entries and reservations in each class.
 #[derive(Clone, Copy)]
 pub(super) struct Usage {
@@ -65,7 +76,7 @@ pub(super) struct Usage {
 pub(super) struct Access {
     /// The class that the start has a verified proof for.
     pub class: Class,
-    /// The version that set the account's password, or 0 without an account.
+    /// The version that set the account's password without a login, or 0 if none did.
     pub generation: u64,
 }
 
@@ -79,7 +90,7 @@ pub(super) struct EntryKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Entry {
     pub key: EntryKey,
-    pub class: Class,
+    pub class: EntryClass,
     pub proof: Proof,
     /// Milliseconds on the aging clock.
     expiry_ms: u64,
@@ -143,17 +154,48 @@ impl Class {
     }
 }
 
+impl EntryClass {
+    pub(super) fn get_class(self) -> Class {
+        match self {
+            Self::Open | Self::Ticketless(_) => Class::Open,
+            Self::Owner => Class::Owner,
+            Self::Ticket => Class::Ticket,
+        }
+    }
+
+    /// Returns the class after a renewal in `next`. It is ticketless only if every request was.
+    fn merge(self, next: Self) -> Self {
+        match (self, next) {
+            (Self::Ticketless(first), Self::Ticketless(second)) => {
+                Self::Ticketless(first.min(second))
+            }
+            (_, Self::Ticketless(_)) => Self::Open,
+            _ => next,
+        }
+    }
+}
+
+impl From<Class> for EntryClass {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Open => Self::Open,
+            Class::Owner => Self::Owner,
+            Class::Ticket => Self::Ticket,
+        }
+    }
+}
+
 impl Usage {
     /// Counts `entries`, for a start at the password that `generation` set.
     ///
     /// An owner who fills the limit with typos and then resets must be able to log in. The held
-    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
+    /// entries therefore open once a password is reset, until an attempt at it uses the owner's part.
     pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
         let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
         let is_new_password = entries.iter().any(is_previous)
-            && entries.iter().filter(|entry| entry.class == Class::Owner).all(is_previous);
+            && entries.iter().filter(|entry| entry.class == EntryClass::Owner).all(is_previous);
         let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
-        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class) += 1);
+        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class.get_class()) += 1);
         usage
     }
 
@@ -175,7 +217,12 @@ impl Usage {
 impl Entry {
     /// Returns whether no operator can have admitted this entry's guess to [`Class::Owner`].
     fn is_unproved(&self) -> bool {
-        self.class != Class::Owner && self.proof == Proof::Absent
+        self.class != EntryClass::Owner && self.proof == Proof::Absent
+    }
+
+    /// Returns whether no operator can have admitted this entry's guess outside [`Class::Open`].
+    fn is_anonymous(&self) -> bool {
+        matches!(self.class, EntryClass::Ticketless(_)) && self.is_unproved()
     }
 
     /// Returns the end of the entry's lifetime on the aging clock.
@@ -234,14 +281,15 @@ impl AttemptLog {
     }
 
     /// Returns the entries that occupy capacity, except that of `attempt`. Unproved ones count only
-    /// as far as they fit outside the owner's part.
+    /// as far as they fit outside the owner's part, and anonymous ones as far as they fit in the open one.
     ///
-    /// A rebuild imports three peers' entries, but this operator cannot have answered more unproved
-    /// ones than that. Counting them all would let a botnet fill the owner's part.
+    /// A rebuild imports three peers' entries, but this operator cannot have answered more of them
+    /// than that. Counting them all would let a botnet fill the reserved parts.
     pub(super) fn list_counted(&self, attempt: Option<AttemptId>, limits: &Limits) -> Vec<&Entry> {
         let mut entries: Vec<_> =
             self.0.iter().filter(|entry| Some(entry.key.attempt) != attempt).collect();
-        if entries.len() > limits.get_shared_count() {
+        if entries.len() > limits.open {
+            keep_latest(&mut entries, limits.open, Entry::is_anonymous);
             keep_latest(&mut entries, limits.get_shared_count(), Entry::is_unproved);
         }
         entries
@@ -266,7 +314,7 @@ impl AttemptLog {
     pub(super) fn record(
         &mut self,
         key: EntryKey,
-        class: Class,
+        class: EntryClass,
         proof: Proof,
         expiry: Duration,
         is_covered: impl Fn(EntryKey, u64) -> bool,
@@ -277,7 +325,7 @@ impl AttemptLog {
         for existing in self.0.extract_if(.., |existing| existing.key.attempt == key.attempt) {
             entry = Entry {
                 key: existing.key.merge(entry.key, &is_covered),
-                class,
+                class: existing.class.merge(entry.class),
                 proof: existing.proof.merge(entry.proof, &key.attempt),
                 expiry_ms: existing.expiry_ms.max(entry.expiry_ms),
                 is_renewed: true,
@@ -290,9 +338,10 @@ impl AttemptLog {
     /// Verifies the proofs of a log that a rebuild has overfilled, so that false ones stop counting.
     /// Returns whether the log changed.
     pub(super) fn resolve_proofs(&mut self, limits: &Limits) -> bool {
-        let is_shared = |entry: &&mut Entry| entry.class != Class::Owner;
+        let is_shared = |entry: &&mut Entry| entry.class != EntryClass::Owner;
         let shared_entries: Vec<_> = self.0.iter_mut().filter(is_shared).collect();
-        if shared_entries.len() <= limits.get_shared_count() {
+        let open_count = shared_entries.iter().filter(|it| it.class != EntryClass::Ticket).count();
+        if shared_entries.len() <= limits.get_shared_count() && open_count <= limits.open {
             return false;
         }
         let mut is_changed = false;
@@ -320,7 +369,7 @@ impl AttemptLog {
         if self.0.len() > count {
             keep_latest(&mut self.0, count, |_| true);
             for entry in &mut self.0 {
-                entry.class = Class::Owner;
+                entry.class = EntryClass::Owner;
                 entry.key.version |= UNCONFIRMABLE_BIT;
             }
         }
@@ -391,7 +440,7 @@ pub(super) mod tests {
 
     /// Records `key` for an account whose every write was a reset.
     fn record(log: &mut AttemptLog, key: EntryKey, class: Class) -> Entry {
-        log.record(key, class, Proof::Absent, EXPIRY, |key, version| key.version == version)
+        log.record(key, class.into(), Proof::Absent, EXPIRY, |key, version| key.version == version)
     }
 
     pub fn build_log(open_count: u8, owner_count: u8) -> AttemptLog {

@@ -4,13 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::Table;
 use splitpass_protocol::ticket::Action;
 
 use super::admission::select_class;
 use super::attempts::{Access, AttemptLog, Class, Entry, Limits, Usage};
+use super::credential;
 use crate::Node;
-use crate::records::LoginRecord;
 use crate::tickets::check_registrar;
 
 /// What counts against one account's guess limit at one operator.
@@ -55,24 +54,24 @@ impl Node {
         let limits = Limits::new(cluster.get_settings());
         let guard = self.lock_account(account);
         guard.check_serving()?;
-        let record: Option<LoginRecord> = self.store.read(Table::Logins, &account.0)?;
-        let generation = record.and_then(|record| record.account).map(|live| live.generation);
+        let record = credential::load_record(self, account)?;
+        let generation = credential::read_reset_version(self, account, &record)?;
         let mut log = AttemptLog::load(self, account)?;
 
         let has_capacity = |log: &AttemptLog, class| {
-            let access = Access { class, generation: generation.unwrap_or(0) };
+            let access = Access { class, generation };
             let usage = Usage::new(&log.list_counted(None, &limits), access.generation);
             select_class(access, &usage, &limits).is_some()
         };
         let accepts_tickets = (cluster.get_settings().registrars.iter())
             .any(|registrar| check_registrar(self, &cluster, registrar, Action::Admit).is_ok());
         let open = has_capacity(&log, Class::Open);
-        let ticket = has_capacity(&log, if accepts_tickets { Class::Ticket } else { Class::Open });
-        // Only a start with an owner's proof has the node verify the entries' proofs.
+        // Only a start with a valid proof has the node verify the entries' proofs.
         log.resolve_proofs(&limits);
+        let ticket = has_capacity(&log, if accepts_tickets { Class::Ticket } else { Class::Open });
         let owner = has_capacity(&log, Class::Owner);
         let summarize_entry = |entry: &Entry| AttemptSummary {
-            class: format!("{:?}", entry.class).to_lowercase(),
+            class: format!("{:?}", entry.class.get_class()).to_lowercase(),
             version: entry.key.get_account_version(),
             age_s: entry.get_age(&limits, self.get_aging_stamp()).as_secs(),
             expires_in_s: entry.get_expiry().saturating_sub(self.get_aging_time()).as_secs(),
@@ -80,7 +79,7 @@ impl Node {
         let mut attempts: Vec<_> = log.get_entries().iter().map(summarize_entry).collect();
         attempts.sort_by_key(|attempt| attempt.age_s);
         Ok(AttemptReport {
-            is_registered: generation.is_some(),
+            is_registered: record.account.is_some(),
             has_capacity: Capacity { open, ticket, owner },
             attempts,
         })

@@ -18,9 +18,9 @@ use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
 
 use super::admission::{self, Admission, AdmissionRequest};
-use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits};
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, Limits};
 use super::finish::Handshake;
-use super::proof::Proof;
+use super::proof::{Proof, classify_entry};
 use super::{confirmation, credential};
 use crate::pacer::yield_to_scheduler;
 use crate::records::LoginRecord;
@@ -85,7 +85,7 @@ struct Snapshot {
 #[derive(Clone, Copy)]
 struct Verification {
     version: u64,
-    class: Class,
+    access: Access,
 }
 
 enum Decision {
@@ -142,9 +142,7 @@ async fn serve_start(
     let result = start.build_response(request).await;
     let read_time = start.read_time;
     drop(start);
-    if !result.as_ref().is_ok_and(|response| response.evaluation.is_some()) {
-        node.environment.pad_duration(read_time).await;
-    }
+    node.environment.pad_duration(read_time).await;
     result
 }
 
@@ -223,10 +221,20 @@ impl Start<'_> {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
                     let class = self.verify_proof(request, &snapshot.record)?;
-                    verification = Some(Verification { version: snapshot.record.version, class });
+                    let generation = match class {
+                        Class::Owner => credential::read_reset_version(
+                            self.node,
+                            &self.account,
+                            &snapshot.record,
+                        )?,
+                        _ => 0,
+                    };
+                    let access = Access { class, generation };
+                    verification = Some(Verification { version: snapshot.record.version, access });
                 }
                 Decision::Wait(receiver) => {
                     may_wait = false;
+                    self.node.environment.pad_duration(self.read_time).await;
                     self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
                     self.read_time = self.node.environment.get_monotonic_time();
                 }
@@ -282,10 +290,8 @@ impl Start<'_> {
         let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
-            access: Access {
-                class: verification.map_or(Class::Open, |it| it.class),
-                generation: record.account.as_ref().map_or(0, |real| real.generation),
-            },
+            access: verification
+                .map_or(Access { class: Class::Open, generation: 0 }, |it| it.access),
             is_claim: request.claim_reservation && !is_outdated_claim,
             // The attempt may have proved another version's password, and its client finished.
             needs_reservation: confirmed_version.is_some()
@@ -303,7 +309,7 @@ impl Start<'_> {
 
         let mut log = AttemptLog::load(node, account)?;
         snapshot.has_entry = log.find_entry(&self.attempt).is_some();
-        if admission_request.access.class == Class::Owner && log.resolve_proofs(limits) {
+        if admission_request.access.class != Class::Open && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
         let now = node.environment.get_monotonic_time();
@@ -342,6 +348,7 @@ impl Start<'_> {
         oprf_context: Vec<u8>,
     ) -> Result<Evaluation, Refusal> {
         let proof = Proof::new(&request, &snapshot.record);
+        let class = classify_entry(&self.cluster, &request, &self.attempt, class);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
         let (Snapshot { record, epochs, .. }, environment) = (snapshot, &self.node.environment);
         let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
@@ -390,7 +397,7 @@ impl Start<'_> {
         &mut self,
         ke1: &Ke1,
         key: EntryKey,
-        class: Class,
+        class: EntryClass,
         timestamp: Timestamp,
         proof: Proof,
         epochs: Epochs,
@@ -410,7 +417,7 @@ impl Start<'_> {
         let (position, progress) =
             if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
                 (node.store.get_written_position(), Progress::NothingToUndo)
-            } else if log.permits(key.attempt, class, limits) {
+            } else if log.permits(key.attempt, class.get_class(), limits) {
                 let is_covered =
                     |key, version| confirmation::is_covered(node, account, key, version);
                 let entry = log.record(key, class, proof, expiry, is_covered);

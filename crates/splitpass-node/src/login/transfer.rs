@@ -9,7 +9,7 @@ use splitpass_protocol::encoding::DecodeError;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table};
 
-use super::attempts::{AttemptLog, Class, EntryKey, Limits};
+use super::attempts::{AttemptLog, Class, EntryClass, EntryKey, Limits};
 use super::proof::Proof;
 use super::{confirmation, peer_check};
 use crate::Node;
@@ -23,6 +23,8 @@ const MAX_LENGTH_FACTOR: usize = 8;
 pub struct ExportedAttempts {
     /// The account.
     pub account: AccountId,
+    /// The entries, then a marker for each [`EntryClass::Ticketless`] one. A marker repeats its entry's
+    /// key and has the count of settings updates as `remaining_ms`, so earlier releases merge it away.
     entries: Vec<ExportedEntry>,
 }
 
@@ -51,13 +53,23 @@ pub(crate) fn export_attempts(
     let aging_time = node.get_aging_time();
     let export_log = |(account, log): (AccountId, AttemptLog)| {
         let entries = log.get_entries().iter().filter(|it| expiries.contains(&it.get_expiry()));
+        let markers = entries.clone().filter_map(|entry| {
+            let EntryClass::Ticketless(update_count) = entry.class else { return None };
+            let remaining_ms = update_count.into();
+            Some(ExportedEntry {
+                key: entry.key,
+                class: Class::Open,
+                proof: Proof::Absent,
+                remaining_ms,
+            })
+        });
         let entries = entries.map(|entry| ExportedEntry {
             key: entry.key,
-            class: entry.class,
+            class: entry.class.get_class(),
             proof: entry.proof,
             remaining_ms: entry.get_expiry().saturating_sub(aging_time).as_millis() as u64 + 1,
         });
-        ExportedAttempts { account, entries: entries.collect() }
+        ExportedAttempts { account, entries: entries.chain(markers).collect() }
     };
     let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit)?;
     Ok(logs.into_iter().map(export_log).collect())
@@ -67,9 +79,7 @@ pub(crate) fn export_attempts(
 pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
     let cluster = node.get_cluster();
     let (limits, document) = (Limits::new(cluster.get_settings()), cluster.get_document());
-    let max_guess_limit = (document.settings_updates.iter())
-        .map(|signed| signed.update.settings.guess_limit)
-        .fold(document.genesis.settings.guess_limit, u32::max);
+    let max_guess_limit = document.iter_settings().map(|it| it.guess_limit).fold(0, u32::max);
     let max_length = MAX_LENGTH_FACTOR * max_guess_limit as usize;
     for ExportedAttempts { account, entries } in attempts {
         if entries.is_empty() {
@@ -79,12 +89,12 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
         let stamp = node.get_aging_stamp();
         let mut log = AttemptLog::load(node, &account)?;
         let is_covered = |key, version| confirmation::is_covered(node, &account, key, version);
-        for imported in entries.into_iter().take(max_length) {
+        for (imported, class) in apply_markers(entries, max_length, document.settings_updates.len())
+        {
             let remaining = Duration::from_millis(imported.remaining_ms);
             let expiry = stamp + remaining.min(limits.attempt_lifetime);
             let previous_key = log.find_entry(&imported.key.attempt).map(|entry| entry.key);
-            let entry =
-                log.record(imported.key, imported.class, imported.proof, expiry, is_covered);
+            let entry = log.record(imported.key, class, imported.proof, expiry, is_covered);
             let is_new = previous_key != Some(entry.key);
             // The peer has already asked about older entries itself.
             if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
@@ -95,6 +105,31 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
         log.store(node, &account)?;
     }
     Ok(())
+}
+
+/// Returns the first `max_length` of `entries` that are no markers, with their classes.
+///
+/// A marker counts only if its source knew all `update_count` settings updates, and so every registrar.
+fn apply_markers(
+    entries: Vec<ExportedEntry>,
+    max_length: usize,
+    update_count: usize,
+) -> Vec<(ExportedEntry, EntryClass)> {
+    let mut classified: Vec<(ExportedEntry, EntryClass)> = Vec::new();
+    for entry in entries.into_iter().take(2 * max_length) {
+        match classified.iter_mut().find(|(earlier, _)| earlier.key == entry.key) {
+            Some((_, class @ EntryClass::Open)) if entry.remaining_ms == update_count as u64 => {
+                *class = EntryClass::Ticketless(update_count as u32);
+            }
+            Some(_) => {}
+            None => {
+                let class = entry.class.into();
+                classified.push((entry, class));
+            }
+        }
+    }
+    classified.truncate(max_length);
+    classified
 }
 
 /// Returns the first `limit` rows from `first_key` to `last_key`, including wholly expired ones.

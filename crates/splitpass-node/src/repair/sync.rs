@@ -43,7 +43,9 @@ pub(crate) async fn sync_account(node: &Arc<Node>, account: AccountId) {
 /// Adopts the record of `account` at `peer` if it is newer. Failures are ignored.
 pub(crate) async fn fetch_account(node: &Node, account: AccountId, peer: OperatorIndex) {
     let fetch = async {
+        let read_time = node.environment.get_monotonic_time();
         let held = read_version(node, &account).map_err(Refusal::from)?;
+        node.environment.pad_duration(read_time).await;
         let request = crate::PeerRequest::Repair(PeerRequest::GetNewerRecord { account, held });
         let partition = node.get_cluster().get_partition(&account);
         match node.call_owner(peer, partition, &request, SHORT_TIMEOUT).await? {
@@ -101,6 +103,8 @@ fn start_sync(node: &Arc<Node>, account: AccountId) -> Option<Shared<oneshot::Re
         if let Err(error) = reopen_share(&puller, &account) {
             tracing::debug!(%account, %error, "cannot reopen the share");
         }
+        // Any client can time a pull, which must not show whether the account exists.
+        puller.environment.pad_duration(now).await;
         let fetch = |peer| fetch_account(&puller, account, peer);
         join_all(puller.operator.iter_peers().map(fetch)).await;
         drop(sender);

@@ -135,6 +135,12 @@ impl ClusterDocument {
         }
     }
 
+    /// Iterates over every version of the settings, from the first.
+    pub fn iter_settings(&self) -> impl Iterator<Item = &Settings> {
+        let updates = self.settings_updates.iter().map(|signed| &signed.update.settings);
+        std::iter::once(&self.genesis.settings).chain(updates)
+    }
+
     /// Parses `text`, which may start with a byte-order mark. Nothing is verified.
     pub fn from_json(text: &str) -> Result<Self, ClusterError> {
         parse_json_up_to(text, Self::FORMAT_VERSION)

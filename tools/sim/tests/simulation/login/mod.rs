@@ -9,6 +9,7 @@ mod known_issues;
 mod lockout;
 mod malicious;
 mod new_password;
+mod padding;
 mod password_proofs;
 mod refresh;
 mod reserve;

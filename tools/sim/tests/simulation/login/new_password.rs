@@ -1,6 +1,14 @@
 //! The last entry of the guess limit, which is held for a newly set password.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use futures::future::join;
 use splitpass_client_core::{ClientError, DeviceState, LoginOptions, RecoveryCode, WriteOptions};
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::Request;
+use splitpass_sim::Host;
 use splitpass_sim::guesser::SUBSETS;
 
 use super::{ALL, DEVICE_LIMIT, Fixture, LIMIT, OPEN_LIMIT, PASSWORD, SECOND, USERNAME};
@@ -103,6 +111,38 @@ fn simultaneous_typos_after_a_change_leave_the_held_entry_for_a_reset() {
     fixture.block_on(futures::future::join_all(requests));
     fixture.sleep(5 * SECOND);
     fixture.guess_in_turn(LIMIT);
+
+    let mut device = DeviceState::default();
+    reset(&fixture, &fixture.recovery_code, &mut device);
+    assert_eq!(log_in(&fixture, NEW_PASSWORD, &mut device), Ok(()));
+}
+
+#[test]
+fn typos_around_the_commit_of_a_change_leave_the_held_entry_for_a_reset() {
+    let mut fixture = Fixture::new(8);
+    fixture.add_attempts(OPEN_LIMIT);
+    let scheduler = Arc::clone(&fixture.simulation.scheduler);
+    fixture.simulation.network.set_interceptor(move |network, call| {
+        let is_write = matches!(decode(&call.request), Ok(Request::Write(_)));
+        let delay = if call.source == Host::Client && is_write { SECOND } else { Duration::ZERO };
+        let network = Arc::clone(network);
+        scheduler.sleep(delay).then(move |()| network.transmit(call)).boxed()
+    });
+    let mut thief =
+        DeviceState { device_key: Some(fixture.device_key.clone()), ..Default::default() };
+    let options = WriteOptions { device: Some(&mut thief), ..Default::default() };
+    let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, options);
+    let typos = async {
+        fixture.simulation.sleep(SECOND / 2).await;
+        for _ in OPEN_LIMIT..DEVICE_LIMIT {
+            fixture.prepare_device_guess().request_reserved_evaluations(&ALL).await;
+        }
+    };
+    fixture.block_on(join(change, typos)).0.expect("the device key admits the change");
+    assert_eq!(fixture.count_attempts(), [DEVICE_LIMIT; ALL.len()]);
+    fixture.device_key = thief.device_key.expect("a change keeps the device key");
+    fixture.sleep(5 * SECOND);
+    fixture.block_on(fixture.prepare_device_guess().request_reserved_evaluations(&ALL));
 
     let mut device = DeviceState::default();
     reset(&fixture, &fixture.recovery_code, &mut device);

@@ -1,5 +1,7 @@
 //! The ticket holders' part of the guess limit. With L = 12, the three parts have 6, 2 and 4 entries.
 
+mod rebuilds;
+
 use splitpass_client_core::{Carrier, SessionRequest};
 use splitpass_protocol::message::{MAX_AUDIENCE_BYTES, OwnerProof};
 use splitpass_sim::guesser::{Guess, SUBSETS};
