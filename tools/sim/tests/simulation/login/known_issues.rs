@@ -1,10 +1,15 @@
 //! Expected failures: correct passwords that are throttled, and guesses beyond the bound.
 
+use futures::{FutureExt as _, TryFutureExt as _};
 use splitpass_client_core::{ClientConfig, WriteOptions};
+use splitpass_node::login::ExportedAttempts;
+use splitpass_node::{PeerRequest, takeover};
+use splitpass_protocol::encoding::{decode, encode};
 use splitpass_sim::NetworkConditions;
 use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
+use crate::support::decode_peer_call;
 
 /// Panics with `message` if `result` is `Throttled`, and with another message on another error.
 #[track_caller]
@@ -90,4 +95,53 @@ fn operator_cannot_replay_failed_logins_to_other_operators() {
     }
     let result = fixture.block_on(fixture.login(PASSWORD));
     assert_not_throttled(result, "replayed starts throttle operators that no guess addressed");
+}
+
+#[test]
+#[should_panic(expected = "a source's invented entries throttle the owner at a rebuilt node")]
+fn malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node() {
+    let fixture = Fixture::new(8);
+    // The attempt, the version, the class `Owner`, the proof `Valid` and the remaining milliseconds.
+    let entries = Vec::from_iter((0..LIMIT as u8).map(|it| ([it; 32], 1u64, 1u8, 2u8, 300_000u64)));
+    let row: ExportedAttempts = decode(&encode(&(fixture.account, entries))).expect("valid");
+    let partition = fixture.simulation.get_cluster().get_partition(&fixture.account);
+    let cluster = fixture.simulation.get_cluster();
+    fixture.simulation.network.set_interceptor(move |network, call| {
+        let is_forged = matches!(
+            decode_peer_call(&call),
+            Some((_, PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { export, .. })))
+                if call.destination.operator == ALL[1]
+                    && cluster.get_partition(&export.first_account) == partition
+        );
+        let row = row.clone();
+        let edit_response = move |bytes: Vec<u8>| match decode::<Result<_, Refusal>>(&bytes) {
+            Ok(Ok(takeover::PeerResponse::NewAttempts { watermark, .. })) if is_forged => {
+                let (rows, next_account) = (vec![row], None);
+                let page = takeover::PeerResponse::NewAttempts { rows, next_account, watermark };
+                encode(&Ok::<_, Refusal>(page))
+            }
+            _ => bytes,
+        };
+        network.transmit(call).map_ok(edit_response).boxed()
+    });
+    fixture.rebuild(ALL[0]);
+    let report = fixture.simulation.get_node(ALL[0].into()).report_attempts(&fixture.account);
+    assert!(
+        report.expect("the node serves the account").has_capacity.owner,
+        "a source's invented entries throttle the owner at a rebuilt node"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the correct password is reported as wrong")]
+fn two_liars_and_a_slow_operator_do_not_reject_the_correct_password() {
+    let fixture = Fixture::new(9);
+    Coalition::new(&fixture.simulation, &ALL[..2], Behavior::ForeignEnvelope).install();
+    fixture.simulation.network.set_client_delay(ALL[4], 2 * SECOND);
+    let error = fixture.block_on(fixture.login(PASSWORD)).err();
+    assert_ne!(
+        error,
+        Some(ClientError::InvalidCredentials),
+        "the correct password is reported as wrong"
+    );
 }
