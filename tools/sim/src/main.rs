@@ -34,6 +34,8 @@ type Counts = BTreeMap<String, u64>;
 
 fn main() -> ExitCode {
     let arguments @ Arguments { seed, count, .. } = Arguments::parse();
+    // A scenario's futures need nearly all of the default 2 MiB.
+    rayon::ThreadPoolBuilder::new().stack_size(8 << 20).build_global().expect("no pool exists yet");
     let seeds = (seed..seed.saturating_add(count)).into_par_iter();
     let counts =
         seeds.map(|seed| run_seed(&arguments, seed)).reduce(Counts::new, |mut total, counts| {
