@@ -18,6 +18,8 @@
 - **Symptom:** SQLite left [some](import.md#erasing-a-salt) in unused space.
 - **Fix:** An import upgrades the table to version 2, and dropping the old rows overwrites their pages. A table that no import touches stays at
   version 1, because the copy takes long and must not happen in a login.
+- **Wrong guess:** The first version upgraded a table that a service had open. A language model that tested it showed that the service then stalled.
+  The upgrade now needs the table for itself, and is otherwise left out.
 - **Test:** `table::tests::an_import_upgrades_a_table_of_version_1_and_erases_its_deleted_salts`.
 
 ## An id with a look-alike character (open)

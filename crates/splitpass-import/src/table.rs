@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 use splitpass_client_core::RowKey;
 
 use crate::Error;
@@ -65,7 +65,7 @@ pub(crate) struct Origin {
 
 impl Table {
     /// Opens the table at `path`. If `may_create`, it initializes a missing or empty file, and
-    /// upgrades a table of version 1.
+    /// upgrades a table of version 1 that no other connection has open.
     pub fn open(path: &Path, fingerprint: &[u8; 32], may_create: bool) -> Result<Self, Error> {
         let mut flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         flags.set(OpenFlags::SQLITE_OPEN_CREATE, may_create);
@@ -91,12 +91,13 @@ impl Table {
             return Err(Error::Table("it belongs to another migration key or cluster".to_owned()));
         }
         if may_create && version == 1 {
-            // `secure_delete` overwrites the dropped table's pages, with the salts in their unused space.
-            connection.execute_batch(&format!(
-                "BEGIN IMMEDIATE; ALTER TABLE pending RENAME TO old_pending; {PENDING_SCHEMA}
-                 INSERT INTO pending SELECT * FROM old_pending; DROP TABLE old_pending;
-                 UPDATE migration SET format_version = {FORMAT_VERSION}; COMMIT"
-            ))?;
+            drop(connection);
+            return match upgrade_table(path) {
+                Err(error) if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) => {
+                    Err(error.into())
+                }
+                _ => Self::open(path, fingerprint, false),
+            };
         }
         Ok(Self(connection))
     }
@@ -191,6 +192,19 @@ impl Table {
     }
 }
 
+/// Fails as busy if another connection has the table open, because the copy would block its writes.
+fn upgrade_table(path: &Path) -> rusqlite::Result<()> {
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(Duration::ZERO)?;
+    // `secure_delete` overwrites the dropped table's pages, with the salts in their unused space.
+    connection.execute_batch(&format!(
+        "PRAGMA locking_mode = EXCLUSIVE; {PRAGMAS}
+         BEGIN EXCLUSIVE; ALTER TABLE pending RENAME TO old_pending; {PENDING_SCHEMA}
+         INSERT INTO pending SELECT * FROM old_pending; DROP TABLE old_pending;
+         UPDATE migration SET format_version = {FORMAT_VERSION}; COMMIT"
+    ))
+}
+
 fn format_parameters(parameters: &Parameters) -> String {
     serde_json::to_string(parameters).expect("all map keys are strings")
 }
@@ -263,7 +277,11 @@ mod tests {
             DELETE FROM pending WHERE key = x'00'";
         table.0.execute_batch(statements).expect("writes");
         let expected_rows = read_rows(&table);
-        drop(table);
+        // While a service has the table open, the upgrade would block it.
+        let other = Table::open(&path, &fingerprint, true).expect("opens");
+        let query = "SELECT format_version FROM migration";
+        assert_eq!(other.0.query_one(query, [], |row| row.get(0)), Ok(1));
+        drop((table, other));
         assert!(has_salt());
         for _ in 0..2 {
             let table = Table::open(&path, &fingerprint, true).expect("opens");

@@ -247,9 +247,10 @@ impl Workload {
         let has_current_key = || self.accounts[account].lock().is_device_key_current(write_count);
         let had_device_key = device.device_key.is_some() && has_current_key();
         let call_time = platform.get_monotonic_time();
-        let result = self
-            .call_client(&client, account, action, challenge, &mut device, ticket.as_ref())
-            .await;
+        // The workload joins many calls, whose futures would together overflow a thread's stack.
+        let call =
+            self.call_client(&client, account, action, challenge, &mut device, ticket.as_ref());
+        let result = Box::pin(call).await;
         let outcome = result
             .as_ref()
             .map_or_else(Outcome::from, |success| Outcome::Ok { version: success.version });
