@@ -118,6 +118,29 @@ test("a distant IPv4 address connects although the IPv6 address fails at once", 
   await logInThroughRelay("distant.test");
 });
 
+test("a call succeeds although all idle connections have fallen silent", async (context) => {
+  const pairs = [];
+  const firewall = net.createServer((socket) => {
+    const upstream = net.connect(cluster.relayPort, LOOPBACK.address);
+    for (const end of [socket, upstream]) end.on("error", () => undefined);
+    pairs.push([socket, upstream]);
+    socket.pipe(upstream).pipe(socket);
+  });
+  await once(firewall.listen(0, LOOPBACK.address), "listening");
+  context.after(() => {
+    for (const socket of pairs.flat()) socket.destroy();
+    firewall.close();
+  });
+  const url = `http://${LOOPBACK.address}:${firewall.address().port}`;
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 10_000 });
+  const fail = (_, index) =>
+    assert.rejects(client.login(`nobody-${index}`, PASSWORD), { code: "invalid_credentials" });
+  await Promise.all(Array.from({ length: 40 }, fail));
+  assert.ok(pairs.length >= 30, `${pairs.length} connections`);
+  for (const [socket, upstream] of pairs) socket.unpipe(upstream);
+  await client.login("alice", PASSWORD);
+});
+
 test("a failed call closes the connections that a proxy has not answered", async (context) => {
   const sockets = new Set();
   let connectionCount = 0;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 
 use crate::datagrams::Datagrams;
-use crate::https::{Pool, RequestLimits};
+use crate::https::{Pool, RequestLimits, read_body};
 
 pub(crate) struct NativeCarriers {
     pub datagrams: Arc<Datagrams>,
@@ -33,7 +33,7 @@ impl Carriers for NativeCarriers {
         let max_bytes = self.max_response_bytes;
         Box::pin(async move {
             let _permit = permit?;
-            pool.post(&url, body, max_bytes).await
+            read_body(pool.send_request(&url, body).await?, max_bytes).await
         })
     }
 

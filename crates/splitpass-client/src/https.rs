@@ -17,13 +17,14 @@ use http::header::{AUTHORIZATION, PROXY_AUTHORIZATION};
 use http::uri::Authority;
 use http::{Method, Request, Uri};
 use http_body_util::{BodyExt as _, Full, LengthLimitError, Limited};
+use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use splitpass_client_core::CarrierError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, service_fn};
 use url::{Position, Url};
@@ -40,6 +41,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// They close one that has had no request sooner.
 const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
+/// How long a request waits for any response from its server before the idle connections are
+/// dropped. The first retry follows after 1 s.
+const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+/// The same if the server answers other requests. An overloaded node delays a refusal by over 1 s.
+const REQUEST_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
@@ -48,7 +54,7 @@ pub(crate) struct Pool {
     ///
     /// Before a response, each request has a client of its own. hyper gives a connection to the oldest
     /// waiting request, so a login's second round would follow all obsolete copies of its first.
-    clients: Mutex<HashMap<Option<Authority>, (Instant, HttpClient)>>,
+    clients: Mutex<HashMap<Option<Authority>, SharedClient>>,
     servers: Arc<Mutex<HashMap<Option<Authority>, Server>>>,
 }
 
@@ -61,6 +67,8 @@ pub(crate) struct RequestLimits {
 /// When a server was last used, and the connection that was then begun for its next request.
 type Server = (Instant, Option<oneshot::Receiver<Stream>>);
 
+type SharedClient = (Instant, Arc<HttpClient>);
+
 type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
 
 impl Pool {
@@ -68,28 +76,43 @@ impl Pool {
         Self { source_address, clients: Mutex::default(), servers: Arc::default() }
     }
 
-    pub async fn post(
-        &self,
-        url: &str,
-        body: Vec<u8>,
-        max_bytes: usize,
-    ) -> Result<Vec<u8>, CarrierError> {
-        let read_response = async {
-            let request = build_request(url, body)?;
-            let authority = request.uri().authority().cloned();
-            if let Some((time, None)) = self.servers.lock().get_mut(&authority) {
-                *time = Instant::now();
-            }
-            let client = self.find_client(&authority).unwrap_or_else(|| self.create_client());
-            let body = client.request(request).await?.into_body();
-            let now = Instant::now();
-            self.clients.lock().entry(authority).or_insert((now, client)).0 = now;
-            Ok(Limited::new(body, max_bytes).collect().await?.to_bytes().into())
+    /// Posts `body`, and returns once the head of the response has arrived.
+    pub async fn send_request(&self, url: &str, body: Vec<u8>) -> Result<Incoming, CarrierError> {
+        let request = build_request(url, body).map_err(|error| describe_error(&*error))?;
+        let authority = request.uri().authority().cloned();
+        if let Some((time, None)) = self.servers.lock().get_mut(&authority) {
+            *time = Instant::now();
+        }
+        let shared_client = self.find_client(&authority);
+        let client = shared_client.clone().unwrap_or_else(|| Arc::new(self.create_client()));
+        let (response, eviction) = (client.request(request), self.evict_silent_client(&client));
+        let response = match select(response, Box::pin(eviction)).await {
+            Either::Left((response, _)) => response,
+            Either::Right(((), response)) => response.await,
         };
-        read_response.await.map_err(|error: BoxError| match error.is::<LengthLimitError>() {
-            true => CarrierError(format!("the response exceeds {max_bytes} bytes")),
-            false => describe_error(&*error),
-        })
+        let body = response.map_err(|error| describe_error(&error))?.into_body();
+        match self.clients.lock().entry(authority) {
+            Entry::Occupied(mut entry) => entry.get_mut().0 = Instant::now(),
+            Entry::Vacant(entry) if shared_client.is_none() => {
+                entry.insert((Instant::now(), client));
+            }
+            // An evicted client may have more silent connections.
+            Entry::Vacant(_) => {}
+        }
+        Ok(body)
+    }
+
+    /// Drops the idle connections of `client` once a request that begins now is overdue. A firewall
+    /// may have forgotten them all, and each retry would take another.
+    async fn evict_silent_client(&self, client: &Arc<HttpClient>) {
+        let start_time = Instant::now();
+        for delay in [SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT] {
+            sleep_until(start_time + delay).await;
+            self.clients.lock().retain(|_, (response_time, other)| {
+                let is_overdue = *response_time <= start_time || delay == REQUEST_SILENCE_TIMEOUT;
+                !(is_overdue && Arc::ptr_eq(other, client))
+            });
+        }
     }
 
     /// Begins a connection that the next request to the server of `url` takes, even while its
@@ -115,7 +138,7 @@ impl Pool {
         }
     }
 
-    fn find_client(&self, authority: &Option<Authority>) -> Option<HttpClient> {
+    fn find_client(&self, authority: &Option<Authority>) -> Option<Arc<HttpClient>> {
         let (mut clients, now) = (self.clients.lock(), Instant::now());
         clients.retain(|_, (time, _)| now - *time < IDLE_TIMEOUT);
         clients.get(authority).map(|(_, client)| client.clone())
@@ -162,6 +185,16 @@ impl RequestLimits {
     }
 }
 
+pub(crate) async fn read_body(body: Incoming, max_bytes: usize) -> Result<Vec<u8>, CarrierError> {
+    match Limited::new(body, max_bytes).collect().await {
+        Ok(body) => Ok(body.to_bytes().into()),
+        Err(error) if error.is::<LengthLimitError>() => {
+            Err(CarrierError(format!("the response exceeds {max_bytes} bytes")))
+        }
+        Err(error) => Err(describe_error(&*error)),
+    }
+}
+
 /// Moves the credentials in `url` to a header.
 fn build_request(url: &str, body: Vec<u8>) -> Result<Request<Full<Bytes>>, BoxError> {
     let url = Url::parse(url)?;
@@ -193,11 +226,22 @@ fn describe_error(error: &(dyn Error + 'static)) -> CarrierError {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join;
+    use futures::future::{join, join_all, select_all};
     use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
-    use tokio::net::{TcpSocket, TcpStream};
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
     use super::*;
+
+    impl Pool {
+        async fn post(
+            &self,
+            url: &str,
+            body: Vec<u8>,
+            max_bytes: usize,
+        ) -> Result<Vec<u8>, CarrierError> {
+            read_body(self.send_request(url, body).await?, max_bytes).await
+        }
+    }
 
     async fn answer_request(stream: &mut TcpStream, expected_path: &str) {
         let mut head = [0; 1024];
@@ -235,6 +279,52 @@ mod tests {
         };
         timeout(CONNECT_TIMEOUT, join(post_twice, serve_one_connection)).await.unwrap();
         assert!(listener.into_std().unwrap().accept().is_err(), "there is a second connection");
+    }
+
+    /// Returns a pool with `count` idle connections to `listener`, and their other ends.
+    async fn fill_pool(listener: &TcpListener, url: &str, count: usize) -> (Pool, Vec<TcpStream>) {
+        let (pool, mut streams) = (Pool::new(None), Vec::new());
+        for request_count in [1, count] {
+            let posts = join_all((0..request_count).map(|_| pool.post(url, Vec::new(), 2)));
+            let answer_requests = async {
+                while streams.len() < request_count {
+                    streams.push(listener.accept().await.unwrap().0);
+                }
+                join_all(streams.iter_mut().map(|stream| answer_request(stream, "/"))).await;
+            };
+            assert!(join(posts, answer_requests).await.0.iter().all(Result::is_ok));
+            tokio::task::yield_now().await;
+        }
+        (pool, streams)
+    }
+
+    async fn expect_new_connection(pool: &Pool, listener: &TcpListener, url: &str) {
+        let serve_connection =
+            async { answer_request(&mut listener.accept().await.unwrap().0, "/").await };
+        let exchange = join(pool.post(url, Vec::new(), 2), serve_connection);
+        timeout(CONNECT_TIMEOUT, exchange).await.expect("no new connection").0.unwrap();
+    }
+
+    #[tokio::test]
+    async fn retry_takes_a_new_connection_if_the_idle_ones_are_silent() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, _streams) = fill_pool(&listener, &url, 8).await;
+        timeout(Duration::from_secs(1), pool.post(&url, Vec::new(), 2)).await.unwrap_err();
+        expect_new_connection(&pool, &listener, &url).await;
+    }
+
+    #[tokio::test]
+    async fn working_connection_does_not_keep_silent_ones_in_the_pool() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, mut streams) = fill_pool(&listener, &url, 8).await;
+        let posts = join_all((0..2).map(|_| pool.post(&url, Vec::new(), 2)));
+        let answer_one_request = async {
+            select_all(streams.iter_mut().map(|it| Box::pin(answer_request(it, "/")))).await;
+        };
+        timeout(Duration::from_secs(3), join(posts, answer_one_request)).await.unwrap_err();
+        expect_new_connection(&pool, &listener, &url).await;
     }
 
     /// Linux drops the SYN packets to a listener whose backlog is full.

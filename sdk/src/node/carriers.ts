@@ -12,6 +12,9 @@ import { lookUpAddresses } from "./resolver.js";
 /** The most requests in progress to one origin, so that a paused node cannot use up descriptors. */
 const MAX_REQUEST_COUNT = 128;
 
+/** How long a request waits before idle connections are closed. The first retry follows after 1 s. */
+const SILENCE_TIMEOUT_MS = 750;
+
 /** Node.js passes a request's options to its agent, except for `signal`. */
 interface ConnectOptions extends http.RequestOptions {
   connectSignal: AbortSignal;
@@ -29,6 +32,8 @@ let proxyAgent: http.Agent | undefined;
 /** By origin. An agent's `maxSockets` would not count the connections that are being opened. */
 const origins = new Map<string, { requestCount: number; waiters: Set<() => void> }>();
 
+const lastResponses = new WeakMap<Socket, { origin: string; time: number }>();
+
 export const carriers: Carriers = {
   async post(url, body, signal) {
     const [client, agent] = url.startsWith("https:")
@@ -43,18 +48,36 @@ export const carriers: Carriers = {
       connectSignal: signal,
       rejectUnauthorized: false,
     };
-    const releasePermit = await acquirePermit(new URL(url).origin, signal);
+    const { origin } = new URL(url);
+    const releasePermit = await acquirePermit(origin, signal);
     return new Promise((resolve, reject) => {
-      client
-        .request(url, options, resolve)
-        .on("error", reject)
-        .on("close", releasePermit)
-        .end(body);
+      const request = client.request(url, options, resolve);
+      evictSilentSockets(request, agent, origin);
+      request.on("error", reject).on("close", releasePermit).end(body);
     });
   },
 
   openSocket: () => new UdpSocket(),
 };
+
+/**
+ * Once `request` is overdue, closes the idle connections to `origin` that have had no response since
+ * it began. A firewall may have forgotten them all, and each retry would take another.
+ */
+function evictSilentSockets(request: http.ClientRequest, agent: http.Agent, origin: string): void {
+  const startTime = performance.now();
+  const timer = setTimeout(() => {
+    for (const socket of Object.values(agent.freeSockets).flatMap((sockets) => sockets ?? [])) {
+      const response = lastResponses.get(socket);
+      if (response?.origin === origin && response.time <= startTime) socket.destroy();
+    }
+  }, SILENCE_TIMEOUT_MS);
+  request.on("close", () => clearTimeout(timer));
+  request.on("response", ({ socket }) => {
+    clearTimeout(timer);
+    lastResponses.set(socket, { origin, time: performance.now() });
+  });
+}
 
 /** Waits until `origin` has room for a request. Returns the function that ends the request. */
 async function acquirePermit(origin: string, signal: AbortSignal): Promise<() => void> {
