@@ -16,6 +16,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -294,6 +295,22 @@ class BindingsTest(unittest.TestCase):
         with ThreadPoolExecutor(2) as threads:
             self.assertEqual(list(threads.map(count_attempts, clients, ["ivan", "judy"])), [1, 2])
 
+    def test_client_that_is_dropped_after_a_login_refreshes_the_credential(self) -> None:
+        start_cluster("--dir=refresh", "--argon2=minimal")
+        cluster = Path("refresh/cluster.json").read_text()
+        options = ClientOptions(state_directory=tempfile.mkdtemp(dir="."), timeout_ms=TIMEOUT_MS)
+        Client(cluster, options).register("erin", PASSWORD)
+        for step in ["prepare", "activate"]:
+            command = ["./splitpass", "operator", "rotate", step, "--dir=refresh/operator-1"]
+            subprocess.check_output(command)
+        Client(cluster, options).login("erin", PASSWORD)
+        paths = list(Path("refresh").glob("operator-*/node-1/**/audit.*"))
+        self.assertEqual(len(paths), 5)
+        deadline = time.monotonic() + TIMEOUT_MS / 1000
+        while not any("refresh" in path.read_text().lower() for path in paths):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.025)
+
     def test_errors_name_their_cause(self) -> None:
         client = create_client("shop")
         client.register("erin", PASSWORD)
@@ -340,6 +357,25 @@ class BindingsTest(unittest.TestCase):
         self.assertRaises(KeyboardInterrupt, verifier.verify, login)
         store.is_interrupted = False
         verifier.verify(login)
+
+    def test_calls_work_on_a_thread_with_a_small_stack(self) -> None:
+        def use_account() -> None:
+            client, verifier = create_client(), create_verifier(DictionaryStore())
+            client.register("small-stack", PASSWORD)
+            session = client.login("small-stack", PASSWORD, verifier.create_challenge())
+            self.assertTrue(verifier.is_current(verifier.verify(session.login).token))
+            client.change_password("small-stack", PASSWORD, NEW_PASSWORD)
+            issuer = TicketIssuer(read_file("cluster.json"), read_file("registrar.key"))
+            ticket = issuer.issue_ticket("small-stack", Action.RESET)
+            client.reset_with_ticket("small-stack", PASSWORD, ticket)
+            options = VerifierOptions(application_key=read_file("application.key"))
+            verifier = Verifier(read_file("cluster.json"), options, DictionaryStore())
+            verifier.verify(client.login("small-stack", PASSWORD).login)
+
+        # The default of musl.
+        self.addCleanup(threading.stack_size, threading.stack_size(128 << 10))
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(use_account).result()
 
     def test_forked_process_refuses_its_parents_verifier(self) -> None:
         verifier = create_verifier()

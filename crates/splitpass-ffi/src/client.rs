@@ -7,6 +7,7 @@ use splitpass_client::{
     SessionRequest, StateDirectory, Ticket, WriteOptions, WriteReceipt, Zeroizing, create_client,
 };
 
+use crate::executor::run_with_stack;
 use crate::runtime::{BlockingRuntime, build_config, parse_cluster};
 use crate::ticket::parse_ticket;
 use crate::{SplitpassError, TicketSource};
@@ -61,7 +62,7 @@ impl Client {
     /// Creates a client that trusts the text of `cluster.json`. It contacts no operator.
     #[uniffi::constructor]
     pub fn new(cluster_json: &str, options: ClientOptions) -> Result<Self, SplitpassError> {
-        Self::open(cluster_json, options, false)
+        run_with_stack(|| Self::open(cluster_json, options, false))
     }
 
     /// Creates a client to which only the device's own user can submit passwords. A password that is
@@ -71,7 +72,7 @@ impl Client {
         cluster_json: &str,
         options: ClientOptions,
     ) -> Result<Self, SplitpassError> {
-        Self::open(cluster_json, options, true)
+        run_with_stack(|| Self::open(cluster_json, options, true))
     }
 
     /// Registers a free username. Unless sign-up is open, it needs a `register` ticket.
@@ -114,7 +115,7 @@ impl Client {
         let (ticket, recovery_code) = (ticket.as_ref(), recovery_code.as_ref());
         let options = LoginOptions { device: None, ticket, recovery_code };
         let session =
-            self.run_operation(self.client.login(username, &password, &request, options))?;
+            self.run_operation(|| self.client.login(username, &password, &request, options))?;
         let login = serde_json::json!({ "token": session.encode_token(), "proof": session.compute_proof() });
         Ok(Session {
             login: login.to_string(),
@@ -257,10 +258,11 @@ impl Client {
     /// Runs `operation`, and saves any update of `cluster.json` whatever the result.
     fn run_operation<T>(
         &self,
-        operation: impl Future<Output = Result<T, ClientError>>,
+        operation: impl AsyncFnOnce() -> Result<T, ClientError>,
     ) -> Result<T, SplitpassError> {
-        let result = self.runtime.block_on(operation);
-        self.state.save_cluster(&self.client.get_cluster());
+        // The future has tens of kilobytes, and each move would copy it on the caller's stack.
+        let result = self.runtime.block_on(run_with_stack(|| Box::pin(operation())));
+        run_with_stack(|| self.state.save_cluster(&self.client.get_cluster()));
         result
     }
 
@@ -270,10 +272,18 @@ impl Client {
         write: impl AsyncFnOnce(WriteOptions<'_>) -> Result<WriteReceipt, ClientError>,
     ) -> Result<WriteResult, SplitpassError> {
         let receipt =
-            self.run_operation(write(WriteOptions { device: None, ticket: ticket.as_ref() }))?;
+            self.run_operation(|| write(WriteOptions { device: None, ticket: ticket.as_ref() }))?;
         Ok(WriteResult {
             recovery_code: receipt.recovery_code.map(|code| code.expose_text().to_string()),
         })
+    }
+}
+
+impl Drop for Client {
+    /// Lets a login's cleanup and refresh complete.
+    fn drop(&mut self) {
+        let client = self.client.clone();
+        self.runtime.shut_down_after(async move { client.wait_until_idle().await });
     }
 }
 

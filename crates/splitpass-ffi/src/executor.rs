@@ -12,6 +12,9 @@ use splitpass_client::PlatformFuture;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
+/// A login needs between 256 and 384 KiB. `-Xss256k` and musl's threads give less.
+const MIN_STACK_BYTES: usize = 768 << 10;
+
 type Callback = Box<dyn FnOnce()>;
 
 thread_local! {
@@ -29,13 +32,24 @@ impl Wake for Notifier {
     }
 }
 
+/// Runs `function` on a temporary stack if the caller's is short. It must call no callback, because
+/// the JVM and gevent expect a thread's own stack.
+pub(crate) fn run_with_stack<T>(function: impl FnOnce() -> T) -> T {
+    /// Keeps the locals of `function` out of the frame on the caller's stack.
+    #[inline(never)]
+    fn call_function<T>(function: impl FnOnce() -> T) -> T {
+        function()
+    }
+    stacker::maybe_grow(MIN_STACK_BYTES, 2 * MIN_STACK_BYTES, || call_function(function))
+}
+
 pub(crate) fn block_on<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
     let (sender, receiver) = mpsc::sync_channel(1);
     let (waker, mut future) = (Waker::from(Arc::new(Notifier(sender))), pin!(future));
     loop {
         CALLBACKS.set(Some(Vec::new()));
         let guard = runtime.enter();
-        let poll = future.as_mut().poll(&mut Context::from_waker(&waker));
+        let poll = run_with_stack(|| future.as_mut().poll(&mut Context::from_waker(&waker)));
         drop(guard);
         CALLBACKS.take().into_iter().flatten().for_each(|callback| callback());
         match poll {

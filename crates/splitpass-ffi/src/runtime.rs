@@ -6,6 +6,7 @@ use splitpass_client::{ClientConfig, Cluster};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::SplitpassError;
+use crate::executor::run_with_stack;
 
 pub(crate) struct BlockingRuntime {
     /// `None` only during the drop.
@@ -40,6 +41,17 @@ impl BlockingRuntime {
         })?;
         crate::executor::block_on(runtime, future).map_err(Into::into)
     }
+
+    /// Keeps the thread running until `future` completes, without waiting for that.
+    pub fn shut_down_after(&mut self, future: impl Future<Output = ()> + Send + 'static) {
+        let process_id = self.process_id;
+        if let Some(runtime) = self.runtime.take_if(|_| process_id == std::process::id()) {
+            runtime.handle().clone().spawn(async move {
+                future.await;
+                runtime.shutdown_background();
+            });
+        }
+    }
 }
 
 impl Drop for BlockingRuntime {
@@ -54,7 +66,8 @@ impl Drop for BlockingRuntime {
 }
 
 pub(crate) fn parse_cluster(cluster_json: &str) -> Result<Cluster, SplitpassError> {
-    Cluster::from_json(cluster_json).map_err(SplitpassError::blame_argument("cluster_json"))
+    run_with_stack(|| Cluster::from_json(cluster_json))
+        .map_err(SplitpassError::blame_argument("cluster_json"))
 }
 
 pub(crate) fn build_config(

@@ -7,7 +7,7 @@ use splitpass_client::{Action, Cluster, PlatformFuture, SigningKey, Ticket, User
 use splitpass_protocol::cluster::parse_registrar_key;
 
 use crate::SplitpassError;
-use crate::executor::defer_callback;
+use crate::executor::{defer_callback, run_with_stack};
 use crate::runtime::parse_cluster;
 
 /// Issues tickets in a provider's back end. It contacts no operator.
@@ -42,7 +42,7 @@ impl TicketIssuer {
     /// Creates an issuer from the texts of `cluster.json` and of a registrar's key file.
     #[uniffi::constructor]
     pub fn new(cluster_json: &str, registrar_key: String) -> Result<Self, SplitpassError> {
-        let key = parse_registrar_key(&Zeroizing::new(registrar_key))
+        let key = run_with_stack(|| parse_registrar_key(&Zeroizing::new(registrar_key)))
             .map_err(SplitpassError::blame_argument("registrar_key"))?;
         Ok(Self { cluster: parse_cluster(cluster_json)?, key })
     }
@@ -62,8 +62,9 @@ impl TicketIssuer {
         let rng = &mut rand::rand_core::UnwrapErr(rand::rngs::SysRng);
         let (now, lifetime) = (SystemTime::now().into(), Duration::from_secs(seconds));
         let username = Username::parse(username)?;
-        let ticket =
-            Ticket::issue(&self.cluster, &username, action, &self.key, now, lifetime, rng)?;
+        let ticket = run_with_stack(|| {
+            Ticket::issue(&self.cluster, &username, action, &self.key, now, lifetime, rng)
+        })?;
         Ok(ticket.expose_text().to_string())
     }
 }
@@ -73,8 +74,9 @@ impl splitpass_client::TicketSource for SourceAdapter {
     fn fetch_ticket(&self) -> PlatformFuture<Result<Ticket, String>> {
         let source = Arc::clone(&self.0);
         defer_callback(move || {
-            let result =
-                source.fetch_ticket().and_then(|text| Ok(Ticket::parse(&Zeroizing::new(text))?));
+            let result = source
+                .fetch_ticket()
+                .and_then(|text| Ok(run_with_stack(|| Ticket::parse(&Zeroizing::new(text)))?));
             result.map_err(|error| error.to_string())
         })
     }
@@ -85,7 +87,7 @@ pub(crate) fn parse_ticket(
     source: Option<Arc<dyn TicketSource>>,
 ) -> Result<Option<Ticket>, SplitpassError> {
     let Some(text) = text else { return Ok(None) };
-    let ticket = Ticket::parse(&Zeroizing::new(text))?;
+    let ticket = run_with_stack(|| Ticket::parse(&Zeroizing::new(text)))?;
     Ok(Some(match source {
         Some(source) => ticket.with_source(Arc::new(SourceAdapter(source))),
         None => ticket,

@@ -10,7 +10,7 @@ use splitpass_verifier::{
 };
 
 use crate::SplitpassError;
-use crate::executor::defer_callback;
+use crate::executor::{defer_callback, run_with_stack};
 use crate::runtime::{BlockingRuntime, build_config, parse_cluster, parse_duration};
 
 /// Accepts each login once, and never after its password was replaced.
@@ -81,7 +81,8 @@ impl Verifier {
         store: Option<Arc<dyn ExpiringStore>>,
     ) -> Result<Self, SplitpassError> {
         let VerifierOptions { audience, application_key, relay, timeout_ms } = options;
-        let application_key = application_key.as_deref().map(parse_application_key).transpose();
+        let application_key =
+            run_with_stack(|| application_key.as_deref().map(parse_application_key).transpose());
         let config = VerifierConfig {
             audience,
             application_key: application_key
@@ -93,7 +94,7 @@ impl Verifier {
         let client =
             create_client(parse_cluster(cluster_json)?.into(), build_config(relay, timeout_ms)?);
         Ok(Self {
-            verifier: splitpass_verifier::Verifier::new(client, config),
+            verifier: run_with_stack(|| splitpass_verifier::Verifier::new(client, config)),
             runtime: BlockingRuntime::start()?,
         })
     }
