@@ -9,8 +9,8 @@ peer thread busy for 3.1 of 4 s.
 signatures decoded to 70 times its size, and each repeated request for help with shares added an audit line.
 
 **Fix.** A larger response takes its size from another 128 MiB per operator and lane, or becomes a refusal. The threads' processor time is charged to the calling operator,
-whose connections and requests wait once it has used half of a lane's threads. Lists of signatures are refused beyond the length of a request. After 4,096 lines about one
-requester, a node writes one per 10 s, with the number that it omitted.
+whose connections and requests wait once it has used half of a lane's threads. Lists of signatures and records are refused beyond the length of a request. After 4,096 lines about one
+requester or about conflicts, a node writes one per 10 s, with the number that it omitted.
 
 **Cost.** Two reads of the thread's clock per poll. A source of a rebuild gives one operator at most half of its background threads. Neither was measured. Two malicious
 operators can still fill the peer threads, which are half of the workers.

@@ -7,7 +7,8 @@ all four took both branches within 9 s.
 
 **Cause.** `discover_updates` polled the client ports of exactly those operators that answered no heartbeat, and merged what any one of them served.
 
-**Fix.** A node polls client ports only while fewer than two other operators answer its heartbeats, and takes only the updates that two of them list. The
+**Fix.** A node polls client ports only while fewer than two other operators answer its heartbeats, and takes only the updates that two of them list.
+An administrator's command had the same hole once its node reached too few peers, and now applies the same rule to the directory. The
 runbook no longer asks for a block of the client ports.
 
 **Cost.** A node without peer connections no longer learns a rotation that only the rotated operator can show it. That part of
@@ -17,4 +18,4 @@ can still give an update to a node that has also lost its connection to an hones
 **Rejected.** Taking an operator's updates only from the other operators' ports would still let one thief deliver an abandoned proposal, or a fork under another
 operator's retired key.
 
-**Test.** `client_ports_give_a_node_only_the_updates_that_two_operators_hold` failed before the fix. The reproduction no longer shows the bug.
+**Tests.** The two tests in `processes::discovery` failed before the fix. The reproduction no longer shows the bug.

@@ -15,7 +15,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(3);
 /// How many operators' client ports must list an update. No firewall keeps a node from the client
 /// port of a breached operator, so one is not enough.
-const MIN_HOLDER_COUNT: usize = 2;
+pub const MIN_HOLDER_COUNT: usize = 2;
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `cluster.json` that each operator's client port has last served.

@@ -37,6 +37,7 @@ pub use splitpass_store::is_complete_backup;
 
 pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
 pub use self::check::{check_config, check_credentials};
+pub use self::cluster_watch::MIN_HOLDER_COUNT;
 pub use self::config::{
     FileConfig, LimitConfig, ListedRelayConfig, ListenConfig, LogConfig, LogFormat, NodeConfig,
     PublicCertificateConfig, StorageConfig,

@@ -198,11 +198,14 @@ fn store_records(
     counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);
     for Record { account, state, .. } in conflicting {
         counters.conflict_count.fetch_add(1, Ordering::Relaxed);
-        let version = state.version;
-        tracing::error!(
-            target: "audit",
-            %account, version, "two states are certified for one version; an operator is malicious"
-        );
+        let (version, now) = (state.version, node.environment.get_monotonic_time());
+        if let Some(omitted_count) = node.records.conflict_budget.admit_line(now) {
+            tracing::error!(
+                target: "audit",
+                %account, version, omitted_count,
+                "two states are certified for one version; an operator is malicious"
+            );
+        }
     }
     adopted.iter().for_each(|record| node.report_decision(record.get_next_instance()));
     audit_lines.emit(node);

@@ -41,6 +41,8 @@ pub const MAX_VERSIONS_PER_MESSAGE: usize = 4096;
 pub(crate) struct State {
     pub(crate) index: storage::Index,
     audit_backlog: audit_backlog::Backlog,
+    /// Limits the lines about conflicts, whose records a peer can send again and again.
+    conflict_budget: crate::audit_budget::AuditBudget,
     signatures: signatures::SignatureCache,
     pub(crate) write_times: write_times::WriteTimes,
     pub(crate) counters: Counters,
@@ -59,6 +61,7 @@ impl State {
         Ok(Self {
             index,
             audit_backlog: audit_backlog::Backlog::new(parameters),
+            conflict_budget: Default::default(),
             signatures: Default::default(),
             write_times: write_times::WriteTimes::new(),
             counters: Counters::default(),

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use splitpass_protocol::encoding::read_bounded_vec;
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
@@ -44,7 +45,7 @@ pub enum PeerRequest {
     },
     /// Up to [`MAX_RECORDS_PER_MESSAGE`] records, ascending by account, for the adoption rule.
     /// Answered by [`PeerResponse::Adopted`] once they are durable.
-    Offer(Vec<Record>),
+    Offer(#[borsh(deserialize_with = "read_records")] Vec<Record>),
     /// Answered by [`PeerResponse::Records`] with one record per account.
     GetRecords(Vec<AccountId>),
     /// Answered by [`PeerResponse::Summaries`] if the node serves the ranges.
@@ -80,6 +81,7 @@ pub enum PeerResponse {
     /// Records, ascending by account in a page.
     Records {
         /// The records.
+        #[borsh(deserialize_with = "read_records")]
         records: Vec<Record>,
         /// Whether no page follows.
         is_complete: bool,
@@ -200,4 +202,29 @@ impl Node {
 
 pub(super) fn spawn_tasks(node: &Arc<Node>) {
     node.environment.spawn(Box::pin(follower::follow_peers(Arc::clone(node))));
+}
+
+fn read_records(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Record>> {
+    read_bounded_vec::<MAX_RECORDS_PER_MESSAGE, _>(reader)
+}
+
+#[cfg(test)]
+mod tests {
+    use splitpass_protocol::encoding::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn message_with_too_many_records_is_not_decoded() {
+        let (account, state) = (AccountId([0; 32]), Default::default());
+        let record = Record { account, state, write_certificate: None, abort_certificate: None };
+        for length in [MAX_RECORDS_PER_MESSAGE, MAX_RECORDS_PER_MESSAGE + 1] {
+            let (records, is_valid) =
+                (vec![record.clone(); length], length == MAX_RECORDS_PER_MESSAGE);
+            let request = encode(&PeerRequest::Offer(records.clone()));
+            assert_eq!(decode::<PeerRequest>(&request).is_ok(), is_valid);
+            let response = encode(&PeerResponse::Records { records, is_complete: true });
+            assert_eq!(decode::<PeerResponse>(&response).is_ok(), is_valid);
+        }
+    }
 }

@@ -26,7 +26,6 @@ pub(crate) async fn handle_peer_request(
             adopt_offer(node, &[*record], Source::Live).await.map(PeerResponse::Adopted)
         }
         PeerRequest::Offer(records) => {
-            check_length("records", records.len())?;
             let adopted_count = adopt_offer(node, &records, Source::Bulk).await?;
             if adopted_count > 0 {
                 *node.repair.last_offer_time.lock() = Some(node.environment.get_monotonic_time());

@@ -159,7 +159,7 @@ async fn retire_keys(session: &mut AdminSession, is_immediate: bool) -> Result<(
 ///
 /// Call it once the nodes have the retirement, after which none takes such a proposal.
 async fn complete_proposals(session: &mut AdminSession) -> Result<()> {
-    for (_, view) in survey_operators(&session.directory).await.0 {
+    for (_, view) in survey_operators(&session.directory).await.views {
         for proposal in Proposal::renew_signatures(&session.directory, &view)? {
             let cluster = match proposal.apply(session.directory.get_cluster()) {
                 Ok(cluster) => cluster,

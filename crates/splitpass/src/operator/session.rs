@@ -10,7 +10,9 @@ use futures::{StreamExt, TryFutureExt};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, OperatorChange};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
-use splitpass_server::{AdminError, AdminRequest, AdminResponse, NodeStatus, PeerClient};
+use splitpass_server::{
+    AdminError, AdminRequest, AdminResponse, MIN_HOLDER_COUNT, NodeStatus, PeerClient,
+};
 use splitpass_setup::OperatorDirectory;
 
 use crate::probe::{
@@ -32,6 +34,18 @@ pub(super) struct AdminSession {
     /// What the nodes held when the session began.
     pub(super) views: Vec<View>,
     client: PeerClient,
+}
+
+/// The documents of some nodes of each operator.
+pub(super) struct Survey {
+    pub(super) views: Vec<View>,
+    /// The later views are from client ports, because a running node reached too few peers.
+    direct_view_count: usize,
+    /// The operators whose answers include every update that they have taken.
+    ///
+    /// This operator is one of those only if a node that serves partitions has answered. A node with an
+    /// empty disk knows no more than the directory from which it was installed.
+    informed_operators: OperatorSet,
 }
 
 impl AdminSession {
@@ -124,7 +138,7 @@ impl AdminSession {
     /// A directory from a backup would otherwise sign a fork of the operator's chain.
     pub(super) async fn confirm_cluster(&self) -> Result<()> {
         let (cluster, operator) = (self.directory.get_cluster(), self.directory.get_operator());
-        let (views, informed_operators) = survey_operators(&self.directory).await;
+        let Survey { views, informed_operators, .. } = survey_operators(&self.directory).await;
         for (_, view) in &views {
             let entry = view.get_operator(operator);
             if entry.get_revision() >= self.directory.get_entry().get_revision() {
@@ -267,39 +281,45 @@ pub(super) async fn open_directory(path: &Path) -> Result<OperatorDirectory> {
 /// As [`open_directory`], and also returns the nodes' documents.
 async fn update_directory(path: &Path) -> Result<(OperatorDirectory, Vec<View>)> {
     let mut directory = OperatorDirectory::open(path)?;
-    let (views, _) = survey_operators(&directory).await;
-    let cluster = merge_views(directory.get_cluster(), &views)?;
+    let Survey { views, direct_view_count, .. } = survey_operators(&directory).await;
+    let mut cluster = directory.get_cluster().clone();
+    // As for a node, a client port may be that of a breached operator whose peer traffic is blocked.
+    if direct_view_count < views.len() {
+        for document in select_reports(&views).iter_held_documents(MIN_HOLDER_COUNT) {
+            cluster = cluster.merge(&document).ok().flatten().unwrap_or(cluster);
+        }
+    }
+    if direct_view_count > 0 || views.is_empty() {
+        cluster = merge_views(&cluster, &views[..direct_view_count])?;
+    }
     directory.merge_reports(&select_reports(&views))?;
     directory.merge_document(cluster.get_document())?;
     Ok((directory, views))
 }
 
-/// Returns the documents of some nodes of each operator, and the operators whose answers include
-/// every update that they have taken.
-///
-/// This operator is one of those only if a node that serves partitions has answered. A node with an
-/// empty disk knows no more than the directory from which it was installed.
-pub(super) async fn survey_operators(directory: &OperatorDirectory) -> (Vec<View>, OperatorSet) {
+pub(super) async fn survey_operators(directory: &OperatorDirectory) -> Survey {
     let (cluster, operator) = (directory.get_cluster(), directory.get_operator());
     let list_others = |views: &[View]| -> OperatorSet {
         views.iter().map(|view| view.0).filter(|other| *other != operator).collect()
     };
     let source = select_source(directory).await;
     let mut views = source.fetch_views(cluster, SAMPLED_NODE_COUNT).await;
-    let mut has_own_view = false;
+    let (mut has_own_view, mut direct_view_count) = (false, views.len());
     if let DocumentSource::OwnNode(client, _) = &source
         && list_others(&views).count() < THRESHOLD
     {
         let own_view = fetch_serving_view(client, directory).await.ok();
         has_own_view = own_view.is_some();
         views.extend(own_view.map(|view| (operator, view)));
+        direct_view_count = views.len();
         if list_others(&views).count() + usize::from(has_own_view) < THRESHOLD {
             views
                 .extend(DocumentSource::ClientPorts.fetch_views(cluster, SAMPLED_NODE_COUNT).await);
         }
     }
-    let operators = list_others(&views).iter().chain(has_own_view.then_some(operator)).collect();
-    (views, operators)
+    let informed_operators =
+        list_others(&views).iter().chain(has_own_view.then_some(operator)).collect();
+    Survey { views, direct_view_count, informed_operators }
 }
 
 /// Returns the `cluster.json` of the first of the operator's nodes to report that it serves partitions.

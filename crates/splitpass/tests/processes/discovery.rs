@@ -1,5 +1,6 @@
 //! Updates of `cluster.json` that nodes fetch from client ports, because the peer ports are blocked.
 
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, OperatorChange};
 use splitpass_setup::files::write_cluster;
 use splitpass_testkit::{TestCluster, wait_until};
@@ -42,4 +43,33 @@ fn client_ports_give_a_node_only_the_updates_that_two_operators_hold() {
         cluster.stop_node(operator, 1);
         assert_eq!(read_revision(&cluster, operator), 1, "operator {operator}");
     }
+}
+
+#[test]
+fn client_ports_give_a_directory_only_the_updates_that_two_operators_hold() {
+    let cluster = TestCluster::create(Default::default());
+    let (rotated, stolen) = (sign_updates(&cluster, 3, 1), sign_updates(&cluster, 5, 2));
+    // Only operator 1's directory and node know where its peer port has moved.
+    let (mut directory, own_address) = (cluster.open_operator(1), cluster.reserve_address());
+    let mut nodes: Vec<_> = directory.get_entry().iter_nodes().cloned().collect();
+    nodes[0].peer_address.clone_from(&own_address);
+    directory.change_entry(OperatorChange::PutNodes(nodes)).unwrap();
+    for (operator, document) in
+        [(1, directory.get_cluster()), (3, &rotated), (4, &rotated), (5, &stolen)]
+    {
+        write_cluster(&cluster.read_config(operator, 1).files.cluster, document).unwrap();
+        let address = if operator == 1 { own_address.clone() } else { cluster.reserve_address() };
+        cluster.edit_config(operator, 1, |config| config.listen.peer = address.parse().unwrap());
+        cluster.spawn_node(operator, 1);
+        wait_until("the node runs", || cluster.read_log(operator, 1).contains("listening"));
+    }
+    let read_revisions = || {
+        let directory = cluster.open_operator(1);
+        OperatorIndex::ALL.map(|it| directory.get_cluster().get_operator(it).get_revision())
+    };
+    wait_until("the directory has the update of operator 3", || {
+        cluster.run_operator(1, &["status"]).assert_success();
+        read_revisions()[2] == 1
+    });
+    assert_eq!(read_revisions(), [1, 0, 1, 0, 0]);
 }
