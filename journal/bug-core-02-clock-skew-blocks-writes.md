@@ -13,6 +13,7 @@ since its start moves by 500 ms per heartbeat.
 The threat model already allows such a node 30 s.
 
 **Tests.** Three in `recovery::clock`, which failed before the fix.
+The reproduction no longer shows the bug.
 
 **Wrong guess.** I first let any two peers move the time slowly. `two_peers_cannot_move_the_time` failed, so a time that three have confirmed now stays.
 

@@ -14,6 +14,7 @@ tickets. So it applies only while all five wall clocks agree, and such an accoun
 that are set back together now revive used tickets, as they already revived expired ones. On such an account a refresh voids tickets too.
 
 **Tests.** `tickets::write_times`. The two tests of fast clocks failed before the fix. `four_clocks_that_step_back_revive_no_used_ticket` guards the cost.
+The reproduction no longer shows the bug.
 
 **Rejected.** Lowering `write_time` changes how a write computes its state, on which mixed releases must agree. Refusing writes while two clocks
 disagree would let two liars block them.

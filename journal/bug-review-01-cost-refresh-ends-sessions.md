@@ -14,6 +14,7 @@ A takeover of a partition with a loss epoch copies them, from the operator's pre
 it once more at each source while the operator is absent. One malicious operator can cause that.
 
 **Tests.** `recovery::loss::lost_writes`. The three expected failures now pass. The tests of takeovers and of a new recovery code came with the fix.
+The reproduction of the original bug still does not show it.
 
 **Rejected.** A field in the certified state would need no transfer, but the previous release could not decode such a record, and its repair
 would stop during a rolling upgrade. Comparing the write's time with the loss fails for a new recovery code, which has a time.

@@ -12,6 +12,7 @@
 the shares. With a cap below the number of nodes, that is no ticket.
 
 **Test.** `operator_with_more_nodes_than_its_cap_accepts_exactly_the_cap`.
+The reproduction no longer shows the bug.
 
 **Rejected.** Rounding down alone refuses every ticket under a small cap. Giving the remainder to some nodes leaves the other nodes' accounts
 without resets. One counter for the whole cap is exact, but makes every reset depend on one node, also during a rolling upgrade.

@@ -12,6 +12,7 @@ ticket after that time. The certified state is unchanged, so mixed releases agre
 **Cost.** Format version 5. A ticket from before a refresh permits no further refresh, which only postpones that.
 
 **Tests.** `tickets::write_times`. `refresh_with_a_change_ticket_voids_no_earlier_ticket` failed before the fix.
+The reproduction no longer shows the bug.
 
 **Rejected.** A refresh without a time would let its ticket work twice. A second time in the state could not be decoded by the previous release.
 

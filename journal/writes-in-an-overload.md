@@ -3,7 +3,7 @@
 ## Problem
 
 A write does not fit a datagram, so a client without a relay needs new connections. So does every login that has been shed for 2 s, because
-hints may be forged. In an overload by logins that retry, over half of the authorized changes ended with an unknown outcome. **This is not cured.**
+hints may be forged. In an overload by logins that retry, over half of the authorized changes ended with an unknown outcome. None of the options below cured it; [a large datagram](bug-kb31-writes-in-an-overload.md) did.
 
 ## Options
 

@@ -13,8 +13,8 @@ use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH, RelayResponse,
-    ReplyPacket, RequestBody, RequestId, RequestPacket,
+    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES,
+    RELAY_PATH, RelayResponse, ReplyPacket, RequestBody, RequestId, RequestPacket,
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 
@@ -27,8 +27,11 @@ use crate::error::sanitize_text;
 use crate::operation::Operation;
 use crate::{Carrier, CarrierError, Carriers, PlatformFuture};
 
-/// The longest encoded request that fits a datagram with its header, cookie, priority proof and tag.
-const MAX_DATAGRAM_REQUEST_BYTES: usize = MAX_DATAGRAM_BYTES - 176;
+/// The length of a packet's header, cookie, priority proof and tag.
+const PACKET_OVERHEAD_BYTES: usize = 176;
+/// The longest encoded request that fits a datagram, and a write's datagram.
+const MAX_DATAGRAM_REQUEST_BYTES: usize = MAX_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES;
+const MAX_WRITE_REQUEST_BYTES: usize = MAX_WRITE_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES;
 /// The most datagrams that one poll reads, so that a flood cannot starve the timers.
 const MAX_DATAGRAM_BATCH_SIZE: usize = 64;
 
@@ -130,6 +133,9 @@ impl Driver {
         delivery.submit_request(now, kind, packet, is_large, conditions);
         match id {
             Some(id) if is_download => delivery.mark_download(id),
+            Some(id) if is_large && request.len() <= MAX_WRITE_REQUEST_BYTES => {
+                delivery.allow_large_datagram(id)
+            }
             Some(_) => {}
             None => {
                 delivery.silence.error = Some("cluster.json lists no transport key".to_owned());

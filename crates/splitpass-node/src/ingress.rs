@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
+    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody,
+    RequestPacket,
 };
 
 use crate::Node;
@@ -58,17 +59,22 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         age: Duration,
         send: impl FnOnce(Vec<u8>) + Send + 'static,
     ) {
-        let packet = (bytes.len() <= MAX_DATAGRAM_BYTES).then(|| RequestPacket::decode(bytes).ok());
+        let packet = (bytes.len() <= MAX_WRITE_DATAGRAM_BYTES)
+            .then(|| RequestPacket::decode(bytes).ok())
+            .flatten()
+            .filter(|it| bytes.len() <= MAX_DATAGRAM_BYTES || bytes.len() == it.encode(0).len());
         // `cluster.json` never fits, so no client asks for it this way.
-        let Some(packet @ RequestPacket { body: RequestBody::Sealed(_), .. }) = packet.flatten()
-        else {
+        let Some(packet @ RequestPacket { body: RequestBody::Sealed(_), .. }) = packet else {
             return self.record_packet(SourceClass::Unvalidated, PacketResult::Malformed);
         };
         let (admission, now) =
             (self.get_admission(), self.get_node().environment.get_monotonic_time());
         let origin = admission.identify_datagram(address, packet.cookie, now);
-        let max_length =
-            if origin.class == SourceClass::Validated { MAX_DATAGRAM_BYTES } else { bytes.len() };
+        let max_length = if origin.class == SourceClass::Validated {
+            MAX_DATAGRAM_BYTES
+        } else {
+            bytes.len().min(MAX_DATAGRAM_BYTES)
+        };
         let cookie = admission.issue_cookie(address, now);
         let respond = move |reply: Option<ReplyPacket>| {
             let Some(reply) = reply else { return };

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use splitpass_crypto::PublicSigningKey;
-use splitpass_protocol::AccountId;
 use splitpass_protocol::message::{MAX_AUTHORIZATION_LIFETIME, Refusal};
+use splitpass_protocol::{AccountId, Timestamp};
 
 use super::Node;
 use crate::records::History;
@@ -19,10 +19,16 @@ use crate::records::History;
 const MAX_PENDING_COUNT: usize = 1 << 16;
 /// The precedence of a ticket. It leaves time to fetch another ticket and to run Argon2id again.
 const TICKET_PRECEDENCE: Duration = Duration::from_secs(8);
+/// From this age a voided ticket takes no precedence.
+const MAX_VOIDED_TICKET_AGE: Duration = Duration::from_secs(300);
 
-/// The expiry of each precedence, on the monotonic clock.
 #[derive(Default)]
-pub(super) struct PendingResets(Mutex<BTreeMap<(AccountId, Precedence), Duration>>);
+pub(super) struct PendingResets {
+    /// The expiry of each precedence, on the monotonic clock.
+    expiries: Mutex<BTreeMap<(AccountId, Precedence), Duration>>,
+    /// The issue time of each account's latest voided `reset` or `erase` ticket.
+    voided_times: Mutex<BTreeMap<AccountId, Timestamp>>,
+}
 
 /// The part of an account's state that a pending write replaces, which ends its precedence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,10 +52,26 @@ impl Node {
             Precedence::RecoveryKey(_) => MAX_AUTHORIZATION_LIFETIME,
             Precedence::Provider(_) => TICKET_PRECEDENCE,
         };
-        let (key, mut resets) = ((account, precedence), self.pending_resets.0.lock());
+        let (key, mut resets) = ((account, precedence), self.pending_resets.expiries.lock());
         if resets.len() < MAX_PENDING_COUNT || resets.contains_key(&key) {
             resets.insert(key, self.environment.get_monotonic_time() + lifetime);
         }
+    }
+
+    /// Records a voided ticket for `account`, and returns whether it takes precedence.
+    ///
+    /// Only a ticket that follows another voided one does, and only once. The provider is then losing a
+    /// race. Otherwise the holder of one voided ticket could delay the owner's writes.
+    pub(super) fn record_voided_ticket(&self, account: AccountId, issued_at: Timestamp) -> bool {
+        if self.get_time() >= issued_at + MAX_VOIDED_TICKET_AGE {
+            return false;
+        }
+        let mut times = self.pending_resets.voided_times.lock();
+        if times.len() >= MAX_PENDING_COUNT && !times.contains_key(&account) {
+            return true;
+        }
+        let latest_time = times.entry(account).or_insert(issued_at);
+        std::mem::replace(latest_time, issued_at.max(*latest_time)) < issued_at
     }
 
     /// Fails while a write to `account` has `precedence`.
@@ -58,7 +80,7 @@ impl Node {
         account: &AccountId,
         precedence: Precedence,
     ) -> Result<(), Refusal> {
-        match self.pending_resets.0.lock().get(&(*account, precedence)) {
+        match self.pending_resets.expiries.lock().get(&(*account, precedence)) {
             Some(expiry) if self.environment.get_monotonic_time() < *expiry => {
                 Err(Refusal::ResetPending)
             }
@@ -80,6 +102,8 @@ impl Node {
     /// Frees the memory of expired resets.
     pub(super) fn remove_expired_resets(&self) {
         let now = self.environment.get_monotonic_time();
-        self.pending_resets.0.lock().retain(|_, expiry| now < *expiry);
+        self.pending_resets.expiries.lock().retain(|_, expiry| now < *expiry);
+        let oldest_time = self.get_time() - MAX_VOIDED_TICKET_AGE;
+        self.pending_resets.voided_times.lock().retain(|_, time| *time > oldest_time);
     }
 }

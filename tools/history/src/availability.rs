@@ -197,7 +197,8 @@ impl Account<'_> {
         self.permits(Excuse::PendingReset).then_some(end_us)
     }
 
-    /// A provider's ticket takes precedence while it is recent and only the owner has voided it.
+    /// A provider's ticket takes precedence while it is recent, if only the owner has voided it and an
+    /// earlier ticket was presented too.
     fn find_voided_precedence_end(&self, reset: &Operation) -> Option<u64> {
         let expiry_us = reset.ticket?.issued_us.saturating_add(MAX_VOIDED_TICKET_AGE_US);
         let is_used = self.writes.iter().any(|write| {
@@ -206,8 +207,16 @@ impl Account<'_> {
                 && (write.list_stale(reset.start_us) & !self.outages.list_permanent())
                     == OperatorSet::EMPTY
         });
-        let has_precedence =
-            reset.action.is_by_provider() && reset.start_us <= expiry_us && !is_used;
+        let has_predecessor = self.operations.iter().any(|other| {
+            other.action.is_by_provider()
+                && other.start_us <= reset.end_us
+                && !other.has_false_ticket()
+                && other.ticket.zip(reset.ticket).is_some_and(|it| it.0.issued_us < it.1.issued_us)
+        });
+        let has_precedence = reset.action.is_by_provider()
+            && reset.start_us <= expiry_us
+            && has_predecessor
+            && !is_used;
         (has_precedence && self.permits(Excuse::VoidedTicket))
             .then_some(reset.end_us.min(expiry_us).saturating_add(TICKET_PRECEDENCE_US))
     }

@@ -63,7 +63,8 @@ define_excuses! {
     /// A refusal of a weaker write, during a reset or an erasure that could have committed and for
     /// 5 s (9 s for a ticket) after it failed.
     PendingReset: "Pending resets",
-    /// The same for an authentic ticket that the owner has voided, in its first 5 minutes.
+    /// The same for an authentic ticket that the owner has voided, in its first 5 minutes, if it follows
+    /// another ticket.
     VoidedTicket: "Voided tickets",
     /// A `conflict` of a write that overlaps a possible winner which it does not override.
     CompetingWrite: "Competing writes",

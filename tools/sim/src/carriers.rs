@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use splitpass_client_core::{Carrier, CarrierError, Carriers};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, ReplyBody, ReplyPacket, RequestPacket,
+    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, ReplyBody, ReplyPacket,
+    RequestPacket,
 };
 
 use crate::{Call, Host, Network, NodeName, ProcessId, RelayBehavior};
@@ -88,12 +89,18 @@ impl Carriers for SimulatedCarriers {
     }
 
     fn send_datagram(&self, address: &str, datagram: &[u8]) {
-        assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "a datagram has {} bytes", datagram.len());
+        assert!(
+            datagram.len() <= MAX_WRITE_DATAGRAM_BYTES,
+            "a datagram has {} bytes",
+            datagram.len()
+        );
         if self.udp != Udp::Open {
             return;
         }
-        let (reply, request_length) =
-            (self.send(Carrier::Datagram, address, datagram), datagram.len());
+        let (reply, request_length) = (
+            self.send(Carrier::Datagram, address, datagram),
+            datagram.len().min(MAX_DATAGRAM_BYTES),
+        );
         let (network, socket) = (Arc::clone(&self.network), Arc::clone(&self.socket));
         self.network.spawn(async move {
             let Ok(Some(reply)) = reply.await else { return };

@@ -15,6 +15,9 @@ use crate::Carrier::{self, Datagram, Https, Relay};
 
 /// A cookie causes an immediate retransmission only of a datagram that was sent at most this often.
 const MAX_COOKIE_COUNT: u32 = 3;
+/// The silence after which a write's connection gets the help of a datagram. It is shorter than the
+/// least time until a retry.
+const LARGE_DATAGRAM_DELAY: Duration = scale(BASE_TIMEOUT, 2, 1);
 
 /// One value for each [`Carrier`].
 pub type PerCarrier<T> = [T; 3];
@@ -148,6 +151,9 @@ struct Request {
     is_large: bool,
     /// Whether its reply is `cluster.json`, of which a slow link cannot carry several copies.
     is_download: bool,
+    /// Whether a datagram accompanies HTTPS although the request is large. An overloaded node accepts
+    /// a connection later than a write's authorization expires.
+    has_large_datagram: bool,
     is_superseded: bool,
     submit_time: Duration,
     schedules: PerCarrier<Schedule>,
@@ -222,6 +228,7 @@ impl Delivery {
             packet,
             is_large,
             is_download: false,
+            has_large_datagram: false,
             is_superseded: false,
             submit_time: now,
             schedules: Default::default(),
@@ -418,6 +425,13 @@ impl Delivery {
         }
     }
 
+    /// Lets the large request `id` use a datagram while HTTPS is silent, if datagrams are allowed.
+    pub fn allow_large_datagram(&mut self, id: RequestId) {
+        if let Some(index) = self.find_request(id) {
+            self.requests[index].has_large_datagram = self.allowed[0][Datagram as usize];
+        }
+    }
+
     pub fn is_download(&self, id: RequestId) -> bool {
         self.find_request(id).is_some_and(|index| self.requests[index].is_download)
     }
@@ -550,9 +564,13 @@ impl Delivery {
             let is_used = move |it: &Carrier| {
                 Some(*it) == last || Some(*it) < last && !(*it == Relay && self.avoids_relay)
             };
-            self.iter_carriers(request).filter(is_used).filter_map(move |carrier| {
-                Some((self.get_transmit_time(request, carrier, conditions)?, index, carrier))
-            })
+            let large_datagram =
+                (request.has_large_datagram && last == Some(Https)).then_some(Datagram);
+            self.iter_carriers(request).filter(is_used).chain(large_datagram).filter_map(
+                move |carrier| {
+                    Some((self.get_transmit_time(request, carrier, conditions)?, index, carrier))
+                },
+            )
         })
     }
 
@@ -570,6 +588,11 @@ impl Delivery {
         let relay = request.schedules[Relay as usize];
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
+            (Datagram, _) if request.has_large_datagram => {
+                let delay = back_off(LARGE_DATAGRAM_DELAY, count, 2 * REQUEST_TIMEOUT);
+                let delay = if state == State::Due && count > 0 { Duration::ZERO } else { delay };
+                return is_blocked.then_some(last_time.max(request.submit_time) + delay);
+            }
             (Relay, _) if request.is_download && relay.is_in_flight => return None,
             (Https, State::Due) if request.is_download && relay.is_in_flight => {
                 return Some(relay.last_time + REQUEST_TIMEOUT.min(conditions.timeout / 10));

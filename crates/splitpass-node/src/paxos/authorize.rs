@@ -25,8 +25,6 @@ use crate::{Node, repair};
 
 /// The longest lifetime of an administrator's approval.
 pub const MAX_APPROVAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
-/// From this age a voided ticket takes no precedence, so its holder cannot delay writes for longer.
-const MAX_VOIDED_TICKET_AGE: Duration = Duration::from_secs(300);
 
 /// The Ed25519 base point. A reset is verified against it in place of a missing key, so that an unknown
 /// account takes as long as a wrong code. The result is discarded.
@@ -143,7 +141,7 @@ pub(crate) async fn authorize(
             node.environment.write_audit_event(&emit_event).await?;
         }
         (None, Some(ticket)) if intent.kind.is_by_provider() => {
-            admit_provider_write(node, terms, &ticket.claims, &record, now).await?;
+            admit_provider_write(node, terms, &ticket.claims, &record).await?;
         }
         (None, _) if record.account.is_some() => return Err(Refusal::UsernameTaken),
         (None, Some(ticket)) => terms.check_unused(node, &ticket.claims, &record)?,
@@ -158,14 +156,13 @@ pub(crate) async fn authorize(
 
 /// Applies the rules of a verified `reset` or `erase` ticket, and records it in the audit log.
 ///
-/// A thief who keeps writing voids every ticket before it arrives. So a recent ticket that only the
+/// A thief who keeps writing voids every ticket before it arrives. So a second ticket that only the
 /// user's secrets have voided still takes precedence, under which the provider's next one works.
 async fn admit_provider_write(
     node: &Node,
     terms: WriteTerms,
     claims: &TicketClaims,
     record: &LoginRecord,
-    now: Timestamp,
 ) -> Result<(), Refusal> {
     record.account.as_ref().ok_or(Refusal::InvalidProof)?;
     let TicketClaims { registrar, action, issued_at, .. } = *claims;
@@ -174,7 +171,7 @@ async fn admit_provider_write(
     if usability.is_ok()
         || usability == Err(TicketError::Superseded.into())
             && (issued_at > provider_time || is_future_dated(node, provider_time))
-            && now < issued_at + MAX_VOIDED_TICKET_AGE
+            && node.record_voided_ticket(account, issued_at)
     {
         node.ticket_caps.count_ticket(node, &account, claims).await?;
         node.add_pending_reset(account, Precedence::of_provider(record.history));

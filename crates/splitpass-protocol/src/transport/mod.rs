@@ -11,9 +11,9 @@ mod relay;
 
 pub use self::channel::{ClientChannel, NodeChannel, build_channel_info};
 pub use self::packet::{
-    Cookie, Hint, MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, PACKET_PATH, PACKET_VERSION,
-    PADDED_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
-    SealedRequest,
+    Cookie, Hint, MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, MAX_WRITE_DATAGRAM_BYTES,
+    PACKET_PATH, PACKET_VERSION, PADDED_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody,
+    RequestId, RequestPacket, SealedRequest,
 };
 pub use self::priority::{
     PRIORITY_TOKEN_LIFETIME, PriorityKey, PriorityProof, PriorityToken, PriorityUse,

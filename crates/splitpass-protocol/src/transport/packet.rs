@@ -14,8 +14,11 @@ use crate::{NodeId, OperatorIndex};
 pub const PACKET_VERSION: u8 = 2;
 /// The HTTP path at which a node takes one [`RequestPacket`] and returns one [`ReplyPacket`].
 pub const PACKET_PATH: &str = "/v2/packet";
-/// The largest UDP payload in either direction. It fits the smallest IPv6 MTU.
+/// The largest UDP payload in either direction, apart from a write's. It fits the smallest IPv6 MTU.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
+/// The largest datagram that holds a write, which has no padding. IP may fragment or drop it, so it only
+/// accompanies a connection.
+pub const MAX_WRITE_DATAGRAM_BYTES: usize = 2400;
 /// The length to which a client pads a datagram. Every reply but `cluster.json` is shorter.
 pub const PADDED_DATAGRAM_BYTES: usize = 900;
 /// The largest encoded [`RequestPacket`].

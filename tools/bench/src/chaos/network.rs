@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use splitpass_protocol::OPERATOR_COUNT;
-use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
+use splitpass_protocol::transport::{MAX_WRITE_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
 use splitpass_server::ListenConfig;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -158,7 +158,7 @@ impl Network {
     ) -> Result<()> {
         // The clients of recent channels, in two generations. The relay's batches have no channel.
         let mut clients = [HashMap::new(), HashMap::new()];
-        let [mut request, mut reply] = [[0; MAX_DATAGRAM_BYTES]; 2];
+        let [mut request, mut reply] = [[0; MAX_WRITE_DATAGRAM_BYTES]; 2];
         loop {
             let (socket, bytes, destination, link) = tokio::select! {
                 result = public.recv_from(&mut request) => {

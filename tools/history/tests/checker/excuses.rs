@@ -341,8 +341,11 @@ fn build_voided_ticket(history: &mut History) -> Vec<Corruption> {
     add_rows(history, 1, (CHANGE, succeed(2), 20, 21), ALL);
     add_rows(history, 1, (PROVIDER_RESET, TicketRefused, 305, 306), ALL);
     set_last_ticket(history, 10);
+    add_rows(history, 1, (PROVIDER_RESET, TicketRefused, 30, 31), ALL);
+    set_last_ticket(history, 3);
     add_rows(history, 1, (Delete { password: 1 }, Unavailable, 307, 310), ALL);
     vec![
+        ("it is the only ticket", Availability, |it| _ = it.operations.remove(2)),
         ("the precedence has ended", Availability, |it| move_last(it, 316)),
         ("the ticket is older than 5 minutes", Availability, |it| {
             it.operations[1].ticket = Some(issue_ticket(4))

@@ -97,26 +97,6 @@ fn next_ticket_wins_against_a_thief_who_keeps_using_recovery_codes() {
 }
 
 #[test]
-fn only_a_recent_unused_ticket_delays_a_change() {
-    let measure_change = |fixture: &Fixture, voided: &Ticket| {
-        assert_eq!(fixture.write(Action::Reset, voided), Err(SUPERSEDED));
-        let start_time = fixture.get_time();
-        fixture.change_password(None).unwrap();
-        fixture.get_time().abs_diff(start_time)
-    };
-    let fixture = Fixture::new(1);
-    let ticket = fixture.issue_ticket(Action::Reset);
-    fixture.change_password(None).unwrap();
-    assert!(measure_change(&fixture, &ticket) > 7 * SECOND);
-    fixture.advance_time(300 * SECOND);
-    assert!(measure_change(&fixture, &ticket) < SECOND);
-
-    let ticket = fixture.issue_ticket(Action::Reset);
-    fixture.write(Action::Reset, &ticket).unwrap();
-    assert!(measure_change(&fixture, &ticket) < SECOND);
-}
-
-#[test]
 fn ticket_wins_against_a_thief_whose_clock_is_fast() {
     for (seed, action) in (0..4).zip([Action::Reset, Action::Erase].into_iter().cycle()) {
         let fixture = Fixture::new(seed);
@@ -172,4 +152,43 @@ fn reset_that_loses_its_version_takes_another_ticket_on_a_throttled_account() {
     };
     let ((change, reset), _) = fixture.block_on(join(join(change, reset), provider.count()));
     assert_eq!((change.unwrap().version, reset.unwrap().version), (2, 3));
+}
+
+#[test]
+fn voided_ticket_delays_no_write() {
+    let fixture = Fixture::new(2);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    fixture.change_password(None).unwrap();
+    assert_eq!(fixture.write(Action::Reset, &ticket), Err(SUPERSEDED));
+    let start_time = fixture.get_time();
+    fixture.change_password(None).unwrap();
+    let duration = fixture.get_time().abs_diff(start_time);
+    assert!(duration < LEASE_DURATION + SECOND, "a voided ticket delays the owner's change");
+}
+
+#[test]
+fn only_a_further_recent_unused_ticket_delays_a_change_and_only_once() {
+    let fixture = Fixture::new(1);
+    let measure_change = |voided: &Ticket| {
+        assert_eq!(fixture.write(Action::Reset, voided), Err(SUPERSEDED));
+        let start_time = fixture.get_time();
+        fixture.change_password(None).unwrap();
+        fixture.get_time().abs_diff(start_time)
+    };
+    let issue_ticket = || {
+        fixture.advance_time(SECOND);
+        fixture.issue_ticket(Action::Reset)
+    };
+    let tickets = [(); 4].map(|()| issue_ticket());
+    fixture.change_password(None).unwrap();
+    for (index, is_delayed) in [(0, false), (0, false), (1, true), (1, false), (0, false)] {
+        let duration = measure_change(&tickets[index]);
+        assert!(if is_delayed { duration > 7 * SECOND } else { duration < SECOND }, "{index}");
+    }
+    fixture.advance_time(300 * SECOND);
+    assert!(tickets[2..].iter().all(|ticket| measure_change(ticket) < SECOND));
+
+    let tickets = [(); 2].map(|()| issue_ticket());
+    fixture.write(Action::Reset, &tickets[1]).unwrap();
+    assert!(tickets.iter().all(|ticket| measure_change(ticket) < SECOND));
 }

@@ -182,3 +182,21 @@ fn raw_request_reaches_a_chosen_node_even_after_its_keys_were_retired() {
     assert!(matches!(reply.unwrap().result, Ok(Response::Status { is_ready: true, .. })));
     assert_eq!(*fixture.requests.lock(), [(name, request)]);
 }
+
+/// An overloaded node leaves new connections in the kernel's queue for longer than an authorization lasts.
+#[test]
+fn write_commits_by_datagram_while_no_connection_is_accepted() {
+    let fixture = Fixture::new(20);
+    let capture = fixture.intercept_packets(|network, transmission| match transmission.carrier {
+        Carrier::Https => futures::future::pending().boxed(),
+        _ => network.transmit_packet(transmission),
+    });
+    let client = fixture.create_routed_client(Udp::Open, None);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let (result, duration) = fixture.measure(change);
+    assert_eq!(result.map(|receipt| receipt.version), Ok(2));
+    assert!(duration < SECOND, "{duration:?}");
+    assert_eq!(capture.list_receivers(Carrier::Https).len(), 5);
+    // This value is the largest.
+    fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
+}
