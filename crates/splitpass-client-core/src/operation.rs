@@ -206,6 +206,21 @@ impl Operation {
         Timestamp(time.try_into().unwrap_or(0))
     }
 
+    /// Returns whether a silent operator's report could move [`Self::estimate_time`] by so much that
+    /// an authorization's lifetime depends on it.
+    pub fn is_time_disputed(&self) -> bool {
+        let offsets = || self.reports.iter().filter_map(|report| report.clock_offset);
+        let spread_ms =
+            offsets().max().zip(offsets().min()).map_or(0, |(max, min)| max.abs_diff(min));
+        Duration::from_millis(spread_ms) > MIN_REMAINING_LIFETIME
+            && !self.list_silent_operators().is_empty()
+    }
+
+    /// Takes the operators' reports from `other`, which is a later copy of this operation.
+    pub fn copy_reports(&mut self, other: &Self) {
+        self.reports = other.reports;
+    }
+
     /// Returns `previous` if operators would still accept it, and otherwise a new expiry.
     pub fn select_expiry(&self, previous: Option<Timestamp>) -> Timestamp {
         let now = self.estimate_time();

@@ -1,5 +1,7 @@
 //! Agreement of three operators: on a signed statement, or on an unsigned answer.
 
+use std::time::Duration;
+
 use splitpass_protocol::cluster::{AcceptedEpochs, KeyPolicy};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
@@ -8,8 +10,12 @@ use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
 use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use super::delivery::Mode;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
+
+/// Each operator's latest unsigned answer, with the epochs that it had recorded.
+pub(super) type Votes<V> = [Option<(V, Epochs)>; OPERATOR_COUNT];
 
 /// Each operator's latest statement, with unsigned details `D` that must also agree.
 ///
@@ -97,18 +103,19 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
 ) -> Option<V> {
-    collect_votes_until(exchange, request, read_vote, &[]).await
+    collect_votes_until(exchange, request, read_vote, &[], &mut [None; OPERATOR_COUNT]).await
 }
 
-/// As [`collect_votes`], and also gives up once `final_refusals` leave no three operators.
+/// As [`collect_votes`], and also gives up once `final_refusals` leave no three operators. It adds to
+/// `votes`.
 pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
     exchange: &mut Exchange,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
     final_refusals: &[Refusal],
+    votes: &mut Votes<V>,
 ) -> Option<V> {
     let request = encode(request);
-    let mut votes = [None; OPERATOR_COUNT];
     let mut event = Event::Retry;
     loop {
         match event {
@@ -119,7 +126,7 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
             }
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
                 votes[operator.to_offset()] = read_vote(&response);
-                if let Some(vote) = find_agreement(&votes) {
+                if let Some(vote) = find_agreement(votes) {
                     return Some(vote);
                 }
             }
@@ -139,16 +146,37 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
     None
 }
 
-fn find_agreement<V: Copy + PartialEq>(votes: &[Option<(V, Epochs)>; OPERATOR_COUNT]) -> Option<V> {
+/// Waits until all five `votes` are equal and no operator has fenced another, but at most for `timeout`.
+pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
+    exchange: &mut Exchange,
+    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
+    mut votes: Votes<V>,
+    timeout: Duration,
+) {
+    let end_time = exchange.get_time() + timeout;
+    while find_common_vote(&votes, OperatorSet::from_fn(|_| true)).is_none() {
+        let Some(reply) = exchange.wait_for_late_reply(Mode::Blocked, end_time).await else {
+            let remaining = end_time.saturating_sub(exchange.get_time());
+            return exchange.operation.get_platform().sleep(remaining).await;
+        };
+        let vote = &mut votes[reply.operator.to_offset()];
+        *vote = reply.result.ok().and_then(|response| read_vote(&response)).or(*vote);
+    }
+}
+
+fn find_agreement<V: Copy + PartialEq>(votes: &Votes<V>) -> Option<V> {
+    let voters = OperatorSet::from_fn(|it| votes[it.to_offset()].is_some());
+    iter_subsets(voters, THRESHOLD).find_map(|members| find_common_vote(votes, members))
+}
+
+/// Returns the vote that all `members` have given, unless one of them has fenced another.
+fn find_common_vote<V: Copy + PartialEq>(votes: &Votes<V>, members: OperatorSet) -> Option<V> {
     let get_vote = |operator: OperatorIndex| votes[operator.to_offset()];
-    let voters = OperatorIndex::ALL.into_iter().filter(|it| get_vote(*it).is_some()).collect();
-    iter_subsets(voters, THRESHOLD).find_map(|members| {
-        let (vote, _) = get_vote(members.iter().next()?)?;
-        let reports = members.iter().map(|operator| {
-            get_vote(operator).filter(|(other, _)| *other == vote).map(|it| (operator, it.1))
-        });
-        Epochs::reconcile(&reports.collect::<Option<Vec<_>>>()?).map(|_| vote)
-    })
+    let (vote, _) = get_vote(members.iter().next()?)?;
+    let reports = members.iter().map(|operator| {
+        get_vote(operator).filter(|(other, _)| *other == vote).map(|it| (operator, it.1))
+    });
+    Epochs::reconcile(&reports.collect::<Option<Vec<_>>>()?).map(|_| vote)
 }
 
 /// Each operator's refusal of an operation's ticket. It outlasts retries, because with liars and

@@ -12,18 +12,23 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::statement::{Authorization, Certified, Statement};
+use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use super::cluster_update::{wait_for_cluster_update, wait_for_profile_confirmation};
 use super::code_backup::CodeBackup;
 use super::credential::{Dealing, DealingParameters};
+use super::delivery::Mode;
+use super::delivery::timers::REQUEST_TIMEOUT;
 use super::device::Device;
 use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::inheritance::Inheritance;
 use super::login::{Handshake, prove_password};
 use super::operation::{Failure, Operation};
-use super::quorum::{SignatureCollector, TicketRefusals, collect_votes, collect_votes_until};
+use super::quorum::{
+    SignatureCollector, TicketRefusals, collect_votes, collect_votes_until, wait_for_unanimity,
+};
 use super::{
     Client, ClientError, InputError, Password, PlatformRng, RecoveryCode, Registration, Ticket,
     Username, WriteReceipt,
@@ -227,6 +232,25 @@ impl Write<'_> {
         operation: &mut Operation,
         device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
+        let mut exposed_request = None;
+        // The boxes keep the callers' futures small enough for a thread's stack.
+        let result = Box::pin(self.run_tries(operation, device, &mut exposed_request)).await;
+        match (result, exposed_request) {
+            (Err(error), Some(request)) => {
+                Err(Box::pin(self.confirm_failure(operation, &request, error)).await)
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// As [`Self::run`]. Sets `exposed_request` once an uncommitted try has shown operators a value that
+    /// they can have authorized again, by replaying its evidence.
+    async fn run_tries(
+        &self,
+        operation: &mut Operation,
+        device: &mut Device<'_>,
+        exposed_request: &mut Option<Request>,
+    ) -> Result<Option<WriteReceipt>, ClientError> {
         // An import's connections are open, and each check would cost five requests per row.
         if self.value.get_credential().is_some() && !operation.client.is_legacy {
             Driver::preconnect(operation);
@@ -265,11 +289,53 @@ impl Write<'_> {
             if commit_count <= MAX_EXTENDED_COMMIT_COUNT && version > 1 {
                 operation.extend_for_commit(MIN_COMMIT_TIMEOUT);
             }
-            let receipt = self.commit(operation, authorization, device).await?;
+            let (kind, value) = (authorization.statement.intent.kind, self.value.clone());
+            let request = Request::Write(Box::new(WriteRequest { authorization, value }));
+            let receipt = self.commit(operation, &request, (kind, version), device).await?;
             if receipt.is_some() {
                 return Ok(receipt);
             }
+            *exposed_request = (!kind.is_by_password()).then_some(request);
             operation.sync = true;
+        }
+    }
+
+    /// Returns `error` if no replay has committed the value of `request` and none can, and otherwise
+    /// [`ClientError::OutcomeUnknown`].
+    async fn confirm_failure(
+        &self,
+        operation: &Operation,
+        request: &Request,
+        error: ClientError,
+    ) -> ClientError {
+        let is_evidence_void = match error {
+            ClientError::OutcomeUnknown { .. } => return error,
+            ClientError::Conflict
+            | ClientError::UsernameTaken
+            | ClientError::InvalidCredentials
+            | ClientError::InvalidTicket(TicketError::Superseded) => true,
+            _ => false,
+        };
+        if is_evidence_void {
+            // The write that voided the evidence may be this one.
+            let (mut exchange, votes) =
+                (Exchange::new(operation.clone()), &mut [None; OPERATOR_COUNT]);
+            let outcome = collect_votes_until(
+                &mut exchange,
+                request,
+                read_outcome,
+                &[Refusal::Undecided],
+                votes,
+            )
+            .await;
+            exchange.linger();
+            if outcome.is_some_and(|outcome| outcome != WriteOutcome::Committed) {
+                return error;
+            }
+        }
+        ClientError::OutcomeUnknown {
+            detail: error.to_string(),
+            recovery_code: self.recovery_code.clone(),
         }
     }
 
@@ -277,26 +343,22 @@ impl Write<'_> {
     async fn commit(
         &self,
         operation: &mut Operation,
-        authorization: Certified<Authorization>,
+        request: &Request,
+        (kind, version): (WriteKind, u64),
         device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         if !operation.get_platform().admit_write() {
             return std::future::pending().await;
         }
-        let version = authorization.statement.instance.version;
-        let (kind, value) = (authorization.statement.intent.kind, self.value.clone());
-        let request = Request::Write(Box::new(WriteRequest { authorization, value }));
         let mut exchange = Exchange::new(operation.clone());
-        let read_vote = |response: &Response| match response {
-            Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
-            _ => None,
-        };
         // Nodes forget an outcome after eight further writes, which a thief can make. These kinds void
         // their own evidence, so an authorization for a later version shows that they did not commit.
         let voids_evidence = kind == WriteKind::Reset || kind.is_by_provider();
         let final_refusals = if voids_evidence { &[Refusal::Undecided][..] } else { &[] };
+        let mut votes = [None; OPERATOR_COUNT];
         let mut outcome =
-            collect_votes_until(&mut exchange, &request, read_vote, final_refusals).await;
+            collect_votes_until(&mut exchange, request, read_outcome, final_refusals, &mut votes)
+                .await;
         if outcome.is_none()
             && voids_evidence
             && !exchange.list_refused(Refusal::Undecided).is_empty()
@@ -306,9 +368,24 @@ impl Write<'_> {
                 Ok(next) if next.statement.instance.version > version => {
                     Some(WriteOutcome::Aborted)
                 }
-                _ => collect_votes(&mut exchange, &request, read_vote).await,
+                _ => {
+                    collect_votes_until(&mut exchange, request, read_outcome, &[], &mut votes).await
+                }
             };
         }
+        // The three may share only a malicious operator with a session's signers, and it ignores its lease.
+        if outcome == Some(WriteOutcome::Committed) && version > 1 && !kind.keeps_password() {
+            wait_for_unanimity(&mut exchange, read_outcome, votes, LEASE_DURATION).await;
+        }
+        // The earliest of three reported times may be a liar's, under which every authorization expires.
+        if outcome == Some(WriteOutcome::Aborted) && exchange.operation.is_time_disputed() {
+            let end_time = operation.deadline.min(exchange.get_time() + REQUEST_TIMEOUT);
+            while exchange.operation.is_time_disputed()
+                && exchange.wait_for_late_reply(Mode::Blocked, end_time).await.is_some()
+            {
+            }
+        }
+        operation.copy_reports(&exchange.operation);
         let result = outcome.ok_or_else(|| ClientError::OutcomeUnknown {
             detail: exchange.describe_operators(),
             recovery_code: self.recovery_code.clone(),
@@ -323,6 +400,8 @@ impl Write<'_> {
             (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
                 Err(ClientError::UsernameTaken)
             }
+            // The winner voids only earlier tickets. An operator could replay a later one.
+            (WriteOutcome::Conflict, _) if kind.is_by_provider() => Ok(None),
             (WriteOutcome::Conflict, _) => Err(ClientError::Conflict),
             (WriteOutcome::Aborted, _) => Ok(None),
         }
@@ -388,6 +467,13 @@ impl Write<'_> {
                 authorize_by_evidence(operation, intent, &build_evidence, error).await
             }
         }
+    }
+}
+
+fn read_outcome(response: &Response) -> Option<(WriteOutcome, Epochs)> {
+    match response {
+        Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
+        _ => None,
     }
 }
 

@@ -73,8 +73,6 @@ define_excuses! {
     /// A held login, a session or a write at a replaced version, while three of the operators were
     /// malicious or may have been stale. An honest one is stale for 250 ms, or for 3 s after an outage.
     StaleQuorum: "Stale quorums",
-    /// A session with the old password in the 3 s after an acknowledgement, if an operator is malicious.
-    IgnoredLease: "Ignored leases",
     /// A verification that times out while fewer than three working operators certainly had a write.
     VerificationDuringWrite: "Verifications during a write",
     /// Either verdict on a ticket whose issue time is within 6 s of a write.

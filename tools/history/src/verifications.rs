@@ -1,7 +1,6 @@
 //! The application's verdicts on the sessions of one account.
 
 use splitpass_protocol::THRESHOLD;
-use splitpass_protocol::session::LEASE_DURATION;
 
 use crate::account::Account;
 use crate::availability::Interval;
@@ -77,14 +76,8 @@ impl Account<'_> {
 
     /// Returns whether `verification` had to refuse a session whose password `write` replaced.
     fn has_revoked(&self, write: &Write<'_>, verification: &Operation) -> bool {
-        let lease_expiry_us =
-            write.operation.end_us.saturating_add(LEASE_DURATION.as_micros() as u64);
-        let may_ignore_lease = self.permits(Excuse::IgnoredLease)
-            && self.has_malicious_operator(verification)
-            && verification.start_us < lease_expiry_us;
         write.is_acknowledged()
             && write.operation.end_us < verification.start_us
-            && !may_ignore_lease
             && !self.has_stale_quorum(write, verification)
     }
 }

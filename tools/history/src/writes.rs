@@ -195,9 +195,11 @@ fn can_conflict(loser: Action, winner: Action) -> bool {
         Action::Change { .. } | Action::Delete { .. } => winner.ends_generation(),
         Action::ReplaceCode { .. } => true,
         Action::Reset { .. } => !matches!(winner, Action::Change { .. }),
-        Action::ProviderReset { .. } | Action::Erase => winner.is_by_provider(),
-        Action::Register { .. } | Action::Login { .. } | Action::Guess | Action::Verify { .. } => {
-            false
-        }
+        Action::ProviderReset { .. }
+        | Action::Erase
+        | Action::Register { .. }
+        | Action::Login { .. }
+        | Action::Guess
+        | Action::Verify { .. } => false,
     }
 }

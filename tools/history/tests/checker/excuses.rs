@@ -65,7 +65,6 @@ fn build_example(excuse: Excuse) -> (History, Vec<Corruption>) {
         Excuse::CompetingWrite => build_competing_write,
         Excuse::UnsettledWrite => build_unsettled_write,
         Excuse::StaleQuorum => build_stale_quorum,
-        Excuse::IgnoredLease => build_ignored_lease,
         Excuse::VerificationDuringWrite => build_verification_during_write,
         Excuse::TicketTime => build_ticket_time,
         Excuse::UncountedAnswers => build_uncounted_answers,
@@ -406,17 +405,6 @@ fn build_stale_quorum(history: &mut History) -> Vec<Corruption> {
             it.operations.pop();
             move_last(it, 34);
         }),
-    ]
-}
-
-fn build_ignored_lease(history: &mut History) -> Vec<Corruption> {
-    add_malicious_operator(history);
-    add_rows(history, 1, (CHANGE, succeed(2), 1, 3), ALL);
-    add_rows(history, 1, (VERIFY, succeed(1), 5, 5), ALL);
-    vec![
-        ("operator 1 is only down", Revocation, |it| it.parameters.malicious_count = 0),
-        ("the lease has ended", Revocation, |it| move_last(it, 6)),
-        ("a new login succeeds", Revocation, |it| get_last(it).action = OLD_LOGIN),
     ]
 }
 

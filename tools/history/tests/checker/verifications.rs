@@ -55,9 +55,9 @@ fn three_operators_suffice_for_a_verdict() {
 }
 
 #[test]
-fn malicious_operator_permits_one_lease_or_two_stale_operators() {
+fn malicious_operator_permits_a_revoked_session_only_beside_two_stale_operators() {
     for (stale, start_s, expected) in
-        [(&[][..], 5, vec![]), (&[5], 9, vec![Revocation]), (&[4, 5], 9, vec![])]
+        [(&[][..], 4, vec![Revocation]), (&[5], 9, vec![Revocation]), (&[4, 5], 9, vec![])]
     {
         let mut history =
             build_history(&[(CHANGE, succeed(2), 1, 3), (VERIFY, succeed(1), start_s, 10)]);

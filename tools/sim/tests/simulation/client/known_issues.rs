@@ -3,9 +3,7 @@
 use futures::future::pending;
 use splitpass_node::{PeerRequest, paxos};
 use splitpass_sim::malicious::{Behavior, Coalition};
-use splitpass_sim::workload::HeldLogin;
 
-use super::verifier::{create_verifier, verify_request};
 use super::*;
 use crate::support::{decode_peer_call, get_operator};
 
@@ -47,29 +45,6 @@ fn change_with_an_unknown_outcome_does_not_commit_after_a_later_login() {
     assert!(
         fixture.log_in(NEW_PASSWORD).0.is_err(),
         "an abandoned change commits after a login with the old password"
-    );
-}
-
-/// The double signs in place of operator 1's node, which therefore holds no lease.
-#[test]
-#[should_panic(expected = "an application accepts the old password after the acknowledgement")]
-fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
-    let fixture = Fixture::new(3);
-    let verifier = create_verifier(&fixture);
-    let challenge = fixture.block_on(verifier.create_challenge()).unwrap();
-    Coalition::new(&fixture, &[get_operator(1)], Behavior::OldVersion).install();
-    let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
-    let mut login = HeldLogin::new(cluster, driver, USERNAME, PASSWORD, challenge);
-    let signers = [1, 4, 5].map(get_operator);
-    assert!(fixture.block_on(login.open_envelope(&signers)));
-    for operator in signers {
-        fixture.block_on(login.collect_signature(operator)).unwrap();
-    }
-    fixture.network.clear_interceptor();
-    change_password(&fixture, &[1, 2, 3]).unwrap();
-    assert!(
-        verify_request(&fixture, &verifier, &login.build_request().unwrap().1).is_err(),
-        "an application accepts the old password after the acknowledgement"
     );
 }
 

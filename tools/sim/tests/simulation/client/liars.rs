@@ -422,3 +422,26 @@ fn correct_password_is_not_rejected_because_the_busy_third_honest_operator_resta
     let error = fixture.log_in(PASSWORD).0.unwrap_err();
     assert!(matches!(error, ClientError::Throttled { .. }), "{error:?}");
 }
+
+/// The liar and two near operators answer first, and the earliest of three times is the liar's.
+#[test]
+fn liar_whose_time_is_early_does_not_keep_a_change_expiring() {
+    let fixture = Fixture::new(30);
+    fixture.intercept(
+        |operator, request| match operator {
+            1 => delay_if(is_finish(request), 3 * ROUND_TRIP),
+            _ => delay_if(operator >= 4, 2 * SECOND / 5),
+        },
+        |operator, reply| {
+            if operator == 1 {
+                reply.time = reply.time - Duration::from_millis(2900);
+            }
+        },
+    );
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let (result, duration) = fixture.measure(change);
+    assert_eq!(result.map(|receipt| receipt.version), Ok(2));
+    let write_count = fixture.list_receivers(|it| matches!(it, Request::Write(_))).len();
+    assert!(write_count <= 10, "{write_count} requests in {duration:?}");
+}

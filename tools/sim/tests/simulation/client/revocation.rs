@@ -2,6 +2,7 @@
 
 use splitpass_protocol::Nonce;
 use splitpass_sim::Driver;
+use splitpass_sim::malicious::{Behavior, Coalition};
 use splitpass_sim::workload::HeldLogin;
 use splitpass_verifier::{
     Challenge, CheckOptions, LoginRequest, Verifier, VerifierConfig, VerifyError,
@@ -34,7 +35,9 @@ fn create_back_end(fixture: &Fixture, store: &Arc<SharedStore>) -> (Verifier, Ar
 /// Operator 1 signs before the change, and the two that miss the change sign after it.
 #[test]
 fn login_that_is_held_open_across_a_change_is_refused() {
-    for (has_challenge, delay) in [(true, Duration::ZERO), (true, 55 * SECOND), (false, SECOND)] {
+    for (has_challenge, delay) in
+        [(true, Duration::ZERO), (true, 55 * SECOND - LEASE_DURATION), (false, SECOND)]
+    {
         let fixture = Fixture::new(3);
         let verifier = create_verifier(&fixture);
         let mut challenge = fixture.block_on(verifier.create_challenge()).unwrap();
@@ -241,4 +244,39 @@ fn revocation_check_fails_closed_and_is_reused_only_within_its_max_age() {
     assert_eq!(check(60 * SECOND), Ok(true));
     assert_eq!(check(10 * SECOND), Ok(false));
     assert_eq!(check(60 * SECOND), Ok(false));
+}
+
+/// The double signs in place of operator 1's node, which therefore holds no lease.
+#[test]
+fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
+    let fixture = Fixture::new(3);
+    let verifier = create_verifier(&fixture);
+    let challenge = fixture.block_on(verifier.create_challenge()).unwrap();
+    Coalition::new(&fixture, &[get_operator(1)], Behavior::OldVersion).install();
+    let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
+    let mut login = HeldLogin::new(cluster, driver, USERNAME, PASSWORD, challenge);
+    let signers = [1, 4, 5].map(get_operator);
+    assert!(fixture.block_on(login.open_envelope(&signers)));
+    for operator in signers {
+        fixture.block_on(login.collect_signature(operator)).unwrap();
+    }
+    fixture.network.clear_interceptor();
+    change_password(&fixture, &fixture.create_client_through(&[1, 2, 3]));
+    assert!(
+        verify_request(&fixture, &verifier, &login.build_request().unwrap().1).is_err(),
+        "an application accepts the old password after the acknowledgement"
+    );
+}
+
+/// With two malicious operators, the fifth may be the only honest signer of a session.
+#[test]
+fn change_waits_for_the_fifth_operator_or_for_a_lease() {
+    for (delay, expected) in [(SECOND / 2, SECOND / 2), (NEVER, LEASE_DURATION)] {
+        let fixture = Fixture::new(13);
+        fixture.delay_requests(move |operator, request| {
+            delay_if(operator == 5 && matches!(request, Request::Write(_)), delay)
+        });
+        let duration = change_password(&fixture, &fixture.client);
+        assert!((expected..expected + SECOND / 2).contains(&duration), "{duration:?}");
+    }
 }

@@ -6,6 +6,7 @@ mod forgery;
 mod known_issues;
 mod limits;
 mod precedence;
+mod replays;
 mod write_times;
 mod writes;
 
