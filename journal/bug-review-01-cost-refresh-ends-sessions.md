@@ -10,7 +10,7 @@ although the password was unchanged.
 **Fix.** A node keeps the earlier ballot's epochs in its own row (`records/lineage.rs`), if the new state names the held one as its predecessor.
 A takeover of a partition with a loss epoch copies them, from the operator's previous node or from three peers that agree.
 
-**Cost.** Format version 5: a record's row has 14 more bytes, and 21 more after a refresh. After a loss, each takeover of the partition scans
+**Cost.** Format version 5: a record's row has 15 more bytes, and up to about 90 after several writes. After a loss, each takeover of the partition scans
 it once more at each source while the operator is absent. One malicious operator can cause that.
 
 **Tests.** `recovery::loss::lost_writes`. The three expected failures now pass. The tests of takeovers and of a new recovery code came with the fix.

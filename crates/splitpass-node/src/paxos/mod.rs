@@ -48,13 +48,15 @@ pub enum PeerRequest {
         /// The ballot's promises for a re-proposal, or `None` in the proposal's first ballot.
         promises: Option<Box<[SignedPromise; THRESHOLD]>>,
     },
-    /// Counts a ticket against the remainder of a cap, for a node of the same operator. Releases before
+    /// Counts a ticket against a cap, for a node of the same operator. Releases before
     /// format version 5 refuse it as invalid.
     CountTicket {
         /// The ticket's signer.
         registrar: PublicSigningKey,
         /// Identifies the ticket.
         digest: Digest,
+        /// Whether the sender's share of the cap has room for it.
+        has_share: bool,
     },
 }
 
@@ -165,8 +167,9 @@ pub(super) async fn handle_peer_request(
         PeerRequest::Accept { request, promises } if request.ballot.operator == sender => {
             acceptor::handle_accept(node, *request, promises.map(|promises| *promises)).await
         }
-        PeerRequest::CountTicket { registrar, digest } if sender == node.operator => {
-            let is_new = node.ticket_caps.count_in_remainder(node, registrar, digest).await?;
+        PeerRequest::CountTicket { registrar, digest, has_share } if sender == node.operator => {
+            let is_new =
+                node.ticket_caps.count_for_operator(node, registrar, digest, has_share).await?;
             Ok(PeerResponse::TicketCounted { is_new })
         }
         _ => Err(Refusal::InvalidRequest(format!("the ballot or cap is not operator {sender}'s"))),

@@ -4,18 +4,22 @@
 //! writes overwrite. It is not certified, and every rule that reads it is stricter without it.
 
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, Epochs, OperatorIndex, THRESHOLD, Timestamp};
 
 use super::storage::RecordRow;
-use super::{LoginRecord, MAX_RECENT_WRITES, Record};
+use super::{LoginRecord, MAX_RECENT_WRITES, RecentWrite, Record};
 use crate::Node;
 use crate::paxos::MAX_BALLOT_SKEW;
+
+const MAX_LATEST_WRITES: usize = 4;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lineage {
@@ -26,6 +30,17 @@ pub(crate) struct Lineage {
     generation_epochs: Vec<(OperatorIndex, Epochs)>,
     /// Present if the state's `write_time` is that of a refresh.
     refreshes: Option<TicketRefreshes>,
+    /// Absent if the node did not hold the previous state.
+    latest_writes: Option<LatestWrites>,
+}
+
+/// The writes with the highest times. Under fast clocks, those need not be the most recent ones.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct LatestWrites {
+    /// No other write has a later time.
+    floor: Timestamp,
+    /// Ascending. At most [`MAX_LATEST_WRITES`].
+    writes: Vec<(Timestamp, WriteKind)>,
 }
 
 /// The latest consecutive refreshes that had a ticket.
@@ -68,12 +83,39 @@ impl Lineage {
         })
     }
 
+    /// Returns whether the node knows that no write with a ticket for `action` has a time in `times`.
+    pub(crate) fn excludes_write(&self, action: Action, times: RangeInclusive<Timestamp>) -> bool {
+        self.latest_writes.as_ref().is_some_and(|LatestWrites { floor, writes }| {
+            let is_match =
+                |it: &(_, WriteKind)| it.1.get_action() == action && times.contains(&it.0);
+            floor < times.start() && !writes.iter().any(is_match)
+        })
+    }
+
     /// Returns this operator's own generation epochs, or those that three others report.
     fn find_generation_epochs(&self, operator: OperatorIndex) -> Option<Epochs> {
         let reports = || self.generation_epochs.iter();
         let has_quorum = |epochs| reports().filter(|other| other.1 == epochs).count() >= THRESHOLD;
         let own_report = reports().find(|(reporter, _)| *reporter == operator);
         own_report.or_else(|| reports().find(|it| has_quorum(it.1))).map(|(_, epochs)| *epochs)
+    }
+}
+
+impl LatestWrites {
+    /// Returns the writes after one of `kind` at `time`, which followed the `write_time` `held_time`.
+    fn add_write(
+        held: Option<Self>,
+        held_time: Timestamp,
+        time: Timestamp,
+        kind: WriteKind,
+    ) -> Self {
+        let mut latest = held.unwrap_or(Self { floor: held_time, writes: vec![] });
+        latest.writes.push((time, kind));
+        latest.writes.sort_unstable();
+        if latest.writes.len() > MAX_LATEST_WRITES {
+            latest.floor = latest.floor.max(latest.writes.remove(0).0);
+        }
+        latest
     }
 }
 
@@ -108,27 +150,31 @@ impl RecordRow {
             self.lineage = held.lineage.clone().or(self.lineage.take());
             return;
         }
-        let Some(kind) = (state.recent_writes.first().map(|write| write.kind))
-            .filter(|kind| kind.keeps_password() && state.predecessor == Some(held_digest))
-        else {
+        // A row that is lost to corruption must not prevent its own repair.
+        let held_login = node.store.read::<LoginRecord>(Table::Logins, &record.account.0);
+        let (Some(RecentWrite { kind, .. }), Some(certificate), Ok(Some(held_login)), true) = (
+            state.recent_writes.first().copied(),
+            record.write_certificate,
+            held_login,
+            state.predecessor == Some(held_digest),
+        ) else {
             return;
         };
+        let [held_time, new_time] = [held_login.history, state.history]
+            .map(|history| history.map(|it| it.write_time).unwrap_or_default());
+        let Lineage { refreshes, latest_writes, .. } = held.lineage.clone().unwrap_or_default();
         let lineage = self.lineage.get_or_insert_with(|| Lineage::new(node));
-        lineage.generation_epochs =
-            Vec::from_iter(held.get_generation_epochs(node).map(|it| (node.operator, it)));
 
-        // A `write_time` that is ahead of the ballot hides the time of the refresh's ticket.
-        let new_time = state.history.map(|history| history.write_time).filter(|time| {
-            record.write_certificate.is_some_and(|it| *time <= it.ballot.time + MAX_BALLOT_SKEW)
-        });
-        // A row that is lost to corruption must not prevent its own repair.
-        if let (WriteKind::Refresh, Some(new_time)) = (kind, new_time)
-            && let Ok(Some(login)) =
-                node.store.read::<LoginRecord>(Table::Logins, &record.account.0)
-        {
-            let held_time = login.history.map(|history| history.write_time).unwrap_or_default();
-            let refreshes = held.lineage.as_ref().and_then(|held| held.refreshes.clone());
+        // A `write_time` that is ahead of the ballot hides the time of the write and of its ticket.
+        let ballot_time = certificate.ballot.time;
+        let time = if new_time > held_time { new_time } else { ballot_time };
+        lineage.latest_writes = Some(LatestWrites::add_write(latest_writes, held_time, time, kind));
+        if kind == WriteKind::Refresh && new_time <= ballot_time + MAX_BALLOT_SKEW {
             lineage.refreshes = TicketRefreshes::add_refresh(refreshes, held_time, new_time);
+        }
+        if kind.keeps_password() {
+            lineage.generation_epochs =
+                Vec::from_iter(held.get_generation_epochs(node).map(|it| (node.operator, it)));
         }
     }
 

@@ -19,9 +19,10 @@ use crate::peer::build_variant_error;
 use crate::{Node, PeerError, PeerRequest, paxos};
 
 const CAP_WINDOW: Duration = Duration::from_secs(3600);
-/// Its holder counts the part of each cap that rounding leaves to no node.
-const REMAINDER_PARTITION: Partition = Partition(0);
-const REMAINDER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Its holder counts all of its operator's tickets, and the part of each cap that rounding leaves to
+/// no node.
+const COUNTING_PARTITION: Partition = Partition(0);
+const COUNT_TIMEOUT: Duration = Duration::from_millis(500);
 const ROW_PREFIX: &[u8] = b"tickets/accepted/";
 
 /// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
@@ -84,10 +85,16 @@ impl Caps {
         let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
         let ticket = AcceptedTicket { registrar: registrar.0, digest, partition };
 
-        let mut is_new = self.add_ticket(node, ticket, node_cap);
-        if is_new == Err(TicketError::CapReached.into()) && remainder > 0 {
-            is_new = request_remainder(node, registrar, Digest(digest)).await;
-        }
+        let has_share =
+            self.lock_windows(node)?.entry(registrar.0).or_default().admits(&ticket, node_cap);
+        let is_new = match request_count(node, registrar, Digest(digest), has_share).await {
+            // The shares alone keep an unchanged cap, so they do not depend on that node.
+            Ok(_) | Err(Refusal::NotReady(_)) if has_share => {
+                self.add_ticket(node, ticket, node_cap)
+            }
+            Err(Refusal::NotReady(_)) if remainder == 0 => Err(TicketError::CapReached.into()),
+            result => result,
+        };
         let mut windows = self.lock_windows(node)?;
         let is_reported = &mut windows.entry(registrar.0).or_default().is_reported;
         if is_new == Ok(true) {
@@ -102,25 +109,40 @@ impl Caps {
         is_new.map(drop)
     }
 
-    /// Durably counts the ticket with `digest` against the remainder of the cap on `registrar`.
-    /// Returns whether it was new. The node must serve [`REMAINDER_PARTITION`].
-    pub(crate) async fn count_in_remainder(
+    /// Durably counts the ticket with `digest` against the whole cap on `registrar`, and without
+    /// `has_share` also against its remainder. Returns whether it was new. The node must serve
+    /// [`COUNTING_PARTITION`].
+    pub(crate) async fn count_for_operator(
         &self,
         node: &Node,
         registrar: PublicSigningKey,
         digest: Digest,
+        has_share: bool,
     ) -> Result<bool, Refusal> {
-        let (_, remainder) = divide_cap(&node.get_cluster(), node.operator, &registrar);
+        let (shares, remainder) = divide_cap(&node.get_cluster(), node.operator, &registrar);
+        let cap = shares.values().sum::<u64>() + remainder;
         // Distinct keys keep these tickets apart from those in this node's own share.
-        let ticket = AcceptedTicket {
-            registrar: hash_with_domain("splitpass/5/cap-remainder", &registrar).0,
-            digest: hash_with_domain("splitpass/5/cap-remainder", &digest).0,
-            partition: REMAINDER_PARTITION,
-        };
+        let [in_total, in_remainder] =
+            ["splitpass/5/cap-total", "splitpass/5/cap-remainder"].map(|domain| AcceptedTicket {
+                registrar: hash_with_domain(domain, &registrar).0,
+                digest: hash_with_domain(domain, &digest).0,
+                partition: COUNTING_PARTITION,
+            });
         let is_new = {
-            let guard = node.lock_partition(REMAINDER_PARTITION);
+            let guard = node.lock_partition(COUNTING_PARTITION);
             guard.check_serving()?;
-            self.add_ticket(node, ticket, remainder)?
+            if !self
+                .lock_windows(node)?
+                .entry(in_total.registrar)
+                .or_default()
+                .admits(&in_total, cap)
+            {
+                return Err(TicketError::CapReached.into());
+            }
+            if !has_share {
+                self.add_ticket(node, in_remainder, remainder)?;
+            }
+            self.add_ticket(node, in_total, cap)?
         };
         node.store.flush().await?;
         Ok(is_new)
@@ -133,7 +155,7 @@ impl Caps {
         if window.digests.contains(&ticket.digest) {
             return Ok(false);
         }
-        if window.digests.len() as u64 >= cap {
+        if !window.admits(&ticket, cap) {
             return Err(TicketError::CapReached.into());
         }
         window.store_ticket(node, ticket, CAP_WINDOW)?;
@@ -196,6 +218,11 @@ impl Caps {
 }
 
 impl Window {
+    /// Returns whether the window has `ticket`, or fewer than `cap` others.
+    fn admits(&self, ticket: &AcceptedTicket, cap: u64) -> bool {
+        self.digests.contains(&ticket.digest) || (self.digests.len() as u64) < cap
+    }
+
     fn store_ticket(
         &mut self,
         node: &Node,
@@ -233,24 +260,26 @@ fn divide_cap(
     (shares, remainder)
 }
 
-/// Runs [`Caps::count_in_remainder`] at this operator's holder of [`REMAINDER_PARTITION`].
-async fn request_remainder(
+/// Runs [`Caps::count_for_operator`] at this operator's holder of [`COUNTING_PARTITION`].
+async fn request_count(
     node: &Node,
     registrar: PublicSigningKey,
     digest: Digest,
+    has_share: bool,
 ) -> Result<bool, Refusal> {
-    if node.is_serving(REMAINDER_PARTITION) {
-        return node.ticket_caps.count_in_remainder(node, registrar, digest).await;
+    if node.is_serving(COUNTING_PARTITION) {
+        return node.ticket_caps.count_for_operator(node, registrar, digest, has_share).await;
     }
-    let request = PeerRequest::Write(paxos::PeerRequest::CountTicket { registrar, digest });
-    let response = node.call_owner(node.operator, REMAINDER_PARTITION, &request, REMAINDER_TIMEOUT);
+    let request =
+        PeerRequest::Write(paxos::PeerRequest::CountTicket { registrar, digest, has_share });
+    let response = node.call_owner(node.operator, COUNTING_PARTITION, &request, COUNT_TIMEOUT);
     let error = match response.await {
         Ok(paxos::PeerResponse::TicketCounted { is_new }) => return Ok(is_new),
         Err(PeerError::Refused(refusal @ Refusal::InvalidTicket(_))) => return Err(refusal),
         Ok(_) => build_variant_error(),
         Err(error) => error,
     };
-    Err(Refusal::NotReady(format!("the node that counts the rest of hourly_cap failed: {error}")))
+    Err(Refusal::NotReady(format!("the node that counts hourly_cap failed: {error}")))
 }
 
 fn load_windows(node: &Node) -> Result<Windows, StoreError> {

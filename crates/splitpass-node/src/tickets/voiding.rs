@@ -9,8 +9,8 @@ use splitpass_protocol::ticket::{Action, TicketClaims, TicketError};
 
 use super::WriteTerms;
 use crate::Node;
-use crate::records::LoginRecord;
 use crate::records::storage::RecordRow;
+use crate::records::{History, LoginRecord};
 
 /// How far a write's time can be ahead of its signers' time.
 const MAX_WRITE_LEAD: Duration = MAX_AUTHORIZATION_LIFETIME.saturating_sub(AUTHORIZATION_LIFETIME);
@@ -32,7 +32,8 @@ impl WriteTerms {
             .filter(|row| row.get_version().version == record.version)
             .ok_or(TicketError::Superseded)?;
         let is_unused = if is_future_dated(node, history.write_time) {
-            issued_at > estimate_write_time(node, &row, serving_start)?
+            self.is_certainly_unused(node, claims, history, &row)
+                && issued_at > estimate_write_time(node, &row, serving_start)?
         } else {
             // A further refresh would not raise `write_time`, so no lineage would record its ticket.
             self.intent.kind != WriteKind::Refresh
@@ -41,6 +42,22 @@ impl WriteTerms {
                     .is_some_and(|it| it.permits_ticket(issued_at, action == Action::Change))
         };
         is_unused.then_some(()).ok_or(TicketError::Superseded.into())
+    }
+
+    /// Returns whether no write that could have used the ticket is dated within its validity. If the
+    /// issuer's clock was fast too, a used ticket is later than the true time of its write.
+    fn is_certainly_unused(
+        &self,
+        node: &Node,
+        claims: &TicketClaims,
+        history: History,
+        row: &RecordRow,
+    ) -> bool {
+        let TicketClaims { action, issued_at, expiry, .. } = *claims;
+        let times = issued_at..=expiry + node.get_cluster().get_settings().get_context_lifetime();
+        self.intent.kind.is_by_provider()
+            && issued_at > History::get_provider_writes(Some(history)).time
+            || row.lineage.as_ref().is_some_and(|lineage| lineage.excludes_write(action, times))
     }
 }
 

@@ -21,6 +21,14 @@ fn limit_registrar(
     }
 }
 
+fn reset_new_account(fixture: &Fixture, index: usize) -> Result<(), ClientError> {
+    let (client, username) = (&fixture.client, format!("user-{index}"));
+    fixture.block_on(client.register(&username, PASSWORD, Default::default())).unwrap();
+    let ticket = fixture.issue_ticket_at(&username, Action::Reset, fixture.get_time());
+    let options = build_options(Some(&ticket));
+    fixture.block_on(client.reset_with_ticket(&username, NEW_PASSWORD, options)).map(drop)
+}
+
 #[test]
 fn cap_bounds_resets_and_erasures_in_a_sliding_hour() {
     let fixture = Fixture::new(1);
@@ -130,13 +138,6 @@ fn operator_with_more_nodes_than_its_cap_accepts_exactly_the_cap() {
         let config = SimulationConfig { node_counts: [4; 5], ..Default::default() };
         let fixture = Fixture::with_config(3, config);
         limit_registrar(&fixture, &ALL, false, hourly_cap);
-        let reset = |index: usize| {
-            let (client, username) = (&fixture.client, format!("user-{index}"));
-            fixture.block_on(client.register(&username, PASSWORD, Default::default())).unwrap();
-            let ticket = fixture.issue_ticket_at(&username, Action::Reset, fixture.get_time());
-            let options = build_options(Some(&ticket));
-            fixture.block_on(client.reset_with_ticket(&username, NEW_PASSWORD, options)).map(drop)
-        };
         for index in 0..12 {
             if index == 6 {
                 fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
@@ -144,7 +145,24 @@ fn operator_with_more_nodes_than_its_cap_accepts_exactly_the_cap() {
             }
             let is_under_cap = index < hourly_cap as usize;
             let expected = is_under_cap.then_some(()).ok_or(TicketError::CapReached.into());
-            assert_eq!(reset(index), expected, "ticket {index} of {hourly_cap}");
+            assert_eq!(
+                reset_new_account(&fixture, index),
+                expected,
+                "ticket {index} of {hourly_cap}"
+            );
         }
+    }
+}
+
+#[test]
+fn new_cap_counts_the_tickets_that_all_nodes_accepted_under_the_old_one() {
+    for (old_cap, used_count, new_cap) in [(30, 6, 2), (2, 2, 4)] {
+        let config = SimulationConfig { node_counts: [4; 5], ..Default::default() };
+        let fixture = Fixture::with_config(5, config);
+        limit_registrar(&fixture, &ALL, false, old_cap);
+        assert!((0..used_count).all(|index| reset_new_account(&fixture, index).is_ok()));
+        limit_registrar(&fixture, &ALL, false, new_cap);
+        let count = (100..116).filter(|index| reset_new_account(&fixture, *index).is_ok()).count();
+        assert!(count <= (new_cap as usize).saturating_sub(used_count), "{count} under {new_cap}");
     }
 }

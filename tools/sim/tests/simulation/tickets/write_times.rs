@@ -113,7 +113,10 @@ fn tickets_keep_their_order_after_a_write_under_fast_clocks() {
         set_wall_offsets(&fixture, operator_count, 0);
         restart_nodes(&fixture);
         assert_eq!(fixture.write(Action::Reset, &voided_ticket), Err(SUPERSEDED));
-        for action in [Action::Reset, Action::Change, Action::Erase, Action::Register] {
+        // Within a ticket's lifetime, the fast change may have used any `change` ticket.
+        let actions = [Action::Reset, Action::Change, Action::Erase, Action::Register];
+        for action in actions.into_iter().filter(|it| *it != Action::Change || offset_ms == DAY_MS)
+        {
             fixture.advance_time(2 * SECOND);
             let ticket = fixture.issue_ticket(action);
             fixture.write(action, &ticket).unwrap();
@@ -125,14 +128,42 @@ fn tickets_keep_their_order_after_a_write_under_fast_clocks() {
 }
 
 #[test]
-fn four_clocks_that_step_back_revive_no_used_ticket() {
+fn four_clocks_that_step_back_revive_no_voided_ticket() {
     let fixture = Fixture::new(7);
     let ticket = fixture.issue_ticket(Action::Reset);
     fixture.advance_time(200 * SECOND);
-    fixture.write(Action::Reset, &ticket).unwrap();
+    fixture.change_password(None).unwrap();
     set_wall_offsets(&fixture, 4, -400_000);
     // The operators' time is now between the ticket's issue time and the write's.
     fixture.advance_time(250 * SECOND);
     let result = fixture.write(Action::Reset, &ticket);
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
+
+/// The issuer's clock was fast too, so the ticket is later than the true time of its own write.
+#[test]
+fn ticket_that_was_used_under_fast_clocks_stays_used() {
+    // Further writes push the ticket's write out of the lineage, and takeovers drop the lineage.
+    for (action, write_count, is_rebuilt) in
+        itertools::iproduct!([Action::Reset, Action::Change], [0, 1, 9], [false, true])
+    {
+        let fixture = Fixture::new(8);
+        let issue_time = fixture.get_time() + 300 * SECOND;
+        let ticket = fixture.issue_ticket_at(USERNAME, action, issue_time);
+        set_wall_offsets(&fixture, 3, 800_000);
+        fixture.write(action, &ticket).unwrap();
+        for _ in 0..write_count {
+            fixture.advance_time(20 * SECOND);
+            fixture.change_password(None).unwrap();
+        }
+        set_wall_offsets(&fixture, 3, 0);
+        for name in fixture.list_nodes().into_iter().filter(|_| is_rebuilt) {
+            fixture.wipe(name);
+            fixture.start(name);
+            fixture.block_on(fixture.wait_until_ready());
+        }
+        fixture.advance_time(issue_time.saturating_duration_since(fixture.get_time()) + 5 * SECOND);
+        let result = fixture.write(action, &ticket);
+        assert_eq!(result, Err(SUPERSEDED), "{action}, {write_count}, {is_rebuilt}");
+    }
 }
