@@ -107,3 +107,20 @@ fn operator_cannot_block_its_own_replacement_with_a_reservation() {
     // Both reservations still exclude every other replacement.
     assert!(!reserve(1, 2) && !reserve(4, 3));
 }
+
+/// Ignoring the proofs of a retired key would let this operator stay in quorums.
+#[test]
+fn operator_that_retires_its_key_on_two_branches_signs_no_token_that_one_branch_refuses() {
+    let simulation = super::start_with_account(7);
+    let [.., other_branch] = simulation.prepare_rotation(get_operator(5));
+    let [.., own_branch] = simulation.prepare_rotation(get_operator(5));
+    give_cluster(&simulation, [3, 4], &other_branch);
+    give_cluster(&simulation, [1, 2], &own_branch);
+    give_cluster(&simulation, [5, 5], &own_branch);
+    simulation.set_cluster(Arc::new(own_branch));
+    simulation.advance_time(5 * SECOND);
+    let log_in =
+        |operators| simulation.block_on(super::log_in(&simulation, operators, super::OLD_PASSWORD));
+    assert_eq!(log_in(&[1, 2, 5]), "unavailable");
+    assert_eq!(log_in(&[1, 2, 3]), "ok");
+}
