@@ -28,6 +28,9 @@ changed: a row on the corrupt page is now refused, and a truncated file no longe
 freed ones, and would bring back old credentials.
 
 The correction of one bit still accepts worse damage to a row of 1 kB with a probability of 8,000 in 2^32. A longer checksum would have to
-rewrite every row, and without the correction one bit at each of three operators could stop a partition.
+rewrite every row, and without the correction one bit at each of three operators could stop a partition. Eight more bytes in new rows
+alone would not help while a database may hold old ones, because damage to a new row can pass for one bit in an old row. It would protect databases that are created
+or rebuilt afterwards, and was not built.
 
-A page that the disk returns in an older, valid version is not noticed.
+A page that the disk returns in an older, valid version is not noticed. Its rows are genuine, so only a hash or transaction number in its parent could expose it, and LMDB's
+branch pages have room for neither. A sum over each table would show it at the next scrub, after the row was served, and was not built.
