@@ -20,6 +20,8 @@ pub(super) struct Inheritance {
 
 struct State {
     key: InheritedKey,
+    /// Whether `key` is an existing credential's. Only that credential's code may be under it.
+    is_inherited: bool,
     /// Of the login that has replaced `key`. Its reuse costs no attempt and no Argon2id run.
     handshake: Option<Handshake>,
     /// Whether a login has accepted a key, so that a value with it may have been sent.
@@ -28,7 +30,12 @@ struct State {
 
 impl Inheritance {
     pub fn new(client: &Client, account: AccountId, is_refresh: bool, key: InheritedKey) -> Self {
-        let state = Mutex::new(State { key, handshake: None, has_accepted_key: false });
+        let state = Mutex::new(State {
+            key,
+            is_inherited: is_refresh,
+            handshake: None,
+            has_accepted_key: false,
+        });
         Self { transfer: BackupTransfer::new(client, account, is_refresh), state }
     }
 
@@ -41,22 +48,29 @@ impl Inheritance {
         self.state.lock().has_accepted_key
     }
 
+    /// Returns whether a login of this write, or the one before a refresh, has proved the password.
+    pub fn has_proof(&self) -> bool {
+        let state = self.state.lock();
+        state.is_inherited || state.has_accepted_key
+    }
+
     pub fn take_handshake(&self) -> Option<Handshake> {
         self.state.lock().handshake.take()
     }
 
     /// Keeps or replaces the key, so that a backup for the credential in `proof` outlasts the write.
     pub async fn select_key(&self, proof: &Proof) -> Result<(), StorageError> {
-        let key = self.get_key();
+        let (key, proved_key) = (self.get_key(), proof.envelope.get_inherited_key());
+        let is_superseded = self.state.lock().is_inherited && key != *proved_key;
         let has_copy = match &self.transfer {
-            Some(transfer) => transfer.copy_backup(proof, &key).await?,
-            None => false,
+            Some(transfer) if !is_superseded => transfer.copy_backup(proof, &key).await?,
+            _ => false,
         };
         let mut state = self.state.lock();
-        if has_copy || key == *proof.envelope.get_inherited_key() {
+        if has_copy || key == *proved_key {
             state.has_accepted_key = true;
         } else {
-            state.key = proof.envelope.get_inherited_key().clone();
+            (state.key, state.is_inherited) = (proved_key.clone(), true);
             state.handshake = Some(proof.handshake.clone());
         }
         Ok(())

@@ -509,7 +509,17 @@ async fn authorize_by_login(
     inheritance: Option<&Inheritance>,
 ) -> Result<Certified<Authorization>, ClientError> {
     let proof =
-        prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await?;
+        match prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await {
+            // A rejection at the deadline rests on three evaluations, of which one may be a lie.
+            Err(ClientError::InvalidCredentials)
+                if inheritance.is_some_and(Inheritance::has_proof)
+                    && operation.get_monotonic_time() >= operation.deadline =>
+            {
+                let detail = "too few answered after they had accepted the password";
+                return Err(ClientError::Unavailable(detail.to_owned()));
+            }
+            result => result?,
+        };
     if let Some(inheritance) = inheritance {
         inheritance.select_key(&proof).await.map_err(InputError::Storage)?;
     }

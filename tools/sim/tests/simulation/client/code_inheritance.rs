@@ -1,5 +1,7 @@
 //! An unconfirmed recovery code outlasts writes that cannot reach its backup.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
 use splitpass_client_core::{
     Password, PlatformFuture, PlatformRng, RecoveryCode, Registration, Storage, StorageError,
     Username,
@@ -9,6 +11,7 @@ use splitpass_crypto::{
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::context::build_share_context;
+use splitpass_protocol::message::Purpose;
 
 use super::recovery_codes::{create_device, get_code_at_login, has_only_device_keys};
 use super::*;
@@ -53,6 +56,51 @@ fn code_that_another_device_has_replaced_is_not_returned() {
     assert_eq!(get_code_at_login(&fixture, &client), None);
     change_password(&fixture, &fixture.client, PASSWORD, PASSWORD);
     assert_eq!(get_code_at_login(&fixture, &client), None);
+}
+
+#[test]
+fn change_that_loses_to_a_new_code_on_its_device_does_not_restore_the_old_key() {
+    let fixture = Fixture::new(27);
+    let ((phone, _), (laptop, _)) = (create_device(&fixture), create_device(&fixture));
+    let old_code = register(&fixture, &phone).unwrap();
+    // The reset commits between the change's first two logins.
+    let (is_change, start_count) = (
+        |it: &StartRequest| matches!(it.purpose, Purpose::Write(_)),
+        Arc::new(AtomicUsize::new(0)),
+    );
+    fixture.delay_requests(move |_, request| {
+        let is_start = matches!(request, Request::Start(start) if is_change(start));
+        delay_if(is_start && start_count.fetch_add(1, Ordering::Relaxed) >= 5, SECOND / 2)
+    });
+    let reset = async {
+        assert!(fixture.wait_until(SECOND, || fixture.list_starts().len() > 5).await);
+        laptop.reset("bob", &old_code, PASSWORD, Default::default()).await.unwrap().recovery_code
+    };
+    let change = laptop.change_password("bob", PASSWORD, PASSWORD, Default::default());
+    let (receipt, code) = fixture.block_on(futures::future::join(change, reset));
+    assert_eq!(receipt.unwrap().version, 3);
+    assert_eq!(get_code_at_login(&fixture, &phone), None);
+    assert_eq!(get_code_at_login(&fixture, &laptop), code);
+}
+
+#[test]
+fn second_login_of_a_change_does_not_call_the_proved_password_wrong() {
+    let (fixture, has_finished) = (Fixture::new(28), Arc::new(AtomicBool::new(false)));
+    let (is_second_login, corrupt) = (Arc::clone(&has_finished), corrupt_evaluations(1));
+    fixture.intercept(
+        move |operator, request| {
+            let has_finished = has_finished.fetch_or(is_finish(request), Ordering::Relaxed);
+            delay_if(has_finished && operator >= 4, NEVER)
+        },
+        move |operator, reply| {
+            if is_second_login.load(Ordering::Relaxed) {
+                corrupt(operator, reply);
+            }
+        },
+    );
+    let change = fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, Default::default());
+    let result = fixture.block_on(change);
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
 }
 
 /// A holder of the old password may know the old key, so it must not open what stays on the device.
