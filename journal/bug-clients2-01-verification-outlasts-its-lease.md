@@ -10,6 +10,7 @@ change. In an outage `splitpass verify` failed after two timeouts.
 
 **Fix.** The verifier reads the clock after every wait for operators. A new verifier's login waits for the first update only while its lease has
 0.5 s left, and the update continues in the background. All waits of one verification share one timeout.
+A lease that ends while the store deletes the challenge causes a revocation check too, and the challenge is stored again if that fails.
 
 **Cost.** A login whose lease ends during an update needs a revocation check. A new verifier whose first update takes over 2.5 s accepts
 leased logins with the `cluster.json` that it was given, for at most two minutes.

@@ -293,7 +293,14 @@ impl Client {
     /// Other operations do this by themselves when a reply names another document.
     /// Fails if fewer than three operators reply within the timeout.
     pub async fn update_cluster(&self) -> Result<Arc<Cluster>, ClientError> {
-        let account = AccountId(self.shared.platform.generate_bytes());
+        self.update_cluster_through(AccountId(self.shared.platform.generate_bytes())).await
+    }
+
+    /// As [`Self::update_cluster`], from the nodes of `account` and not those of a random one.
+    pub async fn update_cluster_through(
+        &self,
+        account: AccountId,
+    ) -> Result<Arc<Cluster>, ClientError> {
         cluster_update::fetch_documents(Operation::new(self, account)).await?;
         Ok(self.get_cluster())
     }

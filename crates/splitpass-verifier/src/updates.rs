@@ -4,11 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use crate::clock::ClockReading;
-use crate::{Client, ClientError};
+use crate::{AccountId, Client, ClientError};
 
 /// At this age `cluster.json` is updated in the background.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
@@ -25,6 +25,8 @@ pub(crate) struct ClusterUpdater {
     client: Client,
     /// Held during an update. Holds the error of the last one.
     update_lock: futures::lock::Mutex<Option<ClientError>>,
+    /// Held while the nodes of one login's account are asked.
+    second_update_lock: futures::lock::Mutex<()>,
     state: Mutex<State>,
 }
 
@@ -48,7 +50,12 @@ impl ClusterUpdater {
             confirmation_time: ClockReading::read(&client),
             has_background_update: false,
         });
-        Arc::new(Self { client, update_lock: Default::default(), state })
+        Arc::new(Self {
+            client,
+            update_lock: Default::default(),
+            second_update_lock: Default::default(),
+            state,
+        })
     }
 
     /// Begins the update for which [`Self::limit_age`] would have to wait.
@@ -63,7 +70,11 @@ impl ClusterUpdater {
     ///
     /// The one that a new verifier was given is that young, but may already list a retired key. A
     /// login with `remaining_lease` waits for its update only while it keeps that lease.
-    pub async fn limit_age(self: &Arc<Self>, remaining_lease: Duration) -> Result<(), ClientError> {
+    pub async fn limit_age(
+        self: &Arc<Self>,
+        account: AccountId,
+        remaining_lease: Duration,
+    ) -> Result<(), ClientError> {
         let (finished_count, age) = self.measure_age();
         let is_outdated = self.is_outdated();
         if is_outdated || age >= UPDATE_INTERVAL {
@@ -73,13 +84,42 @@ impl ClusterUpdater {
         if !is_outdated && age < MAX_CLUSTER_AGE {
             return Ok(());
         }
-        let update = self.update_after(finished_count);
+        let update = self.update_for_account(finished_count, account);
         if is_outdated || remaining_lease.is_zero() {
-            return update.await.map_or(Ok(()), Err);
+            return update.await;
         }
         let timeout = remaining_lease.saturating_sub(LEASE_RESERVE);
         select(pin!(update), self.client.get_platform().sleep(timeout)).await;
         Ok(())
+    }
+
+    /// As [`Self::update_after`]. That asks the nodes of a random partition, which may lack a quorum,
+    /// so after [`MIN_UPDATE_INTERVAL`] this also asks those of `account`.
+    async fn update_for_account(&self, number: u64, account: AccountId) -> Result<(), ClientError> {
+        let (platform, confirmation_time) =
+            (self.client.get_platform(), self.state.lock().confirmation_time);
+        let timeout = platform.sleep(self.client.get_timeout());
+        let second_update = pin!(async {
+            platform.sleep(MIN_UPDATE_INTERVAL).await;
+            let _guard = self.second_update_lock.lock().await;
+            if self.state.lock().confirmation_time == confirmation_time {
+                let start_time = ClockReading::read(&self.client);
+                self.client.update_cluster_through(account).await?;
+                let mut state = self.state.lock();
+                (state.confirmation_time, state.last_time) = (start_time, Some(start_time));
+            }
+            Ok::<_, ClientError>(())
+        });
+        match select(pin!(self.update_after(number)), second_update).await {
+            Either::Left((None, _)) | Either::Right((Ok(()), _)) => Ok(()),
+            Either::Right((Err(_), update)) => update.await.map_or(Ok(()), Err),
+            Either::Left((Some(error), second_update)) => {
+                match select(second_update, timeout).await {
+                    Either::Left((Ok(()), _)) => Ok(()),
+                    _ => Err(error),
+                }
+            }
+        }
     }
 
     fn is_outdated(&self) -> bool {

@@ -18,8 +18,9 @@ use crate::clock::ClockReading;
 use crate::store::{ExpiringMap, MemoryStore};
 use crate::updates::ClusterUpdater;
 use crate::{
-    Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey, ExpiringStore,
-    Nonce, OfflineVerifier, SessionClaims, StoreError, Token, VerifiedSession, VerifyError,
+    AccountId, Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey,
+    ExpiringStore, Nonce, OfflineVerifier, SessionClaims, StoreError, Token, VerifiedSession,
+    VerifyError,
 };
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;
@@ -173,7 +174,7 @@ impl Verifier {
         if challenge.is_none() {
             config.check_store()?;
         }
-        let check = self.check_login(request, key, challenge.as_ref());
+        let check = self.check_login(request, claims.account, key, challenge.as_ref());
         let timeout = client.get_timeout().saturating_add(TIMEOUT_MARGIN);
         let Either::Left((result, _)) =
             select(pin!(check), client.get_platform().sleep(timeout)).await
@@ -181,11 +182,11 @@ impl Verifier {
             let detail = "no three answered within the timeout".to_owned();
             return Err(VerifyError::Unavailable(ClientError::Unavailable(detail)));
         };
-        let session = result?;
+        let (session, is_leased) = result?;
 
         // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
-        let is_first_use = if challenge.is_some() {
-            store.delete(&challenge_key).await?
+        let is_first_use = if let Some(challenge) = &challenge {
+            self.use_challenge(request, &challenge_key, challenge, is_leased).await?
         } else {
             // The verifier with the slowest clock accepts the token longest.
             let remaining = session.get_expiry().saturating_duration_since(now.wall_time);
@@ -227,24 +228,45 @@ impl Verifier {
         Ok(is_current)
     }
 
-    /// Runs the checks that may wait for operators.
+    /// Deletes `challenge` from the store, and returns whether it existed.
+    async fn use_challenge(
+        &self,
+        request: &LoginRequest,
+        challenge_key: &str,
+        challenge: &StoredChallenge,
+        was_leased: bool,
+    ) -> Result<bool, VerifyError> {
+        let store = &self.0.store;
+        let is_first_use = store.delete(challenge_key).await?;
+        if !is_first_use || !was_leased || !self.get_remaining_lease(Some(challenge)).is_zero() {
+            return Ok(is_first_use);
+        }
+        // A slow store has outlasted the lease.
+        let result = self.is_current(&request.token, &CheckOptions::default()).await;
+        if result.is_err() {
+            store.add(challenge_key, &challenge.encode(), CHALLENGE_LIFETIME).await?;
+        }
+        result?.then_some(true).ok_or(VerifyError::Revoked)
+    }
+
+    fn get_remaining_lease(&self, challenge: Option<&StoredChallenge>) -> Duration {
+        let Shared { client, config, id, .. } = &*self.0;
+        challenge.map_or(Duration::ZERO, |challenge| {
+            challenge.get_remaining_lease(*id, ClockReading::read(client), config.max_clock_skew)
+        })
+    }
+
+    /// Runs the checks that may wait for operators. Also returns whether the lease replaced one.
     async fn check_login(
         &self,
         request: &LoginRequest,
+        account: AccountId,
         key: &ExchangeKey,
         challenge: Option<&StoredChallenge>,
-    ) -> Result<VerifiedSession, VerifyError> {
-        let Shared { client, config, id, updater, .. } = &*self.0;
-        let get_remaining_lease = || {
-            challenge.map_or(Duration::ZERO, |challenge| {
-                challenge.get_remaining_lease(
-                    *id,
-                    ClockReading::read(client),
-                    config.max_clock_skew,
-                )
-            })
-        };
-        let mut update_result = updater.limit_age(get_remaining_lease()).await;
+    ) -> Result<(VerifiedSession, bool), VerifyError> {
+        let (updater, get_remaining_lease) =
+            (&self.0.updater, || self.get_remaining_lease(challenge));
+        let mut update_result = updater.limit_age(account, get_remaining_lease()).await;
         let mut result = self.verify_signatures(request, key);
         if update_result.is_ok() && result.as_ref().is_err_and(VerifyError::may_need_cluster_update)
         {
@@ -260,12 +282,11 @@ impl Verifier {
             (result, Ok(())) => result?,
         };
         // The lease may have ended during an update of `cluster.json`.
-        if get_remaining_lease().is_zero()
-            && !self.is_current(&request.token, &CheckOptions::default()).await?
-        {
+        let is_leased = !get_remaining_lease().is_zero();
+        if !is_leased && !self.is_current(&request.token, &CheckOptions::default()).await? {
             return Err(VerifyError::Revoked);
         }
-        Ok(session)
+        Ok((session, is_leased))
     }
 
     /// Runs the [`OfflineVerifier`] with the client's `cluster.json`.

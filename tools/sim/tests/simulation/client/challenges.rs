@@ -1,8 +1,10 @@
 //! The single use, the lifetime and the lease of a verifier's challenge.
 
-use splitpass_protocol::Nonce;
+use splitpass_protocol::{Nonce, Partition};
+use splitpass_sim::Scheduler;
 use splitpass_verifier::{
-    LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier, Verifier, VerifierConfig, VerifyError,
+    ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier, StoreFuture, Verifier,
+    VerifierConfig, VerifyError,
 };
 
 use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
@@ -82,6 +84,62 @@ fn verifier_that_is_cut_off_accepts_a_login_only_within_its_lease() {
         panic!("the verification outlasts the acknowledgement of a change");
     };
     result.unwrap();
+}
+
+#[test]
+fn idle_verifier_accepts_a_login_while_other_partitions_lack_a_quorum() {
+    let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+    let fixture = Fixture::with_config(8, config);
+    let verifiers = [(); 8].map(|()| create_verifier(&fixture));
+    let cluster = fixture.get_cluster();
+    let partition = cluster.get_partition(&fixture.get_account());
+    for operator in OperatorIndex::ALL.into_iter().skip(2) {
+        let owner = cluster.get_owner(operator, partition).id;
+        let mut owners = (0..cluster.get_settings().partition_count)
+            .map(|index| cluster.get_owner(operator, Partition(index)).id);
+        fixture.crash(NodeName { operator, id: owners.find(|id| *id != owner).unwrap() });
+    }
+    fixture.advance_time(MAX_CLUSTER_AGE);
+    for verifier in &verifiers {
+        verify_request(&fixture, verifier, &log_in_for(&fixture, verifier)).unwrap();
+    }
+}
+
+#[test]
+fn login_whose_lease_ends_in_a_slow_store_is_checked_and_can_be_sent_again() {
+    struct SlowStore(SharedStore, Arc<Scheduler>);
+    impl ExpiringStore for SlowStore {
+        fn add(&self, key: &str, value: &str, lifetime: Duration) -> StoreFuture<bool> {
+            self.0.add(key, value, lifetime)
+        }
+
+        fn get(&self, key: &str) -> StoreFuture<Option<String>> {
+            self.0.get(key)
+        }
+
+        fn delete(&self, key: &str) -> StoreFuture<bool> {
+            let result = self.0.delete(key);
+            self.1.sleep(5 * SECOND).then(|()| result).boxed()
+        }
+    }
+    let fixture = Fixture::new(9);
+    let store = Arc::new(SlowStore(SharedStore::default(), Arc::clone(&fixture.scheduler)));
+    let config = VerifierConfig { store: Some(store), ..Default::default() };
+    let verifier = Verifier::new(fixture.create_client(), config);
+
+    let request = log_in_for(&fixture, &verifier);
+    fixture.delay_requests(|_, it| delay_if(matches!(it, Request::CheckSession(_)), NEVER));
+    let result = verify_request(&fixture, &verifier, &request);
+    assert!(matches!(result, Err(VerifyError::Unavailable(_))), "{result:?}");
+    fixture.delay_requests(|_, _| Duration::ZERO);
+    verify_request(&fixture, &verifier, &request).unwrap();
+
+    let request = log_in_for(&fixture, &verifier);
+    let change =
+        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let (result, receipt) =
+        fixture.block_on(futures::future::join(verifier.verify(&request), change));
+    assert_eq!((result.err(), receipt.unwrap().version), (Some(VerifyError::Revoked), 2));
 }
 
 #[test]
