@@ -20,7 +20,13 @@ it has an undecided key.
 **Test.** `killed_write_keeps_its_device_key`, `throttled_login_finds_the_first_of_many_candidate_keys`, and the property test
 `storage_has_the_current_key_after_overlapping_and_killed_operations`. The reproductions no longer show the bug.
 
-**What remains or failed.** The set holds ten keys, so a write that commits after nine later undecided ones loses its key. Two copies
-survive one outdated save at a time. Two other processes that both stall inside a save, for all of a third one's saves, can still drop its
-key if it is then killed. No fixed number of items rules that out. A file lock was rejected on paper: Node.js and applications' own storages
-have none.
+**Two outdated saves.** Two copies survive one outdated save at a time. Two other processes that both stalled inside a save, for all of a third
+one's saves, still dropped its key if it was then killed. No fixed number of items rules that out, and a file lock was rejected on paper: Node.js and
+applications' own storages have none. So a write also puts its key into an item that nobody else saves, which it wins by Lamport's splitter
+(`key_log.rs`). A throttled login reads the last ten, and tries again if one is new.
+
+That costs each write three more saves in sequence, beside the others, and leaves an item of one byte for good. A throttled login reads up to ten
+items and searches for the last. `killed_write_keeps_its_device_key_beside_outdated_saves_of_both_copies` failed before it.
+
+**What remains.** A login tries ten keys, which take half of its timeout. A write that commits after nine later undecided ones on the same device
+loses its key, until the device's next login while the account is not throttled. `known_issue_key_outlasts_ten_later_undecided_writes` is expected to fail.

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use super::device_keys::{DeviceKeys, KeyChanges};
 use super::items::{Items, log_failure};
-use super::{Client, RecoveryCode, StorageError, Username};
+use super::{Client, RecoveryCode, StorageError, Username, key_log};
 
 /// Version 1 has no priority token.
 const FORMAT_VERSION: u8 = 2;
@@ -109,8 +109,21 @@ impl<'a> Device<'a> {
         let previous = self.changes.candidate.replace((version, key.clone()));
         // On a slow disk, saving again could outlast every new authorization.
         if previous.is_none_or(|it| it.0 != version || it.1.expose_seed() != key.expose_seed()) {
-            self.save().await;
+            let store = self.store.as_ref().map(|store| (store.items.clone(), store.name));
+            let Some((items, name)) = store else { return };
+            log_failure(
+                join(self.save(), key_log::append_key(&items, &name, version, key)).await.1,
+            );
         }
+    }
+
+    /// Adopts the keys of writes that outdated saves have removed. Returns whether there are any.
+    pub async fn load_lost_keys(&mut self) -> bool {
+        let Some(DeviceStore { items, name, .. }) = &self.store else { return false };
+        let Some(keys) = log_failure(key_log::load_keys(items, name).await) else { return false };
+        let known_count = self.own_state.list_keys().len();
+        self.own_state.versioned_keys.merge_recent(keys);
+        self.own_state.list_keys().len() > known_count
     }
 
     /// Records that three operators hold `key` at `version`. The keys of later writes stay.

@@ -6,7 +6,8 @@
 //! A [`crate::Storage`] has no atomic update, so an operation that loaded an item before another
 //! one's save can overwrite it. The set therefore has two copies. An operation saves one copy at a
 //! time, from the union of both, and loads both again until each has its changes. An outdated save
-//! then replaces only one copy, and its author reads the other before it saves again.
+//! then replaces only one copy, and its author reads the other before it saves again. Two such saves
+//! can lose a key, which [`crate::key_log`] then has.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join;
@@ -17,7 +18,7 @@ use super::StorageError;
 use super::items::Items;
 
 /// A throttled login can try this many keys within half of the default timeout.
-const MAX_KEY_COUNT: usize = 10;
+pub(super) const MAX_KEY_COUNT: usize = 10;
 const COPY_EXTENSIONS: [&str; 2] = ["keys0", "keys1"];
 /// Two operations can undo each other's changes to an obsolete key.
 const MAX_SAVE_COUNT: usize = 8;
@@ -64,6 +65,13 @@ impl DeviceKeys {
 
     pub(super) fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|entry| self.insert(entry.version, &entry.seed));
+    }
+
+    /// As [`Self::merge`], without the keys that are older than every key here, and so obsolete.
+    pub(super) fn merge_recent(&mut self, mut other: Self) {
+        let min_version = self.0.iter().map(|entry| entry.version).min();
+        other.0.retain(|entry| Some(entry.version) >= min_version);
+        self.merge(&other);
     }
 
     /// Removes the keys of `version` and earlier ones, except `kept_key`.

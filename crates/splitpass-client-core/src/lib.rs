@@ -18,6 +18,7 @@ mod exchange;
 mod inheritance;
 mod input;
 mod items;
+mod key_log;
 mod login;
 mod migration_key;
 mod operation;

@@ -111,19 +111,23 @@ pub(super) async fn prove_password(
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
-    let state = device.get_state();
-    operation.priority_token.clone_from(&state.priority_token);
+    operation.priority_token.clone_from(&device.get_state().priority_token);
     deliver_proofs(operation).await;
     let outcome = loop {
+        let state = device.get_state();
         let login = Login::new(operation.clone(), &handshake, purpose.clone(), state, ticket);
         let outcome = login.run_to_completion().await;
         operation.clone_from(&outcome.operation);
-        if !outcome.needs_own_element {
+        let is_throttled = matches!(outcome.result, Err(ClientError::Throttled { .. }))
+            && operation.get_monotonic_time() < operation.deadline;
+        let has_new_key = is_throttled && device.load_lost_keys().await;
+        if !outcome.needs_own_element && !has_new_key {
             break outcome;
         }
         // A node prefers only the first attempt of a channel.
         operation.channels = Arc::default();
     };
+    let state = device.get_state();
     match &outcome.result {
         Ok(proof) => {
             operation.save_clock_correction();

@@ -294,8 +294,8 @@ fn line_endings_a_byte_order_mark_and_a_corrupt_device_file_change_no_result() {
     let cluster_id = cluster.read_cluster().get_id().to_string();
     let files = std::fs::read_dir(std::path::Path::new(&state_directory).join(cluster_id)).unwrap();
     let paths = files.map(|entry| entry.unwrap().path()).sorted().collect_vec();
-    let extensions = paths.iter().map(|path| path.extension().unwrap()).collect_vec();
-    assert_eq!(extensions, ["device", "keys0", "keys1"]);
+    let extensions = paths.iter().map(|path| path.extension().unwrap()).sorted().collect_vec();
+    assert_eq!(extensions, ["device", "entry", "keys0", "keys1", "used"]);
     for path in &paths {
         let permissions = path.metadata().unwrap().permissions();
         assert_eq!(std::os::unix::fs::PermissionsExt::mode(&permissions) & 0o777, 0o600);

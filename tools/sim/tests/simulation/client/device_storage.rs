@@ -163,12 +163,23 @@ fn change_that_is_submitted_twice_keeps_the_committed_key() {
 
 #[test]
 fn throttled_login_finds_the_first_of_many_candidate_keys() {
+    assert_eq!(log_in_after_undecided_resets(9), Ok(2));
+}
+
+#[test]
+#[should_panic(expected = "the key of the committed write is lost")]
+fn known_issue_key_outlasts_ten_later_undecided_writes() {
+    assert_eq!(log_in_after_undecided_resets(11), Ok(2), "the key of the committed write is lost");
+}
+
+/// Returns the version at which the device logs in to the throttled account.
+fn log_in_after_undecided_resets(reset_count: usize) -> Result<u64, ClientError> {
     let fixture = Fixture::new(7);
     let owner = create_device(&fixture);
     let code = fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
     let code = code.unwrap().recovery_code.unwrap();
     // Each reset is killed once it is sent. The first one arrives after all the others.
-    for index in 0..9 {
+    for index in 0..reset_count {
         let delay = if index == 0 { 2 * SECOND } else { NEVER };
         fixture.delay_requests(move |_, request| delay_if(is_write(request), delay));
         let reset = owner.reset("bob", &code, NEW_PASSWORD, Default::default()).boxed();
@@ -181,7 +192,7 @@ fn throttled_login_finds_the_first_of_many_candidate_keys() {
         fixture.block_on(client.login("bob", password, &request, Default::default()))
     };
     while log_in(&fixture.client, "wrong").unwrap_err() == ClientError::InvalidCredentials {}
-    assert_eq!(log_in(&owner, NEW_PASSWORD).unwrap().certified.statement.version, 2);
+    log_in(&owner, NEW_PASSWORD).map(|session| session.certified.statement.version)
 }
 
 /// One process's access to a shared storage. Each call takes effect after a random delay.
@@ -217,6 +228,79 @@ impl Storage for SlowStorage {
     fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
         let key = key.to_owned();
         self.delay_call(move |inner| inner.remove_item(&key))
+    }
+}
+
+/// One process's access to a shared storage, which stalls in each save of an item with `extensions`.
+struct StallingStorage {
+    inner: Arc<MemoryStorage>,
+    scheduler: Arc<Scheduler>,
+    extensions: [&'static str; 2],
+}
+
+impl Storage for StallingStorage {
+    fn load_item(&self, key: &str) -> PlatformFuture<Result<Option<Vec<u8>>, StorageError>> {
+        self.inner.load_item(key)
+    }
+
+    fn save_item(&self, key: &str, value: Vec<u8>) -> PlatformFuture<Result<(), StorageError>> {
+        let delay = delay_if(self.extensions.iter().any(|it| key.ends_with(it)), 4 * SECOND);
+        let (inner, key) = (Arc::clone(&self.inner), key.to_owned());
+        self.scheduler.sleep(delay).then(move |()| inner.save_item(&key, value)).boxed()
+    }
+
+    fn remove_item(&self, key: &str) -> PlatformFuture<Result<(), StorageError>> {
+        self.inner.remove_item(key)
+    }
+}
+
+#[test]
+fn killed_write_keeps_its_device_key_beside_outdated_saves_of_both_copies() {
+    let (fixture, inner) = (Fixture::new(9), Arc::new(MemoryStorage::default()));
+    let owner = fixture.create_client().with_storage(Some(inner.clone()));
+    let log_in = async |delay, extension| {
+        let (inner, scheduler) = (Arc::clone(&inner), Arc::clone(&fixture.scheduler));
+        let storage = StallingStorage { inner, scheduler, extensions: [".device", extension] };
+        let client = fixture.create_client().with_storage(Some(Arc::new(storage)));
+        fixture.sleep(delay).await;
+        client.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await.unwrap();
+    };
+    let change = async {
+        fixture.sleep(SECOND).await;
+        let change = pin!(change_password(&owner, NEW_PASSWORD));
+        assert!(matches!(select(change, fixture.scheduler.sleep(SECOND)).await, Either::Right(_)));
+    };
+    let logins = join(log_in(Duration::ZERO, ".keys0"), log_in(SECOND / 2, ".keys1"));
+    fixture.block_on(join(logins, change));
+    assert_owner_is_admitted(&fixture, &owner, None);
+}
+
+#[test]
+fn log_alone_has_the_key_of_the_winner_of_concurrent_writes() {
+    for seed in 0..26 {
+        let (fixture, inner) = (Fixture::new(seed), Arc::new(MemoryStorage::default()));
+        let owner = fixture.create_client().with_storage(Some(inner.clone()));
+        let earlier_count = seed as usize % 13;
+        for _ in 0..earlier_count {
+            fixture.block_on(change_password(&owner, PASSWORD)).unwrap();
+        }
+        let count_items =
+            |extension| inner.items.lock().keys().filter(|it| it.ends_with(extension)).count();
+        assert_eq!(
+            [".used", ".entry", ".claim"].map(count_items),
+            [earlier_count, earlier_count.min(10), 0]
+        );
+        let change = async || {
+            let (inner, scheduler) = (Arc::clone(&inner), Arc::clone(&fixture.scheduler));
+            let storage = SlowStorage { inner, scheduler, max_delay: ROUND_TRIP };
+            let client = fixture.create_client().with_storage(Some(Arc::new(storage)));
+            change_password(&client, NEW_PASSWORD).await
+        };
+        assert!(
+            fixture.block_on(join_all([change(), change(), change()])).iter().any(Result::is_ok)
+        );
+        inner.items.lock().retain(|key, _| !key.ends_with(".device") && !key.contains(".keys"));
+        assert_owner_is_admitted(&fixture, &owner, None);
     }
 }
 

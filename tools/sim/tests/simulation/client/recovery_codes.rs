@@ -17,10 +17,13 @@ pub(super) fn create_device(fixture: &Fixture) -> (Client, Arc<MemoryStorage>) {
     (fixture.create_client().with_storage(Some(storage.clone())), storage)
 }
 
+fn count_code_items(storage: &MemoryStorage) -> usize {
+    let extensions = [".device", ".keys0", ".keys1", ".claim", ".used", ".entry"];
+    storage.items.lock().keys().filter(|key| !extensions.iter().any(|it| key.ends_with(it))).count()
+}
+
 pub(super) fn has_only_device_keys(storage: &MemoryStorage) -> bool {
-    let is_device_item =
-        |key: &String| [".device", ".keys0", ".keys1"].iter().any(|it| key.ends_with(it));
-    storage.items.lock().keys().all(is_device_item)
+    count_code_items(storage) == 0
 }
 
 /// Resets `username` with `old_code`, or registers it without one.
@@ -132,9 +135,9 @@ fn backup_outlasts_changes_and_refreshes_until_it_is_confirmed() {
         assert_eq!(get_code_at_login(&fixture, &client), code);
         fixture.block_on(client.wait_until_idle());
     }
-    let item_count = storage.items.lock().len();
+    let item_count = count_code_items(&storage);
     assert_eq!(fixture.block_on(change()).unwrap().version, version + 2);
-    assert_eq!(storage.items.lock().len(), item_count);
+    assert_eq!(count_code_items(&storage), item_count);
     fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
     assert_eq!(get_code_at_login(&fixture, &client), None);
 }
