@@ -12,4 +12,5 @@
 - **Still open:** For five minutes the ticket can replace the password at the operators (`scripts/known-issues/login/ticket-from-before-a-suspension.mjs`).
   They verify it without the provider, and only a write voids it. The only writes that the service can authorize are a reset and an erasure,
   and either would destroy the owner's password at every suspension. The service admits no login with the ticket's password, and the owner's
-  reset by link voids the ticket.
+  reset by link voids the ticket. A reviewing model proposed a revocation that the registrar signs and three operators keep for five minutes. That is a
+  new request and a new stored row, and was not tried.

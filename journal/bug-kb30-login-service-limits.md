@@ -9,6 +9,6 @@
 - **Test:** `apps/login/test/mail.test.ts`, "is sent after a crash during an outage of half an hour".
   `apps/login/test/transitions.test.ts`, "deletes an account's links to a new address with it".
 - **Rerun:** It has no script.
-- **Notes:** An undelivered logout notice keeps a deleted account's id for up to 12 hours. The notice needs it as its `sub`, and
-  dropping the notice would leave the application's session open (`scripts/known-issues/login/undelivered-notice-keeps-id.mjs`).
+- **Notes:** An undelivered logout notice keeps a deleted account's id for up to 12 hours. The notice has it as its `sub`. The
+  specification allows a `sid` alone, but an application that ends sessions by `sub` would then keep a deleted user's open (`scripts/known-issues/login/undelivered-notice-keeps-id.mjs`).
   For idle sessions, see [their notices](bug-kb30-idle-sessions.md).

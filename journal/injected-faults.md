@@ -24,8 +24,10 @@ repeats its gain until it passes the bound.
 | Six guesses, then the power loss | 3 of 12 |
 | A power loss after each guess | 12 of 12 |
 
-Two faults needed more than a deleted line:
+Three faults needed more than a deleted line:
 
 - **No z term.** A wrong password does not show whether three answers combined. The attacker first tests, on
   another account, whether answers with two timestamps give the same output as with one, and counts its guesses only then.
 - **An empty disk** has two defenses, the local check and the log position that peers hold. The patch removes both.
+- **An acknowledgement by two** went uncaught once clients waited for all five operators or a lease, which gives the others time to learn of the write.
+  The patch removes that wait too.
