@@ -11,7 +11,7 @@ all four took both branches within 9 s.
 An administrator's command had the same hole once its node reached too few peers, and now applies the same rule to the directory. The
 runbook no longer asks for a block of the client ports.
 
-**Cost.** A node without peer connections no longer learns a rotation that only the rotated operator can show it. That part of
+**Cost.** A node no longer learns a rotation that only the rotated operator can show it, [unless that operator's peer port answers](bug-nodefix2-04-one-current-operator.md). That part of
 [an earlier fix](bug-kb17-operators-without-a-new-key.md) is undone, because the node cannot tell it from a thief's update. Two breached operators
 can still give an update to a node that has also lost its connection to an honest one.
 

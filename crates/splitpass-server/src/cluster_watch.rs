@@ -12,6 +12,8 @@ use splitpass_protocol::cluster::{Cluster, Reports};
 use splitpass_protocol::message::{Request, Response};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use crate::PeerClient;
+
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(3);
 /// How many operators' client ports must list an update. No firewall keeps a node from the client
 /// port of a breached operator, so one is not enough.
@@ -22,10 +24,14 @@ const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 type PortReports = Mutex<[Option<Arc<Cluster>>; OPERATOR_COUNT]>;
 
 /// Runs until it is dropped.
-pub(crate) async fn watch_cluster(node: Arc<Node>, own_operator: OperatorIndex) {
+pub(crate) async fn watch_cluster(
+    node: Arc<Node>,
+    client: PeerClient,
+    own_operator: OperatorIndex,
+) {
     let reports = PortReports::default();
     let discoveries = (own_operator.iter_peers())
-        .map(|operator| discover_updates(&node, own_operator, operator, &reports));
+        .map(|operator| discover_updates(&node, &client, own_operator, operator, &reports));
     join(join_all(discoveries), report_unusable_keys(&node)).await;
 }
 
@@ -35,6 +41,7 @@ pub(crate) async fn watch_cluster(node: Arc<Node>, own_operator: OperatorIndex) 
 /// Sealed requests work from any earlier `cluster.json`.
 async fn discover_updates(
     node: &Node,
+    client: &PeerClient,
     own_operator: OperatorIndex,
     operator: OperatorIndex,
     reports: &PortReports,
@@ -45,18 +52,23 @@ async fn discover_updates(
         let peers = own_operator.iter_peers().map(|peer| liveness[peer.to_offset()]);
         // A node that has yet to send its first heartbeats lists no peer's nodes.
         let reachable_peers = peers.filter(|it| it.node_count == 0 || it.reachable_node_count > 0);
+        let is_unblocked = client.has_certificate_failure(operator);
         if reachable_peers.count() + 1 >= THRESHOLD {
             reports.lock()[operator.to_offset()] = None;
-        } else if let Err(error) = merge_report(node, operator, round, reports).await {
+        } else if let Err(error) = merge_report(node, operator, is_unblocked, round, reports).await
+        {
             tracing::debug!(%operator, %error, "a client port gave no cluster.json");
         }
     }
 }
 
 /// Updates the report of `operator`, and merges the updates that [`MIN_HOLDER_COUNT`] reports hold.
+///
+/// If its peer port `is_unblocked`, the operator could deliver any update there, so its word suffices.
 async fn merge_report(
     node: &Node,
     operator: OperatorIndex,
+    is_unblocked: bool,
     round: usize,
     reports: &PortReports,
 ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
@@ -70,7 +82,7 @@ async fn merge_report(
     let target = nodes.nth(round % nodes.len()).map(|address| address.id);
     let client = create_client(Arc::clone(&route), ClientConfig::default());
     let digest = client.send_request(operator, target, &Request::GetStatus).await?.cluster_digest;
-    let known_report = known_reports[operator.to_offset()].as_ref();
+    let known_report = known_reports[operator.to_offset()].as_ref().filter(|_| !is_unblocked);
     if digest == *cluster.get_digest() || known_report.is_some_and(|it| digest == *it.get_digest())
     {
         return Ok(());
@@ -81,6 +93,9 @@ async fn merge_report(
         return Err("the reply is not a cluster.json".into());
     };
     let report = Arc::new(cluster.verify_report(*document)?);
+    if is_unblocked {
+        return Ok(node.merge_peer_document(report.get_document().clone())?);
+    }
     let mut reports = reports.lock();
     reports[operator.to_offset()] = Some(report);
     let held = Reports(reports.each_ref().map(Option::as_deref));

@@ -196,9 +196,14 @@ impl Server {
             .map_err(ServerError::Runtime)?;
         let background = &executors.background;
         let peer_listener = TcpListener::from_std(peer_listener).map_err(ServerError::Runtime)?;
-        background.spawn(serve_peers(Arc::clone(&server), executors.clone(), peers, peer_listener));
+        background.spawn(serve_peers(
+            Arc::clone(&server),
+            executors.clone(),
+            peers.clone(),
+            peer_listener,
+        ));
         background.spawn(Arc::clone(&server.audit_log).follow_backlog(Arc::clone(&server.node)));
-        background.spawn(watch_cluster(Arc::clone(&server.node), server.config.operator));
+        background.spawn(watch_cluster(Arc::clone(&server.node), peers, server.config.operator));
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
             let timeout = server.config.limits.get_request_timeout();

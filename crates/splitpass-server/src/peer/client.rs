@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use splitpass_node::{NetworkError, PeerRequestClass};
-use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::Lane;
@@ -25,6 +25,8 @@ use crate::{AdminError, AdminRequest, AdminResponse, FileConfig, NodeConfig, Ser
 /// Bounds the requests that await a connection or room in its socket.
 const MAX_QUEUED_COMMANDS: usize = 8192;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Covers two rounds of heartbeats.
+const CERTIFICATE_FAILURE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Sends requests to nodes as one operator. Connections open on first use and close when idle.
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub(super) struct Links {
     /// A link removes its entry under this lock, and only while its queue is empty.
     pub(super) queues: Mutex<HashMap<Destination, Queue>>,
     pub(super) known_sources: Arc<KnownSources>,
+    /// When each operator's peer port last presented a certificate that does not verify.
+    pub(super) certificate_failure_times: Mutex<[Option<Instant>; OPERATOR_COUNT]>,
     executors: Executors,
     next_call_id: AtomicU64,
 }
@@ -97,13 +101,26 @@ impl PeerClient {
         decode::<Result<_, String>>(&response)?.map_err(AdminError::from_refusal)
     }
 
+    /// Returns whether a peer port of `operator` answers, with a certificate that does not verify.
+    pub(crate) fn has_certificate_failure(&self, operator: OperatorIndex) -> bool {
+        let failure_time = self.0.certificate_failure_times.lock()[operator.to_offset()];
+        failure_time.is_some_and(|time| time.elapsed() < CERTIFICATE_FAILURE_LIFETIME)
+    }
+
     pub(crate) fn with_executors(
         tls: watch::Receiver<Arc<TlsContext>>,
         executors: Executors,
     ) -> Self {
         let next_call_id = AtomicU64::new(1);
-        let (queues, known_sources) = Default::default();
-        Self(Arc::new(Links { tls, queues, known_sources, executors, next_call_id }))
+        let (queues, known_sources, certificate_failure_times) = Default::default();
+        Self(Arc::new(Links {
+            tls,
+            queues,
+            known_sources,
+            certificate_failure_times,
+            executors,
+            next_call_id,
+        }))
     }
 
     fn with_context(tls: TlsContext) -> Self {

@@ -81,6 +81,13 @@ pub(super) async fn run_link(
                 exchange_frames(stream, tls, &destination, &mut commands, &pending_calls).await
             }
             Err(error) => {
+                let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+                if let (Some(rustls::Error::InvalidCertificate(_)), Some(links)) =
+                    (cause, links.upgrade())
+                {
+                    links.certificate_failure_times.lock()[destination.operator.to_offset()] =
+                        Some(std::time::Instant::now());
+                }
                 for _ in 0..commands.len() {
                     if let Ok(Command::Call(call)) = commands.try_recv() {
                         pending_calls.lock().responses.insert(call.frame.call_id, call.response);

@@ -1,9 +1,11 @@
-//! Updates of `cluster.json` that nodes fetch from client ports, because the peer ports are blocked.
+//! Updates of `cluster.json` that nodes fetch from client ports, because the peer connections fail.
 
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, OperatorChange};
 use splitpass_setup::files::write_cluster;
 use splitpass_testkit::{TestCluster, wait_until};
+
+use crate::operations::{PASSWORD, ROTATION_STEPS, administer};
 
 /// Returns the initial `cluster.json` with `update_count` updates to the entry of `operator`.
 fn sign_updates(cluster: &TestCluster, operator: u8, update_count: usize) -> Cluster {
@@ -72,4 +74,17 @@ fn client_ports_give_a_directory_only_the_updates_that_two_operators_hold() {
         read_revisions()[2] == 1
     });
     assert_eq!(read_revisions(), [1, 0, 1, 0, 0]);
+}
+
+#[test]
+fn one_operator_with_an_open_peer_port_updates_two_that_missed_five_of_its_rotations() {
+    let cluster = TestCluster::start();
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
+    [1, 2].into_iter().for_each(|operator| drop(cluster.stop_node(operator, 1)));
+    ROTATION_STEPS.repeat(5).into_iter().for_each(|step| drop(administer(&cluster, 3, step)));
+    [4, 5].into_iter().for_each(|operator| cluster.kill_operator(operator));
+    cluster.start_operators(&[1, 2]);
+    wait_until("both have all updates", || [1, 2].map(|it| read_revision(&cluster, it)) == [15; 2]);
+    cluster.login("alice", PASSWORD).assert_result("ok");
 }
