@@ -30,7 +30,8 @@ freed ones, and would bring back old credentials.
 The correction of one bit still accepts worse damage to a row of 1 kB with a probability of 8,000 in 2^32. A longer checksum would have to
 rewrite every row, and without the correction one bit at each of three operators could stop a partition. Eight more bytes in new rows
 alone would not help while a database may hold old ones, because damage to a new row can pass for one bit in an old row. It would protect databases that are created
-or rebuilt afterwards, and was not built.
+or rebuilt afterwards, and was not built. A model that reviewed this found a better fix for records, also untried: verify a corrected record's certificate, derive a corrected
+login row from its record, and treat the row as damaged if that fails. It changes no format.
 
 A page that the disk returns in an older, valid version is not noticed. Its rows are genuine, so only a hash or transaction number in its parent could expose it, and LMDB's
 branch pages have room for neither. A sum over each table would show it at the next scrub, after the row was served, and was not built.

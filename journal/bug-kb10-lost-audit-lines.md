@@ -22,7 +22,7 @@ Every other line was still lost at first: starts, updates, takeovers and clock s
 this code.
 
 **Still open.** The row of a line that records no write follows its action in the store's log. A crash in the one commit between them loses the line, and so does a crash while
-both the store and the audit log fail.
+both the store and the audit log fail. Putting the row into its action's batch, as for writes, would close the first case for actions that change the store. That is untried.
 
 The line of an approval, a reset's authorization or an administrative request precedes its action, and a second line reports a failure. A
 crash between the two leaves the first alone. The other order would allow an action with no line, and no order makes two files atomic.

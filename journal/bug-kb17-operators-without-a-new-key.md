@@ -18,5 +18,8 @@ A document from a client would do the same. For the node, an honest operator tha
 Only signed receipts of those two would tell them apart. Operators would have to collect and store them, and clients to carry them with the update to a node that
 reaches nobody. That is a new protocol, and was not built.
 
+**Untried.** A model that reviewed this proposed that `rotate activate` wait for all five operators, with an override for breaches. No ordinary rotation would then leave an
+operator without the key, but none would be possible while an operator is down.
+
 **Tests.** `login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
 `session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation` are expected failures.

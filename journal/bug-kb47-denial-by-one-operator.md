@@ -26,9 +26,11 @@ signatures in both cases.
 The last signer shows two operators the update, and the other two its retirement.
 
 **Attempt.** [Accepting a retired key for 60 s](bug-operator-08-replacement-beside-retirement.md) ends such a split, and was undone. The two that refuse the update cannot tell its holders
-from two liars with a stolen, retired key. A further update still reunites them.
+from two liars with a stolen, retired key. A further update still reunites them. `known_issue_replacement_that_overlaps_a_signers_retirement_reaches_all_nodes`
+shows such a split, with a replacement.
 
 ## It mints priority tokens (open)
 
 Every operator has the key, so that a device needs one token and a node checks it with one decryption. The fix is a key per operator, with five tokens per device. That changes the
-clients' storage and packets, and earlier clients would keep their priority at only one operator. It was not attempted, and no test shows the bug.
+clients' storage and packets, and earlier clients would keep their priority at only one operator. It was not attempted.
+`known_issue_tokens_that_one_operator_mints_without_a_login_get_no_priority` shows the bug.

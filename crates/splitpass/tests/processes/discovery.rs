@@ -81,7 +81,7 @@ fn one_operator_with_an_open_peer_port_updates_two_that_missed_five_of_its_rotat
     let cluster = TestCluster::start();
     cluster.register("alice", PASSWORD).assert_result("ok");
     cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
-    [1, 2].into_iter().for_each(|operator| drop(cluster.stop_node(operator, 1)));
+    [1, 2].into_iter().for_each(|operator| _ = cluster.stop_node(operator, 1));
     ROTATION_STEPS.repeat(5).into_iter().for_each(|step| drop(administer(&cluster, 3, step)));
     [4, 5].into_iter().for_each(|operator| cluster.kill_operator(operator));
     cluster.start_operators(&[1, 2]);

@@ -48,6 +48,7 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<paxos::PeerResponse>("version-5/peer-response-write");
     check_encoding::<takeover::PeerRequest>("version-5/peer-request-takeover");
     check_encoding::<takeover::PeerResponse>("version-5/peer-response-takeover");
+    check_encoding::<ownership::PeerRequest>("version-5/peer-request-ownership");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

@@ -163,17 +163,34 @@ fn login_succeeds_through_an_operator_that_missed_a_new_token_lifetime() {
     }
 }
 
+/// Logs in with the initial `cluster.json`, after the fifth operator has missed `step` of a rotation.
+fn log_in_after_missed_rotation(step: usize) {
+    let fixture = Fixture::new(6);
+    let rotated = fixture.prepare_rotation(get_operator(3))[step].clone();
+    publish_without_fifth_operator(&fixture, rotated);
+    let result = fixture.log_in(PASSWORD).0;
+    assert!(
+        !matches!(result, Err(ClientError::Unavailable(_))),
+        "three operators refuse a login, because only two confirm a key"
+    );
+    verify_session(
+        &fixture,
+        &result.unwrap(),
+        Settings::DEFAULT_AUDIENCE,
+        &fixture.application_key,
+    );
+}
+
 #[test]
 #[should_panic(expected = "three operators refuse a login, because only two confirm a key")]
 fn known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation() {
-    for step in [1, 2] {
-        let fixture = Fixture::new(6);
-        let rotated = fixture.prepare_rotation(get_operator(3))[step].clone();
-        publish_without_fifth_operator(&fixture, rotated);
-        let session = (fixture.log_in(PASSWORD).0)
-            .expect("three operators refuse a login, because only two confirm a key");
-        verify_session(&fixture, &session, Settings::DEFAULT_AUDIENCE, &fixture.application_key);
-    }
+    log_in_after_missed_rotation(1);
+}
+
+#[test]
+#[should_panic(expected = "three operators refuse a login, because only two confirm a key")]
+fn known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_retirement() {
+    log_in_after_missed_rotation(2);
 }
 
 #[test]

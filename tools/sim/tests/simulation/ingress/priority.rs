@@ -93,3 +93,14 @@ fn a_new_operation_on_an_old_channel_and_retries_follow_all_first_requests() {
     // Opening the packets of the old channels took one of the four batches.
     assert_eq!(list_first_pass(&fixture, &packets), Vec::from_iter(16..40));
 }
+
+#[test]
+#[should_panic(expected = "one operator's own tokens get priority at another")]
+fn known_issue_tokens_that_one_operator_mints_without_a_login_get_no_priority() {
+    let fixture = Fixture::without_limits();
+    let mut packets = build_backlog(&fixture, 80);
+    add_tokens(&fixture, &mut packets[48..]);
+    list_first_pass(&fixture, &packets);
+    let count = fixture.ingresses[0].admission.count_priority_packets();
+    assert_eq!(count, 0, "one operator's own tokens get priority at another");
+}

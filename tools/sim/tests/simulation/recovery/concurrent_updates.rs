@@ -37,6 +37,18 @@ fn list_key_epochs(simulation: &Simulation) -> [u32; 4] {
     [1, 2, 3, 4].map(|it| simulation.get_node(get_name(it)).get_cluster().get_key_epochs()[4])
 }
 
+/// An honest signer's `rotate retire` ends this split. A malicious one leaves it.
+#[test]
+#[should_panic(expected = "a signer's retirement splits the nodes")]
+fn known_issue_replacement_that_overlaps_a_signers_retirement_reaches_all_nodes() {
+    let simulation = Simulation::new(0);
+    let (replaced, retired) = sign_replacement_and_retirement(&simulation);
+    give_cluster(&simulation, [1, 2], &replaced);
+    give_cluster(&simulation, [3, 4], &retired);
+    simulation.advance_time(5 * SECOND);
+    assert_eq!(list_key_epochs(&simulation), [10_000; 4], "a signer's retirement splits the nodes");
+}
+
 #[test]
 fn replacement_under_a_key_that_was_just_retired_is_refused() {
     let simulation = Simulation::new(1);

@@ -151,5 +151,7 @@ fn known_issue_client_whose_listed_nodes_are_all_gone_logs_in_without_a_relay() 
     let client = create_outdated_client(&simulation, &first_cluster);
     let request = SessionRequest::default();
     let login = client.login(USERNAME, OLD_PASSWORD, &request, Default::default());
-    assert!(simulation.block_on(login).is_ok(), "a client without a relay finds no node");
+    let code = get_code(simulation.block_on(login));
+    assert_ne!(code, "unavailable", "a client without a relay finds no node");
+    assert_eq!(code, "ok");
 }
