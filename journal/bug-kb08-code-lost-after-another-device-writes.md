@@ -27,5 +27,7 @@ search for it. A login reads one more item.
 **Tests.** `backup_outlasts_changes_and_refreshes_on_another_device` failed before the fix. `code_that_another_device_has_replaced_is_not_returned`
 and `change_on_the_device_of_a_backup_replaces_its_key` guard the other direction. The reproduction no longer shows the bug.
 
-**Open.** An earlier release draws a random nonce, and encrypts its backups under the export key. If it wrote the backup or makes the other
-device's change, no remaining secret opens the backup. `known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device` is expected to fail.
+**Open.** An earlier release draws a random nonce, so after its change no remaining secret opens the backup. It also encrypts its backups under the
+export key. A current client on another device has that key at its login, so that case has an untried fix: pass its 32 bytes on too. The nonce
+has no room for them, so it needs a new format of the credential, which nodes and clients of earlier releases could not read.
+`known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device` is expected to fail.

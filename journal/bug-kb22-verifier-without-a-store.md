@@ -3,7 +3,7 @@
 **Found by** a language model, by reading.
 
 **Symptom.** A verifier with a static key and no store accepted a used token again after its restart. A verifier that got fewer than three
-answers kept its keys without a time limit. `OfflineVerifier` accepts the old password's tokens.
+answers kept its keys without a time limit. `OfflineVerifier` accepted the old password's tokens.
 
 **Cause.** Used tokens were in memory by default. A failed update of `cluster.json` counted as an update.
 
@@ -23,7 +23,7 @@ minutes refuses all logins, where it accepted those within their lease.
 **Tests.** `static_key_accepts_no_token_twice_across_a_restart` and `verifier_without_three_answers_for_two_minutes_accepts_no_token` failed
 before the fix. `sdk/test/verifier.test.js` and `test_static_key_needs_a_store` check the constructors.
 
-**Open: `OfflineVerifier`.** Its result is a function of the token, the proof, a key, the time and one `cluster.json`. All five are equal
-whether or not the password was changed after the login, so no implementation can refuse only the old token. The token's time does not
-bound its age to a lease, because the client chooses it within 30 s. A challenge does, and `Verifier` is that implementation. No default and no
-guide uses the type. `known_issue_offline_verifier_refuses_the_token_of_a_replaced_password` is expected to fail.
+**`OfflineVerifier` is withdrawn.** Its inputs are equal whether or not the password was changed after the login, so it cannot refuse only the
+old token. I first took that to show that no fix exists, and a review by a language model answered that the inputs are the bug. A challenge and its
+age are the missing ones, and `Verifier` has them. So the type left the public interface, which a `compile_fail` test checks. The repository's tests,
+load generator and demo reach it through a hidden module. A Rust program that used it must use `Verifier`, and reach three operators.

@@ -15,7 +15,11 @@
 //! ```
 //!
 //! A [`Verifier`] accepts each login once, refuses a password whose replacement was acknowledged,
-//! and follows the operators' key rotations. An [`OfflineVerifier`] does none of these.
+//! and follows the operators' key rotations. No public type checks a token without those:
+//!
+//! ```compile_fail,E0432
+//! use splitpass_verifier::OfflineVerifier;
+//! ```
 //!
 //! The crate has no sockets, disk or clock. It reaches them through a [`Client`], which
 //! `splitpass_client::create_client` returns, and an [`ExpiringStore`].
@@ -44,7 +48,13 @@ pub use splitpass_protocol::{
 };
 
 pub use self::error::VerifyError;
-pub use self::offline::{DEFAULT_CLOCK_TOLERANCE, OfflineVerifier, VerifiedSession};
+pub use self::offline::{DEFAULT_CLOCK_TOLERANCE, VerifiedSession};
 pub use self::store::{ExpiringStore, StoreError, StoreFuture};
 pub use self::updates::MAX_CLUSTER_AGE;
 pub use self::verifier::{CheckOptions, LoginRequest, Verifier, VerifierConfig};
+
+/// For this repository's tests, benchmarks and demo. It is no stable interface, and decides no login.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::offline::OfflineVerifier;
+}

@@ -15,7 +15,7 @@ use crate::{
 /// its client's, which operators accept within 30 s of their own time.
 pub const DEFAULT_CLOCK_TOLERANCE: Duration = Duration::from_secs(35);
 
-/// Checks tokens against one fixed `cluster.json`, without the network. Prefer [`crate::Verifier`].
+/// Checks tokens against one fixed `cluster.json`, without the network. It is one step of [`crate::Verifier`].
 ///
 /// It promises no revocation: until a token expires, it accepts it repeatedly, and also after a
 /// password change. It accepts keys that the operators have since retired.

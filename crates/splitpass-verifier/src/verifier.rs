@@ -15,12 +15,12 @@ use crate::challenge::{
     CHALLENGE_LIFETIME, StoredChallenge, VerifierId, build_challenge_nonce, is_challenge_nonce,
 };
 use crate::clock::ClockReading;
+use crate::offline::OfflineVerifier;
 use crate::store::{ExpiringMap, MemoryStore};
 use crate::updates::ClusterUpdater;
 use crate::{
     AccountId, Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey,
-    ExpiringStore, Nonce, OfflineVerifier, SessionClaims, StoreError, Token, VerifiedSession,
-    VerifyError,
+    ExpiringStore, Nonce, SessionClaims, StoreError, Token, VerifiedSession, VerifyError,
 };
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;

@@ -2,7 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 use serde_json::{Value, from_value, json};
-use splitpass_verifier::{Cluster, Digest, OfflineVerifier, Timestamp, parse_application_key};
+use splitpass_verifier::internal::OfflineVerifier;
+use splitpass_verifier::{Cluster, Digest, Timestamp, parse_application_key};
 
 #[test]
 fn each_login_gives_its_published_result() {

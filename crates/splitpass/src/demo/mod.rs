@@ -14,7 +14,7 @@ use splitpass_protocol::{OPERATOR_COUNT, Timestamp};
 use splitpass_setup::development::{DevelopmentDirectory, DevelopmentOptions, Placement};
 use splitpass_setup::files::{Access, parse_file};
 use splitpass_setup::{NodeProcess, PortRange, RelayProcess, Signal};
-use splitpass_verifier::OfflineVerifier;
+use splitpass_verifier::internal::OfflineVerifier;
 use tokio::signal::unix::{SignalKind, signal};
 
 const USERNAME: &str = "alice";

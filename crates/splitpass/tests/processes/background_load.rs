@@ -12,7 +12,7 @@ use splitpass_crypto::ExchangeKey;
 use splitpass_protocol::cluster::{Settings, parse_application_key};
 use splitpass_setup::files::{Access, parse_file};
 use splitpass_testkit::{TestCluster, wait_until};
-use splitpass_verifier::OfflineVerifier;
+use splitpass_verifier::internal::OfflineVerifier;
 
 const ACCOUNT_COUNT: usize = 8;
 /// Logins per account between two changes of its password.

@@ -16,7 +16,7 @@ use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
 use splitpass_sim::hooks::HookedPlatform;
-use splitpass_verifier::OfflineVerifier;
+use splitpass_verifier::internal::OfflineVerifier;
 use tokio_util::task::TaskTracker;
 
 use super::network::NetworkEmulator;

@@ -3,8 +3,8 @@
 use splitpass_protocol::{Nonce, Partition};
 use splitpass_sim::Scheduler;
 use splitpass_verifier::{
-    ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier, StoreFuture, Verifier,
-    VerifierConfig, VerifyError,
+    ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, StoreFuture, Verifier, VerifierConfig,
+    VerifyError,
 };
 
 use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
@@ -200,21 +200,4 @@ fn verifier_without_three_answers_for_two_minutes_accepts_no_token() {
     verify_request(&fixture, &verifier, &request).unwrap_err();
     fixture.delay_requests(|_, _| Duration::ZERO);
     verify_request(&fixture, &verifier, &request).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "OfflineVerifier accepts the old password's token")]
-fn known_issue_offline_verifier_refuses_the_token_of_a_replaced_password() {
-    let fixture = Fixture::new(5);
-    let session = fixture.log_in(PASSWORD).0.unwrap();
-    let change =
-        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
-    fixture.block_on(change).unwrap();
-    let result = OfflineVerifier::new(fixture.get_cluster(), "default").verify(
-        &session.encode_token(),
-        &session.compute_proof(),
-        &fixture.application_key,
-        fixture.client.get_platform().get_wall_time(),
-    );
-    assert!(result.is_err(), "OfflineVerifier accepts the old password's token");
 }

@@ -14,7 +14,7 @@ use splitpass_protocol::transport::{ReplyBody, ReplyPacket};
 use splitpass_sim::guesser::Guesser;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
-use splitpass_verifier::OfflineVerifier;
+use splitpass_verifier::internal::OfflineVerifier;
 
 use super::*;
 

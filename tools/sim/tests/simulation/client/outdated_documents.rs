@@ -4,7 +4,7 @@ use splitpass_client_core::InputError;
 use splitpass_crypto::{Argon2Profile, ExchangeKey};
 use splitpass_protocol::cluster::{Cluster, Settings, SignedUpdate};
 use splitpass_protocol::message::Refusal;
-use splitpass_verifier::OfflineVerifier;
+use splitpass_verifier::internal::OfflineVerifier;
 
 use super::*;
 use crate::support::get_operator;

@@ -9,9 +9,10 @@ use splitpass_protocol::cluster::SignatureError;
 use splitpass_protocol::session::Token;
 use splitpass_protocol::{Nonce, Subject, Timestamp};
 use splitpass_sim::workload::create_static_key_verifier;
+use splitpass_verifier::internal::OfflineVerifier;
 use splitpass_verifier::{
-    DEFAULT_CLOCK_TOLERANCE, ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, OfflineVerifier,
-    StoreFuture, VerifiedSession, Verifier, VerifierConfig, VerifyError,
+    DEFAULT_CLOCK_TOLERANCE, ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, StoreFuture,
+    VerifiedSession, Verifier, VerifierConfig, VerifyError,
 };
 
 use super::*;
