@@ -1,6 +1,7 @@
 //! The simulated carriers of sealed packets: datagrams and HTTPS to a node.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -13,8 +14,8 @@ use parking_lot::Mutex;
 use splitpass_client_core::{Carrier, CarrierError, Carriers};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, ReplyBody, ReplyPacket,
-    RequestPacket,
+    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES,
+    ReplyBody, ReplyPacket, RequestPacket,
 };
 
 use crate::{Call, Host, Network, NodeName, ProcessId, RelayBehavior};
@@ -24,6 +25,11 @@ const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The longest delay of a duplicate, and of a replay.
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
 const MAX_REPLAY_DELAY: Duration = Duration::from_secs(90);
+
+thread_local! {
+    /// The large requests that went by HTTPS. No other may need IP fragments.
+    static LARGE_POSTS: RefCell<BTreeSet<([u8; 8], u32)>> = RefCell::default();
+}
 
 /// What happens to a client's datagrams.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -89,8 +95,11 @@ impl Carriers for SimulatedCarriers {
     }
 
     fn send_datagram(&self, address: &str, datagram: &[u8]) {
+        let is_posted =
+            || LARGE_POSTS.with_borrow(|posts| posts.contains(&read_request_id(datagram)));
         assert!(
-            datagram.len() <= MAX_WRITE_DATAGRAM_BYTES,
+            datagram.len() <= MAX_DATAGRAM_BYTES
+                || datagram.len() <= MAX_WRITE_DATAGRAM_BYTES && is_posted(),
             "a datagram has {} bytes",
             datagram.len()
         );
@@ -131,6 +140,9 @@ impl Carriers for SimulatedCarriers {
             return self.network.run_detached(RelayBehavior::serve(&self.network, url, &body));
         };
         let address = origin.strip_prefix("https://").expect("nodes have TLS");
+        if body.len() > PADDED_DATAGRAM_BYTES {
+            LARGE_POSTS.with_borrow_mut(|posts| posts.insert(read_request_id(&body)));
+        }
         let reply = self.send(Carrier::Https, address, &body);
         self.network.run_detached(async move {
             match reply.await? {
@@ -139,6 +151,11 @@ impl Carriers for SimulatedCarriers {
             }
         })
     }
+}
+
+fn read_request_id(bytes: &[u8]) -> ([u8; 8], u32) {
+    let id = RequestPacket::decode(bytes).expect("clients send valid packets").get_id();
+    (id.channel, id.counter)
 }
 
 impl Socket {

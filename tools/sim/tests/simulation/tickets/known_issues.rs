@@ -15,7 +15,7 @@ fn recovery_code_restores_an_account_that_a_password_thief_has_deleted() {
 
 #[test]
 #[should_panic(expected = "a further voided ticket delays the owner's change")]
-fn pending_reset_delays_no_change() {
+fn second_voided_ticket_delays_no_change() {
     let fixture = Fixture::new(2);
     let tickets = [(); 2].map(|()| {
         fixture.advance_time(SECOND);

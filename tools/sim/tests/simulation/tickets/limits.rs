@@ -163,6 +163,6 @@ fn new_cap_counts_the_tickets_that_all_nodes_accepted_under_the_old_one() {
         assert!((0..used_count).all(|index| reset_new_account(&fixture, index).is_ok()));
         limit_registrar(&fixture, &ALL, false, new_cap);
         let count = (100..116).filter(|index| reset_new_account(&fixture, *index).is_ok()).count();
-        assert!(count <= (new_cap as usize).saturating_sub(used_count), "{count} under {new_cap}");
+        assert_eq!(count, (new_cap as usize).saturating_sub(used_count), "{count} under {new_cap}");
     }
 }
