@@ -13,4 +13,5 @@ login returned the code. 339ba26 has the bug too.
 
 **If every read fails,** as for 10 s after one has timed out, the write passes on the
 [inherited key](bug-kb08-code-lost-after-another-device-writes.md), under which the backup stays. `backup_outlasts_a_change_and_a_refresh_that_can_read_no_item`
-lost the code before that. A backup that an earlier release wrote is still lost in that case, because it is under the export key.
+lost the code before that. Neither reproduction shows the bug any more.
+A backup that an earlier release wrote is still lost in that case, because it is under the export key.

@@ -14,3 +14,4 @@ that backup holds it. It saves an item `.confirmed`, and the next login or chang
 **Cost.** After a confirmation with the code, the encrypted backup stays until the next login.
 
 **Tests.** `confirmed_code_in_the_earlier_format_is_not_returned` and `reset_removes_the_replaced_code_in_the_earlier_format` failed before the fix.
+In the reproduction, with the package of 339ba26, no login returns a confirmed code any more.

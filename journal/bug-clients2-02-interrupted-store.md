@@ -11,4 +11,5 @@ Kotlin's catches `Throwable`, and Node.js every value.
 
 **Cost.** The package replaces two more of UniFFI's private functions.
 
-**Test.** `test_interruption_of_a_store_reaches_the_caller_and_keeps_the_login`.
+**Test.** `test_interruption_of_a_store_reaches_the_caller_and_keeps_the_login`. It was not run before the fix, and the
+reproduction, which needs gevent, was not run again.

@@ -11,7 +11,8 @@ code's backup was under a key that earlier passwords reveal.
 
 **Cost.** One more login in that race.
 
-**Test.** `change_that_loses_to_a_new_code_on_its_device_does_not_restore_the_old_key` failed before the fix.
+**Test.** `change_that_loses_to_a_new_code_on_its_device_does_not_restore_the_old_key` failed before the fix. The reproduction, a race, showed it
+for none of 8 accounts in one run.
 
 **A second regression** showed in a random scenario. A change proved its password, two operators then fell silent beside a liar, and its next login reported
 `invalid_credentials`. A write that has proved its password now reports a rejection at its deadline as `unavailable`.

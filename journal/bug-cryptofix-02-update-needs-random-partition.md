@@ -10,4 +10,4 @@
 
 **Cost.** Such a verification takes 1 s longer, at most once in two minutes.
 
-**Test.** `idle_verifier_accepts_a_login_while_other_partitions_lack_a_quorum` failed before the fix.
+**Test.** `idle_verifier_accepts_a_login_while_other_partitions_lack_a_quorum` failed before the fix. In the reproduction all 8 verifiers now accept.
