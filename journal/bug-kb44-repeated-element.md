@@ -13,7 +13,7 @@ The cleanup after a timeout reacts to late evaluations only if no later login ha
 Dropping the repetition would also have closed the leak, but each try in an outage would then leave entries again.
 
 **Cost.** Another password after an undecided login takes one more round, and completes the earlier attempt at all operators. That must not use up a
-ticket's or a new password's entry, so a login with other owner keys repeats nothing. Neither does one after a login that every operator throttled.
+ticket's or a new password's entry, so a login with other owner keys repeats nothing. Neither does one after a login that no operator evaluated.
 
 **Test.** `repeated_element_reveals_a_comparison_only_after_three_operators_have_counted_it`.
 

@@ -100,10 +100,10 @@ impl Login {
         outcome
     }
 
-    /// Lets the next login repeat the attempt, if it has no verdict and may have left an entry.
+    /// Lets the next login repeat the attempt, if it has no verdict and an operator has answered or been
+    /// sent a claim. Another password would otherwise turn an attempt that never arrived into entries.
     fn offer_attempt(&mut self, error: &ClientError) {
-        let may_have_entry = !matches!(error, ClientError::Throttled { .. })
-            || self.is_repetition()
+        let may_have_entry = self.is_repetition()
             || !self.state.list_operators(|it| it.may_have_evaluated).is_empty();
         let has_verdict = *error == ClientError::InvalidCredentials
             || self.state.is_opened

@@ -210,3 +210,14 @@ fn correct_password_logs_in_after_an_undecided_typo() {
     fixture.advance_time(TIMEOUT);
     assert_eq!(count_entries(&fixture), [1; 5]);
 }
+
+#[test]
+fn login_that_reached_no_operator_is_not_completed_by_the_next() {
+    let fixture = Fixture::new(12);
+    let page = fixture.configure_client(|config| config.is_single_user = true);
+    fixture.delay_requests(|_, _| NEVER);
+    fixture.log_in_with(&page, PASSWORD, None).0.unwrap_err();
+    unblock_requests(&fixture);
+    fixture.log_in_with(&page, "typo", None).0.unwrap_err();
+    assert_eq!(count_entries(&fixture), [1; 5]);
+}
