@@ -340,6 +340,9 @@ impl Login {
             self.state.replace_context(Context { timestamp, ..context });
             operators = self.state.contacted;
         }
+        if matches!(self.purpose, Purpose::Session { .. }) {
+            self.expiry = self.select_token_expiry();
+        }
         for operator in operators.iter() {
             let offer = &mut self.state.get_operator_mut(operator).offer;
             offer.take_if(|offer| matches!(offer.stage, Stage::Claimed | Stage::Finished));
@@ -586,10 +589,20 @@ impl Login {
 
     /// Returns the latest expiry that three operators will sign, once three have signed a token.
     ///
-    /// Their lifetimes differ while one of them lacks an update of the settings.
+    /// Their lifetimes differ while one of them lacks an update of the settings. A lifetime that no
+    /// version of the settings has is a lie.
     fn select_token_expiry(&self) -> Option<Timestamp> {
+        let client = &self.exchange.operation.client;
+        let mut clusters = client.shared.list_provisional_clusters();
+        clusters.push(client.get_cluster());
+        let is_listed = |lifetime_s: &u64| {
+            (clusters.iter().flat_map(|cluster| cluster.get_document().iter_settings()))
+                .any(|settings| settings.get_token_lifetime().as_secs() == *lifetime_s)
+        };
         let lifetimes_s = self.payloads.get_statements().map(|statement| match statement? {
-            Statement::Session(claims) => Some(claims.expires_at.saturating_sub(claims.issued_at)),
+            Statement::Session(claims) => {
+                claims.expires_at.checked_sub(claims.issued_at).filter(is_listed)
+            }
             Statement::Write(_) => None,
         });
         let lifetime_s = select_by_rank(&lifetimes_s, OPERATOR_COUNT - THRESHOLD).flatten()?;
@@ -612,8 +625,6 @@ impl Login {
             let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
             ticket = (self.ticket.as_ref())
                 .map(|it| it.build_write_proof(cluster.get_id(), account, intent, expiry));
-        } else {
-            self.expiry = self.select_token_expiry();
         }
         let signature = self.sign_attempt();
         for (operator, session) in operators.iter().zip(sessions) {

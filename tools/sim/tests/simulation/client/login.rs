@@ -1,5 +1,6 @@
 //! Logins with slow, stale, lying and absent operators.
 
+mod token_lifetime;
 mod unfinished;
 
 use itertools::Itertools;
