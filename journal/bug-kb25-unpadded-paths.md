@@ -5,7 +5,7 @@
 **Cause.** A start that waited for capacity, and each of the three reads of a pull from the peers, came before or outside the padding. Both give unlimited
 samples. The only test required a millisecond of a real round trip, which a busy machine takes anyway.
 
-**Fix.** Those reads are padded, except yet the peer's, and so is a first evaluation whose sync ends within the millisecond.
+**Fix.** Those four reads are padded, and so is a first evaluation whose sync ends within the millisecond.
 
 **Cost.** Up to 4.5 ms for a request with `sync`, and up to 1.5 ms for a login on a very fast disk.
 

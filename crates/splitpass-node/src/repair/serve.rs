@@ -34,8 +34,10 @@ pub(crate) async fn handle_peer_request(
             Ok(PeerResponse::Adopted(adopted_count))
         }
         PeerRequest::GetNewerRecord { account, held } => {
+            let read_time = node.environment.get_monotonic_time();
             let record = lock_and_read_record(node, &account)?;
             let is_newer = record.compute_version().supersedes(held.as_ref());
+            node.environment.pad_duration(read_time).await;
             Ok(PeerResponse::Records {
                 records: Vec::from_iter(is_newer.then_some(record)),
                 is_complete: true,

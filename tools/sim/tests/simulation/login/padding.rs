@@ -56,7 +56,7 @@ fn evaluations_reservations_waits_and_refusals_are_padded() {
     assert_padded(&build_start(), |it| matches!(it, Err(Refusal::Throttled { .. })));
 }
 
-/// The three reads are the puller's two and the start's.
+/// The four reads are the puller's two, the peer's and the start's.
 #[test]
 fn each_read_of_a_start_with_sync_is_padded() {
     let fixture = create_fixture(2);
@@ -64,5 +64,5 @@ fn each_read_of_a_start_with_sync_is_padded() {
     request.sync = true;
     let (result, padding_count) =
         count_paddings(&fixture, &Request::Reserve(request), Duration::ZERO);
-    assert_eq!((result.is_ok(), padding_count), (true, 3));
+    assert_eq!((result.is_ok(), padding_count), (true, 4));
 }
