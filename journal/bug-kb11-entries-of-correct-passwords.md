@@ -13,6 +13,7 @@ need three finishes. A client that had opened the envelope knew that its passwor
   a failure, and before its next login (`ProveAttempts`).
 - Each finish carries the same signature, and an operator that missed its own finish fetches it from any one peer. Random seed 259 had
   failed without this: a client exited before two distant operators answered, and one of the three witnesses lost its disk a second later.
+- The reply to a finish always waits for the disk. Before, a crash could restore an account's only entry.
 - A login whose future is dropped ends in the background as at a timeout. Before, only the npm package went on, for 2 s.
 - A login that times out awaits its claims for 3 s, not 500 ms.
 
@@ -22,11 +23,14 @@ same rule for older versions. So whoever can make one could have removed the sam
 or two malicious ones gain nothing. The node derives the attempt from the account and the element: with a free attempt identifier, the owner of any
 account could have marked guesses at another as confirmed. A proof holds no blind, so the stored item gives no test of the password.
 
-**Cost.** One signature per login at the client, 65 bytes per finish, and up to 50 MB per node. One more read of the storage per login. A login after a failed one can wait up to 1 s for the delivery. Nodes of earlier releases refuse
+**Cost.** A second sync in every login's latency. One signature per login at the client, 65 bytes per finish, and up to 50 MB per node. One more read of the storage per login. A login after a failed one can wait up to 1 s for the delivery. Nodes of earlier releases refuse
 the request, and keep their entries as before.
 
 **Tests.** `client::login::unfinished` has the cases, and `login::password_proofs` the forgeries. The expected failure
 `logins_whose_second_round_times_out_do_not_throttle_the_device_key` passed, and two of the new tests replace it.
+
+**The sync had a side effect.** A node now answers a finish's datagram and its HTTPS copy at the same moment, so a client whose UDP worked again could stay on
+HTTPS. A datagram that arrives second now counts for the route too.
 
 **A wrong first version** waited for every delivery. One operator that acknowledged no finish then added a round trip to each login.
 

@@ -324,7 +324,7 @@ impl Driver {
         packet: ReplyPacket,
     ) -> bool {
         let (id, now) = (packet.id, operation.get_monotonic_time());
-        let owners = self.scheduler.list_operators(|it| it.find_request(id).is_some());
+        let owners = self.scheduler.list_operators(|it| it.expects_packet(id));
         let Some(operator) = owners.iter().next() else { return false };
         let Scheduler { deliveries, conditions, .. } = &mut self.scheduler;
         let delivery = &mut deliveries[operator.to_offset()];

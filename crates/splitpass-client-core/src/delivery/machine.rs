@@ -110,6 +110,10 @@ pub struct Delivery {
     pub pending: Option<Pending>,
     /// The carrier of the last reply.
     pub reply_carrier: Option<Carrier>,
+    /// The last request that was answered on another carrier than by datagram.
+    overtaken_id: Option<RequestId>,
+    /// Whether a datagram has brought a reply, even one that another carrier had overtaken.
+    has_datagram_reply: bool,
     avoids_relay: bool,
     /// This operator's position, from 1, among those whose connections show if hints are forged.
     pub(super) probe_number: Option<u32>,
@@ -193,6 +197,8 @@ impl Delivery {
             requests: Vec::new(),
             pending: None,
             reply_carrier: None,
+            overtaken_id: None,
+            has_datagram_reply: false,
             avoids_relay: false,
             probe_number: None,
             defers_retry: false,
@@ -235,6 +241,11 @@ impl Delivery {
         }));
     }
 
+    /// Returns whether a packet with `id` is for [`Self::handle_packet`].
+    pub fn expects_packet(&self, id: RequestId) -> bool {
+        self.find_request(id).is_some() || self.overtaken_id == Some(id)
+    }
+
     /// Handles a packet from any source. `open` authenticates a sealed reply.
     pub fn handle_packet<R>(
         &mut self,
@@ -244,7 +255,16 @@ impl Delivery {
         conditions: &mut Conditions,
         open: impl FnOnce(&[u8]) -> Option<R>,
     ) -> Option<Output<R>> {
-        let index = self.find_request(id)?;
+        let Some(index) = self.find_request(id) else {
+            // A node answers all copies of a request after one disk sync, so the faster carrier can lose.
+            if let (Datagram, ReplyBody::Sealed(reply)) = (carrier, &body)
+                && self.route.get_carrier(now) == Https
+                && open(reply).is_some()
+            {
+                (self.route.carrier, self.has_datagram_reply) = (Some((Datagram, now)), true);
+            }
+            return None;
+        };
         let is_shed = matches!(body, ReplyBody::Hint(Hint::Overloaded | Hint::RateLimited));
         if carrier == Https && !is_shed {
             (conditions.has_connected, self.silence.connection) = (true, None);
@@ -264,9 +284,15 @@ impl Delivery {
                     *average = Some(add_sample(*average, now - time));
                     let longest = &mut conditions.round_trips[carrier as usize];
                     *longest = (*longest).max(Some(add_sample(None, now - time)));
-                    if self.route.get_carrier(now) != carrier {
+                    if self.route.get_carrier(now) != carrier
+                        && !(carrier == Https && self.has_datagram_reply)
+                    {
                         self.route.carrier = Some((carrier, now));
                     }
+                }
+                match carrier {
+                    Datagram => self.has_datagram_reply = true,
+                    _ => self.overtaken_id = Some(id),
                 }
                 (self.reply_carrier, self.silence) = (Some(carrier), Silence::default());
                 self.pending.take_if(|pending| pending.id == Some(id));

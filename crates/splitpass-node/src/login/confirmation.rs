@@ -69,17 +69,15 @@ pub(super) fn is_covered(
 pub(super) fn apply(node: &Node, confirmation: &Confirmation) -> Result<(), StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
     let _guard = node.lock_account(&confirmation.account);
-    apply_locked(node, confirmation, &limits).map(drop)
+    apply_locked(node, confirmation, &limits)
 }
 
 /// As [`apply`], for a caller that holds the account's lock.
-///
-/// Returns whether the account has other entries. A crash that undoes the removal frees no guess.
 pub(super) fn apply_locked(
     node: &Node,
     confirmation: &Confirmation,
     limits: &Limits,
-) -> Result<bool, StoreError> {
+) -> Result<(), StoreError> {
     let Confirmation { account, attempt, version } = confirmation;
     {
         let mut shard = node.login.confirmed.lock_shard(attempt);
@@ -94,7 +92,7 @@ pub(super) fn apply_locked(
             log.store(node, account)?;
         }
         admission::release_locked(node, account, attempt, &log, limits);
-        Ok(!log.get_entries().is_empty())
+        Ok(())
     };
     remove_entries().inspect_err(|_| peer_check::schedule(node, *confirmation))
 }

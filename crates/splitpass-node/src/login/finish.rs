@@ -38,11 +38,11 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
     let (handshake, session_key) = take_handshake(node, &request)?;
     let cluster = node.get_cluster();
     let limits = Limits::new(cluster.get_settings());
-    let (record, has_other_entries) = {
+    let record = {
         let guard = node.lock_account(&handshake.account);
         // The password was correct, so the attempt is no guess even if a check below fails.
         let confirmation = handshake.key.to_confirmation(handshake.account);
-        let has_other_entries = confirmation::apply_locked(node, &confirmation, &limits)?;
+        confirmation::apply_locked(node, &confirmation, &limits)?;
         guard.check_epochs(Some(handshake.epochs))?;
         let record = credential::load_record(node, &handshake.account)?;
         // Under the lock, a write either precedes the version check or sees the lease.
@@ -52,12 +52,10 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
             let now = node.environment.get_monotonic_time();
             node.leases.record_session(&handshake.account, credential.generation, now);
         }
-        (record, has_other_entries)
+        record
     };
-    // A crash may restore an account's only entry, but such entries must not accumulate.
-    if has_other_entries {
-        node.store.flush().await?;
-    }
+    // The reply tells the client that the entry is gone, so a crash must not restore it.
+    node.store.flush().await?;
     check_freshness(node, handshake.timestamp, &limits).map_err(|refusal| match refusal {
         Refusal::ClockSkew => Refusal::UnknownHandshake,
         other => other,

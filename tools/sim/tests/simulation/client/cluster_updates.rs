@@ -108,8 +108,8 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
     fixture
         .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
         .unwrap();
-    // Two credentials, ten subsets in the first login, and a new one in the second.
-    assert_eq!(stretch_count.load(Ordering::Relaxed), 13);
+    // Two credentials and ten subsets. The second login waits for no disk, and begins with the honest one.
+    assert_eq!(stretch_count.load(Ordering::Relaxed), 12);
 }
 
 /// Returns a fixture whose client has logged in, and whose refresh starts arrive 500 ms later.

@@ -153,6 +153,22 @@ fn claims_that_are_answered_after_the_timeout_leave_no_entry() {
 }
 
 #[test]
+fn crash_right_after_a_finish_restores_no_entry() {
+    for seed in 0..8 {
+        let fixture = Fixture::new(seed);
+        fixture.network.set_conditions(NetworkConditions {
+            minimum_delay: Duration::ZERO,
+            maximum_delay: Duration::ZERO,
+            ..Default::default()
+        });
+        fixture.log_in_with(&fixture.create_client_through(&[1, 2, 3]), PASSWORD, None).0.unwrap();
+        (1..=3).for_each(|operator| fixture.crash(get_name(operator)));
+        (1..=3).for_each(|operator| fixture.start(get_name(operator)));
+        assert_eq!(count_entries(&fixture), [0; 5], "seed {seed}");
+    }
+}
+
+#[test]
 fn operators_of_an_earlier_release_get_each_proof_once() {
     let fixture = Fixture::new(7);
     let is_proof = |request: &Request| matches!(request, Request::ProveAttempts { .. });
