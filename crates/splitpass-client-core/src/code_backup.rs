@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
 use splitpass_crypto::{
-    Digest, InheritedKey, OpenedEnvelope, SigningKey, SymmetricKey, compute_digest,
+    Digest, InheritedKey, OpenedEnvelope, SymmetricKey, compute_digest,
 };
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{AccountId, Timestamp};
@@ -64,8 +64,6 @@ struct CopiedBackup {
     saved: SavedCode,
     original_id: Digest,
     copy_id: Digest,
-    /// The device key of the original's credential.
-    device_key: Option<SigningKey>,
 }
 
 /// The contents of a backup.
@@ -221,8 +219,7 @@ impl BackupTransfer {
         inherited_key: &InheritedKey,
     ) -> Result<bool, StorageError> {
         let (backups, earlier) = (&self.backups, self.copied.lock().clone());
-        let (key, device_key) =
-            (inherited_key.derive_key(&backups.account.0), proof.unwrap_device_key());
+        let key = inherited_key.derive_key(&backups.account.0);
         let copy_id = derive_backup_id(&key);
         let is_copied = |it: &CopiedBackup| {
             let keys = backups.list_keys(&proof.envelope);
@@ -241,13 +238,10 @@ impl BackupTransfer {
         let copied = match original {
             Some((original_id, _)) if original_id == copy_id => return Ok(has_copy),
             Some((original_id, saved)) => {
-                Some(CopiedBackup { saved, original_id, copy_id, device_key })
+                Some(CopiedBackup { saved, original_id, copy_id })
             }
-            // Of the writes that may have won, only a refresh keeps the device key, and so the code.
-            None => earlier.map(|it| CopiedBackup { copy_id, ..it }).filter(|it| {
-                let keys = it.device_key.as_ref().zip(device_key.as_ref());
-                keys.is_some_and(|(old, new)| old.expose_seed() == new.expose_seed())
-            }),
+            // A refresh passes the backup's key on, so the write that has won has replaced the code.
+            None => None,
         };
         match &copied {
             Some(CopiedBackup { saved, .. }) => match backups.save_code(&key, saved).await {

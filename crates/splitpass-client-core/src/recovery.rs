@@ -53,8 +53,8 @@ impl Client {
         self.write_by_ticket(&Username::parse(username)?, None, options).await
     }
 
-    /// Replaces the recovery code and the device key, with the password and a `recovery-code`
-    /// ticket. Sessions continue.
+    /// Replaces the recovery code, with the password and a `recovery-code` ticket. Sessions and the
+    /// device key stay.
     ///
     /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn replace_recovery_code(
@@ -159,7 +159,7 @@ impl Client {
             ) => {
                 *operation = operation.create_successor();
                 let lookup =
-                    self.find_earlier_write(operation, &backup, username, password, device);
+                    self.find_earlier_write(operation, &backup, kind, username, password, device);
                 let receipt = lookup.await?.ok_or(error)?;
                 // A login shows the commit at once, but leases on the old password may remain.
                 if receipt.version > 1 && !kind.keeps_password() {
@@ -176,12 +176,15 @@ impl Client {
         &self,
         operation: &mut Operation,
         backup: &CodeBackup,
+        kind: WriteKind,
         username: &Username,
         password: &Password,
         device: &mut Device<'_>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
         // Each attempt to register a taken username would otherwise cost its owner a guess.
-        if !backup.has_other_copy(device.load_concurrent_keys().await).await {
+        // A copy that keeps the password stores no new key, and its look-up has a proven password.
+        let has_concurrent_write = device.load_concurrent_keys().await || kind.keeps_password();
+        if !backup.has_other_copy(has_concurrent_write).await {
             return Ok(None);
         }
         let platform = &*self.shared.platform;

@@ -90,7 +90,7 @@ impl Client {
     pub(super) async fn set_password(
         &self,
         operation: &mut Operation,
-        NewPassword { username, password, device_key, inherited_key, backup }: NewPassword<'_>,
+        NewPassword { username, password, mut device_key, inherited_key, backup }: NewPassword<'_>,
         kind: WriteKind,
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
@@ -117,6 +117,7 @@ impl Client {
                 }
             };
             let key = inheritance.as_ref().map_or_else(|| inherited_key.clone(), |it| it.get_key());
+            device_key = select_kept_key(kind, device).unwrap_or(device_key);
             let credential =
                 dealing.build_credential(username, &device_key, &key, self.get_platform())?;
             let write = Write {
@@ -226,7 +227,7 @@ impl Client {
 
 impl Write<'_> {
     /// Authorizes and commits the value. Returns `None`, with nothing committed, if the operators'
-    /// `cluster.json` has outdated its credential, or that needs another inherited key.
+    /// `cluster.json` has outdated its credential, or that needs another inherited or device key.
     pub async fn run(
         &self,
         operation: &mut Operation,
@@ -274,6 +275,8 @@ impl Write<'_> {
                 if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs)
                     || self.parameters != Some(DealingParameters::new(&operation.cluster))
                     || self.inheritance.is_some_and(|(it, key)| it.get_key() != *key)
+                    || select_kept_key(authorization.statement.intent.kind, device)
+                        .is_some_and(|key| key.get_public_key() != header.device_key)
                 {
                     return Ok(None);
                 }
@@ -475,6 +478,12 @@ fn read_outcome(response: &Response) -> Option<(WriteOutcome, Epochs)> {
         Response::Write { outcome, epochs } => Some((*outcome, *epochs)),
         _ => None,
     }
+}
+
+/// Returns the device key that a write of `kind` must keep, as far as `device` knows it. The write's
+/// login tells it. A new recovery code keeps the password, and so the other devices' key.
+fn select_kept_key(kind: WriteKind, device: &mut Device<'_>) -> Option<SigningKey> {
+    device.get_state().device_key.clone().filter(|_| kind == WriteKind::ReplaceRecoveryCode)
 }
 
 /// Returns the value of `kind`. `recovery_code` is present exactly if that kind sets one.

@@ -208,3 +208,21 @@ fn repetition_without_a_ticket_does_not_renew_an_entry_in_the_ticket_holders_par
     assert_eq!(fill_part(&fixture, |_| {}), 4);
     fixture.log_in(PASSWORD, Some(&fixture.issue_ticket(Action::Admit))).unwrap();
 }
+
+#[test]
+fn new_recovery_code_keeps_the_device_key_of_the_other_devices() {
+    let old_key = SigningKey::from_seed(&[1; 32]);
+    for (seed, has_key, is_current) in [(10, false, false), (11, true, false), (12, true, true)] {
+        let fixture = Fixture::new(seed);
+        let key = if is_current { &fixture.device_key } else { &old_key };
+        let mut device =
+            DeviceState { device_key: has_key.then(|| key.clone()), ..Default::default() };
+        let ticket = fixture.issue_ticket(Action::RecoveryCode);
+        let options = WriteOptions { device: Some(&mut device), ticket: Some(&ticket) };
+        fixture
+            .block_on(fixture.client.replace_recovery_code(USERNAME, PASSWORD, options))
+            .unwrap();
+        assert_eq!(fill_part(&fixture, |_| {}), 6);
+        log_in_as_owner(&fixture).unwrap();
+    }
+}
