@@ -86,6 +86,8 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
             continue;
         }
         let _guard = node.lock_account(&account);
+        // A suspension that the peers have yet to confirm would age the imported entries.
+        node.get_trusted_time()?;
         let stamp = node.get_aging_stamp();
         let mut log = AttemptLog::load(node, &account)?;
         let is_covered = |key, version| confirmation::is_covered(node, &account, key, version);

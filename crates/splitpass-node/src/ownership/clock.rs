@@ -37,6 +37,15 @@ pub struct ClockReport {
     pub trusted_time: Option<Timestamp>,
 }
 
+/// A node's wall clock, and for how long it has run without a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SteadyClock {
+    /// The wall clock.
+    pub wall_time: Timestamp,
+    /// Milliseconds on the monotonic clock since the last step, or since the node's start.
+    pub steady_ms: u64,
+}
+
 /// One peer operator's [`ClockReport`], as offsets from this node's monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClockSample {
@@ -66,6 +75,8 @@ pub(crate) struct Clock {
     time_offset: AtomicI64,
     /// The wall clock's offset when the time was last confirmed. A deviation from it is a step.
     wall_offset: AtomicI64,
+    /// The monotonic time of the start, or at which the last step was confirmed.
+    steady_since: AtomicI64,
     needs_confirmation: AtomicBool,
     /// Whether all five wall clocks agreed with the time in the last round of heartbeats.
     is_unanimous: AtomicBool,
@@ -124,6 +135,7 @@ impl Clock {
         Self {
             time_offset: AtomicI64::new(time - monotonic),
             wall_offset: AtomicI64::new(wall_offset),
+            steady_since: AtomicI64::new(monotonic),
             needs_confirmation: AtomicBool::new(row.needs_confirmation || has_stepped_back),
             is_unanimous: AtomicBool::new(false),
             has_three_witnesses: AtomicBool::new(false),
@@ -155,6 +167,42 @@ impl Clock {
         ClockReport {
             wall_time: environment.get_wall_time(),
             trusted_time: self.read_trusted_time(environment),
+        }
+    }
+
+    pub(crate) fn build_steady_clock(&self, environment: &dyn Environment) -> SteadyClock {
+        let (wall_time, monotonic) =
+            (environment.get_wall_time(), environment.get_monotonic_time());
+        let steady_ms = match self.read_trusted_time(environment) {
+            Some(_) => convert_duration(monotonic) - self.steady_since.load(SeqCst),
+            None => 0,
+        };
+        SteadyClock { wall_time, steady_ms: steady_ms.max(0) as u64 }
+    }
+
+    /// Returns whether a wall clock at `wall_offset` has jumped forward since the last confirmation.
+    pub(crate) fn has_jumped_forward(&self, wall_offset: i64) -> bool {
+        wall_offset - self.wall_offset.load(SeqCst) > STEP_THRESHOLD_MS as i64
+    }
+
+    /// Treats the jump to `wall_offset` as downtime, if three of the operators' `clocks` have reached
+    /// that time without a step. One of them is honest, so the time has really passed.
+    pub(crate) fn record_suspension(
+        &self,
+        monotonic: Duration,
+        wall_offset: i64,
+        clocks: &[SteadyClock],
+    ) {
+        let anchor = self.anchor.lock();
+        let Some(anchor) = *anchor else { return };
+        let wall_time = convert_duration(monotonic) + wall_offset;
+        let is_witness = |clock: &&SteadyClock| {
+            self.agrees(convert_timestamp(clock.wall_time), wall_time)
+                && clock.steady_ms >= wall_time.abs_diff(anchor.time)
+        };
+        if clocks.iter().filter(is_witness).count() >= THRESHOLD {
+            let jump = wall_offset - self.wall_offset.load(SeqCst);
+            self.stamp_offset.fetch_max(self.aging_offset.load(SeqCst) + jump, SeqCst);
         }
     }
 
@@ -197,6 +245,9 @@ impl Clock {
             aging_time: monotonic + aging_offset,
             time: monotonic + verdict.latest_offset,
         });
+        if is_step(self.wall_offset.load(SeqCst), wall_offset) {
+            self.steady_since.store(monotonic, SeqCst);
+        }
         // A reader that sees the new `wall_offset` must also see the new time.
         self.time_offset.store(verdict.time_offset, SeqCst);
         self.wall_offset.store(wall_offset, SeqCst);

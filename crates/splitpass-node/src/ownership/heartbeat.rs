@@ -101,15 +101,18 @@ pub(crate) async fn run_round(node: &Node) {
 
     // Each operator has one vote on the time: that of its node with the shortest round trip.
     let mut samples: BTreeMap<OperatorIndex, (Duration, ClockSample)> = BTreeMap::new();
-    for ((operator, _), result) in targets.keys().zip(results) {
+    let mut peers = BTreeMap::new();
+    for (((operator, _), target), result) in targets.iter().zip(results) {
         if let Some((round_trip, sample)) = result
             && *operator != node.operator
             && round_trip <= state.clock.get_max_round_trip()
             && samples.get(operator).is_none_or(|(shortest, _)| round_trip < *shortest)
         {
             samples.insert(*operator, (round_trip, sample));
+            peers.insert(*operator, target.address);
         }
     }
+    super::suspension::detect_suspension(node, wall_offset, peers).await;
     let samples: Vec<_> = samples.into_values().map(|(_, sample)| sample).collect();
     // Samples from before a suspension would confirm the time at which it began.
     if !is_step(wall_offset, measure_wall_offset(&*node.environment))

@@ -5,7 +5,7 @@ use splitpass_crypto::{Digest, Signature};
 use splitpass_protocol::cluster::ClusterDocument;
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, THRESHOLD};
 
-use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition};
+use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition, SteadyClock};
 
 /// Each operator's claim with the highest epoch for one partition, or `None` for epoch 0.
 pub type PartitionClaims = [Option<SignedClaim>; OPERATOR_COUNT];
@@ -21,6 +21,8 @@ pub enum PeerRequest {
     GetCluster,
     /// As [`Self::ExchangeCluster`], but a fork of the sender's own chain changes nothing.
     OfferCluster(Box<ClusterDocument>),
+    /// Answered by [`PeerResponse::SteadyClock`]. Earlier releases refuse it as invalid.
+    GetSteadyClock,
 }
 
 /// The response to a [`PeerRequest`].
@@ -30,6 +32,8 @@ pub enum PeerResponse {
     Cluster(Box<ClusterDocument>),
     /// See [`PeerRequest::Heartbeat`].
     Heartbeat(Box<HeartbeatResponse>),
+    /// See [`PeerRequest::GetSteadyClock`].
+    SteadyClock(SteadyClock),
 }
 
 /// Which peers a takeover accepts as sources, and how many it needs.

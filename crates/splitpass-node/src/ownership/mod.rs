@@ -9,6 +9,7 @@ pub(crate) mod membership;
 mod messages;
 pub(crate) mod partitions;
 pub(crate) mod position;
+mod suspension;
 
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
 pub use self::claim::{Claim, PartitionRange, SignedClaim};
-pub use self::clock::ClockReport;
+pub use self::clock::{ClockReport, SteadyClock};
 pub use self::messages::{
     HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse, SourceRule,
 };
@@ -63,6 +64,9 @@ pub(crate) fn handle_peer_request(
             node.merge_offered_document(sender, *document)?;
             Ok(build_cluster_response(node))
         }
+        PeerRequest::GetSteadyClock => Ok(PeerResponse::SteadyClock(
+            node.ownership.clock.build_steady_clock(&*node.environment),
+        )),
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
     }
 }
@@ -77,7 +81,7 @@ impl Node {
     ) -> Result<Box<ClusterDocument>, PeerError> {
         match call(self, operator, address, PeerRequest::GetCluster, timeout).await? {
             PeerResponse::Cluster(document) => Ok(document),
-            PeerResponse::Heartbeat(_) => Err(build_variant_error()),
+            _ => Err(build_variant_error()),
         }
     }
 }

@@ -132,6 +132,26 @@ fn suspended_node_does_not_evaluate_a_context_from_before_the_suspension() {
 }
 
 #[test]
+fn suspension_counts_only_if_three_peers_have_had_no_step() {
+    for (stepped_operators, is_credited) in [(&[][..], true), (&[2], true), (&[2, 3], false)] {
+        let simulation = &start_with_account(2);
+        simulation.block_on(async {
+            exhaust_guesses(simulation, &[1, 2, 3]).await;
+            let step_clocks = async {
+                simulation.sleep(MINUTE).await;
+                for operator in stepped_operators {
+                    simulation.get_clock(get_name(*operator)).set_wall_offset(2000);
+                }
+            };
+            join(simulation.suspend(get_name(1), 70 * MINUTE), step_clocks).await;
+            simulation.sleep(10 * SECOND).await;
+            simulation.wait_until_ready().await;
+            assert_eq!(is_throttling(simulation, 1).await, !is_credited, "{stepped_operators:?}");
+        });
+    }
+}
+
+#[test]
 fn paused_process_answers_at_once_without_peers() {
     let simulation = &start_with_account(7);
     simulation.block_on(async {

@@ -15,18 +15,3 @@ fn three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step() {
         assert_eq!(code, "ok", "a clock step stops logins at three reachable operators");
     });
 }
-
-#[test]
-#[should_panic(expected = "throttling outlasts the guess window")]
-fn throttling_ends_on_time_after_a_suspension() {
-    let simulation = &start_with_account(2);
-    simulation.block_on(async {
-        exhaust_guesses(simulation, &[1, 2, 3]).await;
-        simulation.suspend(get_name(1), 70 * MINUTE).await;
-        simulation.sleep(10 * SECOND).await;
-        simulation.wait_until_ready().await;
-        let code = log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await;
-        assert_ne!(code, "throttled", "throttling outlasts the guess window");
-        assert_eq!(code, "ok");
-    });
-}
