@@ -36,9 +36,11 @@ impl Account<'_> {
         let open_count = (count_entries(EntryKind::Shared) + unreserved_count).min(open_limit);
         let used_count = open_count + count_entries(EntryKind::Owner) + reservation_count;
 
-        // Only imported entries exceed the open part, into that of the ticket holders.
-        let excess_count =
-            (reserved_import_count + unreserved_import_count).saturating_sub(open_limit);
+        // Only imported entries with an owner's key exceed the open part, into that of the ticket holders.
+        let proved_count = entries.iter().filter(|(it, _)| it.attempt.may_have_owner_key()).count();
+        let excess_count = (reserved_import_count + unreserved_import_count)
+            .saturating_sub(open_limit)
+            .min(proved_count);
         let ticket_count = entries.iter().filter(|(it, _)| it.attempt.has_admit_ticket()).count();
         let held_count = usize::from(guess_limit / 3 >= 2);
         used_count < open_limit

@@ -208,15 +208,14 @@ impl<'a> Account<'a> {
 
     /// Returns until when each operator may hold the entry of an `attempt` that proved the password.
     ///
-    /// An operator has one only if a fault made it miss the proof, undo the removal or import the
+    /// An operator has one only if a fault made it miss the proof or import the
     /// entry. It keeps it only while it cannot reach three peers that remember the proof.
     fn compute_removal_times(&self, attempt: &Operation) -> EndTimes {
         let sync_us = attempt.end_us.saturating_add(SYNC_DELAY_US);
         let mut recovery_times = EndTimes::default();
         for outage in self.outages.iter_overlapping(attempt.get_call_time(), sync_us) {
-            // With exactly three operators, each has signed and so has seen the proof.
-            let may_lack_proof =
-                outage.kind.loses_memory() || attempt.operators.count() > THRESHOLD;
+            // With exactly three operators, each has signed and so has durably removed the entry.
+            let may_lack_proof = attempt.operators.count() > THRESHOLD;
             if outage.kind == OutageKind::Takeover
                 || may_lack_proof && attempt.operators.contains(outage.operator)
             {

@@ -181,6 +181,10 @@ fn build_lost_proof(history: &mut History) -> Vec<Corruption> {
         ONE_ATTEMPT_FEWER,
         EXPIRED,
         OTHER_OPERATORS,
+        ("each of three operators has finished", Availability, |it| {
+            it.outages[0].kind = Restart;
+            it.operations[..8].iter_mut().for_each(|it| it.operators = build_set(&[1, 2, 3]));
+        }),
         ("three peers remember the proof", Availability, |it| _ = it.outages.pop()),
         ("operator 1 failed after the logins", Availability, |it| {
             it.outages[0].start_us = 12_000_000
@@ -188,11 +192,12 @@ fn build_lost_proof(history: &mut History) -> Vec<Corruption> {
     ]
 }
 
-/// Eight imported guesses fill the open part of 6 and the ticket holders' part of 2.
+/// Eight imported guesses, two of them with the device key, fill the open part of 6 and the ticket holders' part of 2.
 fn build_imported_entries(history: &mut History) -> Vec<Corruption> {
     history.parameters.has_ticket_part = true;
     add_rows(history, 4, (Guess, Unavailable, 10, 10), &[2, 3]);
     add_rows(history, 4, (Guess, Unavailable, 10, 10), &[4, 5]);
+    history.operations[6..8].iter_mut().for_each(|it| it.has_device_key = true);
     add_outages(history, &[1], Takeover, 30, 31);
     add_rows(history, 1, (OLD_LOGIN, Throttled, 50, 50), &[1, 2, 3]);
     set_last_ticket(history, 50);
@@ -201,6 +206,9 @@ fn build_imported_entries(history: &mut History) -> Vec<Corruption> {
         EXPIRED,
         OTHER_OPERATORS,
         OTHER_PARTITION,
+        ("only one guess has the device key", Availability, |it| {
+            it.operations[7].has_device_key = false
+        }),
         ("operator 1 only restarts", Availability, |it| it.outages[0].kind = Restart),
         ("the guesses follow the takeover", Availability, |it| {
             (it.outages[0].start_us, it.outages[0].end_us) = (1, 2);
