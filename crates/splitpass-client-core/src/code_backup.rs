@@ -17,9 +17,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join;
 use parking_lot::Mutex;
-use splitpass_crypto::{
-    Digest, InheritedKey, OpenedEnvelope, SymmetricKey, compute_digest,
-};
+use splitpass_crypto::{Digest, InheritedKey, OpenedEnvelope, SymmetricKey, compute_digest};
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{AccountId, Timestamp};
 
@@ -237,9 +235,7 @@ impl BackupTransfer {
         };
         let copied = match original {
             Some((original_id, _)) if original_id == copy_id => return Ok(has_copy),
-            Some((original_id, saved)) => {
-                Some(CopiedBackup { saved, original_id, copy_id })
-            }
+            Some((original_id, saved)) => Some(CopiedBackup { saved, original_id, copy_id }),
             // A refresh passes the backup's key on, so the write that has won has replaced the code.
             None => None,
         };
