@@ -14,9 +14,10 @@ imports no entries until its time is confirmed, because the credit would age the
 
 **Test.** `suspension_counts_only_if_three_peers_have_had_no_step` replaces the expected failure. `step_frees_no_attempt_even_at_all_five_operators` is unchanged.
 
-## What has no fix
+## What remains
 
 - **Downtime or a suspension without witnesses.** The node has only its own wall clock, and a step of that would free every entry.
 - **A step of 2 s at a node that is cut off.** It could accept timestamps that are fresh by both clocks, which keeps the guess bound. But a machine that resumes from a
   snapshot sees the same jump, and may lack a change that it has acknowledged since. Only a peer can show that, and serving without one would let the old password in.
+  A reviewer noted that a restarted node already serves in that state, so treating a small step as a restart would add no new kind of failure, only one more way to it. That is untried.
   `three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step` is the expected failure.

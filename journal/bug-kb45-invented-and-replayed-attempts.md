@@ -10,7 +10,8 @@
 | Count it against the owner only if its proof verifies under the account's key | The key may have been replaced since, and rows of released formats keep a verified proof without its signature. Ignoring either frees a thief's guesses. The operator also holds valid proofs of the owner's successful logins, which peers forget after a minute. |
 
 An honest source of a real guess and a malicious source of an invented one can send the same row, so the node can only choose between the guess bound and this
-operator's availability. It keeps the bound. `malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node` is the expected failure.
+operator's availability. It keeps the bound. A partial fix is untried: keep every proof's signature, and verify it if the account's key is older than the window.
+That would leave only the owner's own recent proofs, once no peer has rows of a released format. `malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node` is the expected failure.
 
 **Replayed starts.** A start without an owner's signature is one that anybody can make, so the replay gives nothing that six guesses of its own would not:
 see `bug-kb15-throttled-by-others.md`. With a signature, it adds at most one entry per operator for an attempt that the owner did make, and by default the

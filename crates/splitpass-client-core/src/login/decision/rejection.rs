@@ -47,6 +47,12 @@ pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) 
             Availability::Throttling => {}
             Availability::Expected => return None,
             _ if is_awaited_until_timeout(state, operator, rejection) => return None,
+            // Any three evaluations are consistent, so a single liar among them goes unnoticed.
+            Availability::Excluded
+                if rejection.members.count() == THRESHOLD && is_silent(operator) =>
+            {
+                return None;
+            }
             Availability::Excluded => {}
             Availability::Silent(end_time) => end_times.push((index, end_time)),
         }
@@ -151,11 +157,11 @@ fn classify_latest_reply(
 }
 
 /// Returns whether an operator that seems out of service still gets the whole timeout to return.
-///
-/// Any three evaluations are consistent, so a single liar among three members goes unnoticed.
 fn is_awaited_until_timeout(state: &State, operator: &OperatorState, rejection: Rejection) -> bool {
     !rejection.is_consistent && !operator.is_malicious(rejection)
-        || (state.requires_all_answers || rejection.members.count() == THRESHOLD)
-            && operator.reply.is_none()
-            && operator.reachability != Reachability::Unreachable
+        || state.requires_all_answers && is_silent(operator)
+}
+
+fn is_silent(operator: &OperatorState) -> bool {
+    operator.reply.is_none() && operator.reachability != Reachability::Unreachable
 }

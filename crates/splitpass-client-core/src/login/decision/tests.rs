@@ -172,6 +172,8 @@ fn disagreement_is_retried_with_sync_and_ends_as_unavailable() {
 #[test]
 fn rejection_by_three_operators_waits_for_a_silent_one_until_the_timeout() {
     for others in [[Silent, Silent], [Unreachable, Silent], [THROTTLES, Silent]] {
+        // It looks again when a refused connection would end the wait.
+        assert_eq!(select_at(&build_rejected(others, 0), 0), wait_until(1750), "{others:?}");
         assert_eq!(select_at(&build_rejected(others, 0), 9000), WAIT, "{others:?}");
     }
     let state = State { phase: Phase::Expired, ..build_rejected([Silent, Silent], 0) };
@@ -320,7 +322,7 @@ fn rejection_is_throttled_if_an_absent_operator_is_at_its_guess_limit() {
         ([THROTTLES, Throttles(0, 90)], 0, Phase::Waiting, fail_as_throttled(60)),
         ([EVALUATES, THROTTLES], 1, Phase::Waiting, fail_as_throttled(1)),
         ([Unreachable, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
-        ([Silent, THROTTLES], 0, Phase::Waiting, WAIT),
+        ([Silent, THROTTLES], 0, Phase::Waiting, wait_until(1750)),
         ([THROTTLES, THROTTLES], 2, Phase::Waiting, back_off(&[], Some(KeyChange::Discard))),
         // A stale operator does not know the device key.
         ([THROTTLES, Throttles(1, 60)], 1, Phase::Waiting, WAIT),

@@ -150,22 +150,28 @@ fn wrong_password_with_two_silent_operators_is_reported_at_the_timeout() {
 }
 
 #[test]
-fn second_wrong_password_with_a_silent_operator_waits_until_the_timeout() {
-    let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
-    fixture.network.set_interceptor(|network, call| {
-        match call.source == Host::Client && call.destination.operator.get() == 5 {
-            true => futures::future::err(NetworkError("Failed to fetch".to_owned())).boxed(),
-            false => network.transmit(call),
-        }
-    });
-    let mut measure_failure = || {
-        let (result, duration) = fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
-        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-        duration
-    };
-    let duration = measure_failure();
-    assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
-    assert_eq!(measure_failure(), TIMEOUT, "the previous login had four answers");
+fn second_wrong_password_with_silent_operators_waits_until_the_timeout() {
+    let quick = 7 * SECOND / 4..=2 * SECOND - Duration::from_micros(1);
+    for (first_silent_operator, first_durations) in [(5, quick), (4, TIMEOUT..=TIMEOUT)] {
+        let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
+        fixture.network.set_interceptor(move |network, call| {
+            match call.source == Host::Client
+                && call.destination.operator.get() >= first_silent_operator
+            {
+                true => futures::future::err(NetworkError("Failed to fetch".to_owned())).boxed(),
+                false => network.transmit(call),
+            }
+        });
+        let mut measure_failure = || {
+            let (result, duration) =
+                fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
+            assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+            duration
+        };
+        let duration = measure_failure();
+        assert!(first_durations.contains(&duration), "{duration:?}");
+        assert_eq!(measure_failure(), TIMEOUT, "the previous login lacked an answer");
+    }
 }
 
 #[test]
