@@ -11,6 +11,8 @@ reset was acknowledged, and its login was throttled for an hour.
 
 **Test.** `simultaneous_typos_after_a_change_leave_the_held_entry_for_a_reset` got `throttled` before the fix. The reproduction no longer shows the bug.
 
-**A second way.** A thief filled three entries between a change's authorization and its commit, and the change then opened the held one to it.
-Only a reset or a registration opens it now: whoever changes a password has just had capacity. That costs one more read for a start in the owner's part.
-`typos_around_the_commit_of_a_change_leave_the_held_entry_for_a_reset` got `throttled` before.
+**Open: a second way.** A thief fills three entries between a change's authorization and its commit, and the change then opens the held one to it.
+`known_issue_typos_around_the_commit_of_a_change_leave_the_held_entry_for_a_reset` is the expected failure.
+
+Opening the entry only after a reset fixed that, and was undone. In random seed 2690 the owner's own login overlapped its change and left an entry, and its device was then
+throttled (`owner_logs_in_after_logins_that_overlapped_its_change`). Operators see the same in both cases, so one held entry serves only one of them, and the second needs no thief.

@@ -76,7 +76,7 @@ pub(super) struct Usage {
 pub(super) struct Access {
     /// The class that the start has a verified proof for.
     pub class: Class,
-    /// The version that set the account's password without a login, or 0 if none did.
+    /// The version that set the account's password, or 0 without an account.
     pub generation: u64,
 }
 
@@ -189,7 +189,7 @@ impl Usage {
     /// Counts `entries`, for a start at the password that `generation` set.
     ///
     /// An owner who fills the limit with typos and then resets must be able to log in. The held
-    /// entries therefore open once a password is reset, until an attempt at it uses the owner's part.
+    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
     pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
         let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
         let is_new_password = entries.iter().any(is_previous)

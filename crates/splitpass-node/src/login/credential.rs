@@ -8,7 +8,7 @@ use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{AccountId, Epochs};
 
 use crate::Node;
-use crate::records::{LoginRecord, read_write_kind};
+use crate::records::LoginRecord;
 
 /// The fraction of missing shares in a smaller group would tell too much about its members.
 const MIN_GROUP_ACCOUNT_COUNT: u64 = 64;
@@ -23,19 +23,6 @@ pub(super) struct EvaluationInput {
 /// Reads the committed record of `account`. A name that was never used has version 0.
 pub(super) fn load_record(node: &Node, account: &AccountId) -> Result<LoginRecord, StoreError> {
     Ok(node.store.read(Table::Logins, &account.0)?.unwrap_or_default())
-}
-
-/// Returns the version that set the password of `record` if that needed no login, and otherwise 0.
-///
-/// Whoever changes a password has just had capacity, and needs no held entry.
-pub(super) fn read_reset_version(
-    node: &Node,
-    account: &AccountId,
-    record: &LoginRecord,
-) -> Result<u64, StoreError> {
-    let generation = record.account.as_ref().map_or(0, |real| real.generation);
-    let kind = read_write_kind(node, account, generation)?;
-    Ok(if kind.is_some_and(|kind| !kind.is_by_password()) { generation } else { 0 })
 }
 
 /// Returns the credential's digest. Clients see it only through keyed functions, so fake credentials

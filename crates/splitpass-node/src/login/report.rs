@@ -55,7 +55,7 @@ impl Node {
         let guard = self.lock_account(account);
         guard.check_serving()?;
         let record = credential::load_record(self, account)?;
-        let generation = credential::read_reset_version(self, account, &record)?;
+        let generation = record.account.as_ref().map_or(0, |live| live.generation);
         let mut log = AttemptLog::load(self, account)?;
 
         let has_capacity = |log: &AttemptLog, class| {

@@ -85,7 +85,7 @@ struct Snapshot {
 #[derive(Clone, Copy)]
 struct Verification {
     version: u64,
-    access: Access,
+    class: Class,
 }
 
 enum Decision {
@@ -221,16 +221,7 @@ impl Start<'_> {
                 Decision::Admitted(admission) => return Ok((snapshot, admission)),
                 Decision::NeedsProof => {
                     let class = self.verify_proof(request, &snapshot.record)?;
-                    let generation = match class {
-                        Class::Owner => credential::read_reset_version(
-                            self.node,
-                            &self.account,
-                            &snapshot.record,
-                        )?,
-                        _ => 0,
-                    };
-                    let access = Access { class, generation };
-                    verification = Some(Verification { version: snapshot.record.version, access });
+                    verification = Some(Verification { version: snapshot.record.version, class });
                 }
                 Decision::Wait(receiver) => {
                     may_wait = false;
@@ -290,8 +281,10 @@ impl Start<'_> {
         let admission_request = AdmissionRequest {
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
-            access: verification
-                .map_or(Access { class: Class::Open, generation: 0 }, |it| it.access),
+            access: Access {
+                class: verification.map_or(Class::Open, |it| it.class),
+                generation: record.account.as_ref().map_or(0, |real| real.generation),
+            },
             is_claim: request.claim_reservation && !is_outdated_claim,
             // The attempt may have proved another version's password, and its client finished.
             needs_reservation: confirmed_version.is_some()

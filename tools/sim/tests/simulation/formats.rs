@@ -49,6 +49,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<takeover::PeerRequest>("version-5/peer-request-takeover");
     check_encoding::<takeover::PeerResponse>("version-5/peer-response-takeover");
     check_encoding::<ownership::PeerRequest>("version-5/peer-request-ownership");
+    check_encoding::<Request>("version-5/request");
+    check_encoding::<login::PeerRequest>("version-5/peer-request-login");
+    check_encoding::<login::PeerResponse>("version-5/peer-response-login");
+    check_encoding::<ownership::PeerResponse>("version-5/peer-response-ownership");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 
