@@ -6,15 +6,18 @@
 
 **Cause.** A node kept its wall clock within 15 s of its peers, and an authorization tolerates only 3 s.
 
-**Fix.** A time that is over 1 s from the median of the agreeing wall clocks moves to that median. A node that has seen only two agreeing peers
-since its start moves by 500 ms per heartbeat.
+**Fix.** If three peers agree with the wall clock, a time that is over 1 s from their median moves to that median. The correction is stored, and a restarted
+node resumes it once two peers answer.
 
-**Cost.** Two malicious operators can move the time of a node that starts without contact to the other two, by at most 15 s and until that contact.
-The threat model already allows such a node 30 s.
+**Cost.** A heartbeat that takes over 2 s no longer confirms the time.
 
-**Tests.** Three in `recovery::clock`, which failed before the fix.
-The reproduction no longer shows the bug.
+**Tests.** Four in `recovery::clock`. The reproduction no longer shows the bug.
 
-**Wrong guess.** I first let any two peers move the time slowly. `two_peers_cannot_move_the_time` failed, so a time that three have confirmed now stays.
+**Wrong guesses.** A language model that tested the first fix found three faults in it.
 
-**Left.** A clock that drifts by 3 s while only three operators run stays off until its node restarts or a fourth operator returns.
+- It let two peers move a node that no third had seen since its start. Two liars could then shift it by 15 s, so that rule is gone.
+- A pause during a round of heartbeats skewed all samples by half the pause, and the node followed them.
+- A restart forgot the correction, which two fast clocks among four could not restore.
+
+**Left.** A clock that goes wrong while only three operators run still blocks writes, until a fourth returns. The node sees exactly what it would see with a correct
+clock and two liars. `node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change` is expected to fail.

@@ -58,7 +58,8 @@ pub(crate) struct ClockSample {
 pub(crate) struct ClockRow {
     aging_time: i64,
     time: i64,
-    /// `time` minus the wall clock, if the peers had overruled the wall clock; else 0.
+    /// The node's time minus the wall clock, if the peers had overruled the wall clock; else 0. `time`
+    /// includes it only if it exceeds the tolerance.
     correction: i64,
     needs_confirmation: bool,
     anchor: Option<Anchor>,
@@ -80,8 +81,8 @@ pub(crate) struct Clock {
     needs_confirmation: AtomicBool,
     /// Whether all five wall clocks agreed with the time in the last round of heartbeats.
     is_unanimous: AtomicBool,
-    /// Whether three peers have agreed with the wall clock since the start.
-    has_three_witnesses: AtomicBool,
+    /// The stored correction if it is within `tolerance`. The first verdict starts from it.
+    pending_correction: AtomicI64,
     aging_offset: AtomicI64,
     /// `aging_offset` plus the downtime that awaits the peers' agreement.
     stamp_offset: AtomicI64,
@@ -123,7 +124,11 @@ impl Clock {
 
     fn resume(row: ClockRow, monotonic: Duration, wall_offset: i64, settings: &Settings) -> Self {
         let monotonic = convert_duration(monotonic);
-        let time = monotonic + wall_offset + row.correction;
+        let tolerance = settings.get_context_lifetime() / 2;
+        // The wall clock may have been set meanwhile, so a small correction waits for two peers.
+        let is_small = Duration::from_millis(row.correction.unsigned_abs()) <= tolerance;
+        let correction = if is_small { 0 } else { row.correction };
+        let time = monotonic + wall_offset + correction;
         let has_stepped_back = time + (STEP_THRESHOLD_MS as i64) < row.time;
         // Downtime beyond an attempt's lifetime frees nothing more. The bound limits how long a
         // wrong wall clock prolongs the attempts that are stamped before the peers answer.
@@ -138,11 +143,11 @@ impl Clock {
             steady_since: AtomicI64::new(monotonic),
             needs_confirmation: AtomicBool::new(row.needs_confirmation || has_stepped_back),
             is_unanimous: AtomicBool::new(false),
-            has_three_witnesses: AtomicBool::new(false),
+            pending_correction: AtomicI64::new(row.correction - correction),
             aging_offset: AtomicI64::new(row.aging_time - monotonic),
             stamp_offset: AtomicI64::new(row.aging_time + downtime - monotonic),
             anchor: Mutex::new(row.anchor),
-            tolerance: settings.get_context_lifetime() / 2,
+            tolerance,
         }
     }
 
@@ -154,10 +159,15 @@ impl Clock {
         let (time_offset, wall_offset) =
             (self.time_offset.load(SeqCst), self.wall_offset.load(SeqCst));
         let is_corrected = !self.agrees(time_offset, wall_offset);
+        let correction = time_offset + self.pending_correction.load(SeqCst) - wall_offset;
         ClockRow {
             aging_time: monotonic + self.aging_offset.load(SeqCst),
             time: monotonic + if is_corrected { time_offset } else { wall_offset },
-            correction: if is_corrected { time_offset - wall_offset } else { 0 },
+            correction: if correction.unsigned_abs() > MAX_MEDIAN_DISTANCE_MS {
+                correction
+            } else {
+                0
+            },
             needs_confirmation: is_corrected || !is_trusted,
             anchor,
         }
@@ -206,9 +216,10 @@ impl Clock {
         }
     }
 
-    /// Returns the longest round trip of a usable sample.
+    /// Returns the longest round trip of a usable sample, whose error is up to half of that. Only a
+    /// pause of this process makes a heartbeat take longer.
     pub(crate) fn get_max_round_trip(&self) -> Duration {
-        2 * self.tolerance
+        2 * self.tolerance.min(Duration::from_millis(MAX_MEDIAN_DISTANCE_MS))
     }
 
     /// Confirms or corrects the time from at most one sample per peer operator, all taken while the
@@ -224,9 +235,11 @@ impl Clock {
         let wall_offsets = samples.iter().map(|sample| sample.wall_offset).chain([wall_offset]);
         let agreeing_count = wall_offsets.filter(|offset| self.agrees(*offset, current)).count();
         self.is_unanimous.store(agreeing_count == OPERATOR_COUNT, SeqCst);
-        let Some(verdict) = self.judge_samples(current, wall_offset, samples) else {
+        let corrected = current + self.pending_correction.load(SeqCst);
+        let Some(verdict) = self.judge_samples(corrected, wall_offset, samples) else {
             return false;
         };
+        self.pending_correction.store(0, SeqCst);
         let monotonic = convert_duration(monotonic);
         let (mut aging_offset, stamp_offset) =
             (self.aging_offset.load(SeqCst), self.stamp_offset.load(SeqCst));
@@ -255,8 +268,7 @@ impl Clock {
         is_changed
     }
 
-    /// Decides the time. Two operators cannot move it beyond `tolerance` from the wall clock, and not
-    /// at all once a third has confirmed it.
+    /// Decides the time. Every rule needs three operators to agree, so two cannot move it.
     fn judge_samples(&self, current: i64, wall: i64, samples: &[ClockSample]) -> Option<Verdict> {
         let mut wall_offsets: Vec<_> = samples.iter().map(|sample| sample.wall_offset).collect();
         wall_offsets.retain(|offset| self.agrees(*offset, wall));
@@ -266,7 +278,7 @@ impl Clock {
             let followed =
                 clamp_to_median(current, &wall_offsets).clamp(current.min(wall), current.max(wall));
             return Some(Verdict {
-                time_offset: self.correct_outlier(followed, wall, wall_offsets),
+                time_offset: correct_outlier(followed, wall, wall_offsets),
                 earliest_offset: earliest.min(wall),
                 latest_offset: latest.max(wall),
                 confirms_wall_clock: true,
@@ -295,25 +307,6 @@ impl Clock {
             latest_offset: offsets.into_iter().fold(time_offset, i64::max),
             confirms_wall_clock: false,
         })
-    }
-
-    /// Moves `offset` toward the median of `wall` and the `peer_offsets` that agree with it, if it is
-    /// too far from that for a write.
-    fn correct_outlier(&self, offset: i64, wall: i64, mut peer_offsets: Vec<i64>) -> i64 {
-        let has_three_peers = peer_offsets.len() >= THRESHOLD;
-        let max_step = match self.has_three_witnesses.fetch_or(has_three_peers, SeqCst) {
-            _ if has_three_peers => i64::MAX,
-            // Two peers may both be malicious, so they only outvote a clock that nobody else has seen.
-            true => 0,
-            false => STEP_THRESHOLD_MS as i64,
-        };
-        peer_offsets.push(wall);
-        peer_offsets.sort_unstable();
-        let distance = clamp_to_median(offset, &peer_offsets) - offset;
-        match distance.unsigned_abs() > MAX_MEDIAN_DISTANCE_MS {
-            true => offset + distance.clamp(-max_step, max_step),
-            false => offset,
-        }
     }
 
     fn agrees(&self, first: i64, second: i64) -> bool {
@@ -384,6 +377,16 @@ impl Node {
 fn clamp_to_median(offset: i64, sorted_offsets: &[i64]) -> i64 {
     let count = sorted_offsets.len();
     offset.clamp(sorted_offsets[(count - 1) / 2], sorted_offsets[count / 2])
+}
+
+/// Moves `offset` to the median of `wall` and the `peer_offsets` that agree with it, if it is too far
+/// from that for a write. Two peers may both be malicious, so it takes three.
+fn correct_outlier(offset: i64, wall: i64, mut peer_offsets: Vec<i64>) -> i64 {
+    let has_quorum = peer_offsets.len() >= THRESHOLD;
+    peer_offsets.push(wall);
+    peer_offsets.sort_unstable();
+    let median = clamp_to_median(offset, &peer_offsets);
+    if has_quorum && median.abs_diff(offset) > MAX_MEDIAN_DISTANCE_MS { median } else { offset }
 }
 
 /// Returns the wall clock minus the monotonic clock, which only a step or a suspension changes.

@@ -180,22 +180,6 @@ fn three_ready_operators_commit_a_change_beside_a_clock_that_is_four_seconds_fas
 }
 
 #[test]
-fn node_follows_its_only_two_peers_from_a_clock_that_is_seconds_off() {
-    for offset_ms in [-14_000, -4000, 4000, 14_000] {
-        let simulation = &start_with_account(8);
-        simulation.block_on(async {
-            crash_nodes(simulation, &[1, 4, 5]);
-            simulation.sleep(MINUTE).await;
-            simulation.get_clock(get_name(1)).set_wall_offset(offset_ms);
-            simulation.start(get_name(1));
-            simulation.sleep(MINUTE).await;
-            assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok", "{offset_ms}");
-            assert!([2, 3].iter().all(|it| measure_error(simulation, *it) < SECOND / 10));
-        });
-    }
-}
-
-#[test]
 fn two_clocks_that_are_seconds_off_move_no_other_operator() {
     let simulation = &start_with_account(9);
     simulation.block_on(async {
@@ -204,5 +188,46 @@ fn two_clocks_that_are_seconds_off_move_no_other_operator() {
         start_nodes(simulation, &[4, 5]);
         simulation.sleep(10 * SECOND).await;
         assert!((1..=5).all(|it| measure_error(simulation, it) < SECOND / 10));
+    });
+}
+
+#[test]
+fn small_correction_survives_a_restart_beside_too_few_correct_clocks() {
+    for (fast, stopped) in [(&[4, 5][..], &[1][..]), (&[5], &[1, 2])] {
+        let simulation = &start_with_account(10);
+        simulation.block_on(async {
+            let restart_with_offset = async |offset_ms| {
+                for name in fast.iter().copied().map(get_name) {
+                    simulation.crash(name);
+                    simulation.sleep(10 * SECOND).await;
+                    simulation.get_clock(name).set_wall_offset(offset_ms);
+                    simulation.start(name);
+                    simulation.sleep(20 * SECOND).await;
+                }
+            };
+            restart_with_offset(5000).await;
+            crash_nodes(simulation, stopped);
+            // In the second restart, the administrators have corrected the clocks.
+            for offset_ms in [5000, 0] {
+                restart_with_offset(offset_ms).await;
+                let is_correct = |it: &u8| measure_error(simulation, *it) < SECOND / 10;
+                assert!(fast.iter().all(is_correct), "{fast:?}, {offset_ms}");
+            }
+        });
+    }
+}
+
+#[test]
+fn pause_during_a_round_of_heartbeats_does_not_move_the_time() {
+    let simulation = &start_with_account(11);
+    simulation.block_on(async {
+        // A round begins when the node resumes, so the next pause falls within it.
+        for _ in 0..4 {
+            simulation.pause(get_name(1));
+            simulation.sleep(8 * SECOND).await;
+            simulation.resume(get_name(1));
+            simulation.sleep(Duration::from_micros(100)).await;
+            assert!(measure_error(simulation, 1) < SECOND / 10);
+        }
     });
 }

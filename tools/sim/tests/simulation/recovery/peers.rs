@@ -237,7 +237,7 @@ fn position_from_before_a_rebuild_forces_no_second_one() {
 
 #[test]
 fn two_peers_cannot_move_the_time() {
-    for offset in [10 * SECOND, 120 * MINUTE] {
+    for (offset, is_restarted) in itertools::iproduct!([10 * SECOND, 120 * MINUTE], [false, true]) {
         let simulation = &start_with_account(6);
         tamper_with_heartbeats(simulation, move |response| {
             response.clock.wall_time = response.clock.wall_time + offset;
@@ -245,6 +245,9 @@ fn two_peers_cannot_move_the_time() {
         });
         simulation.block_on(async {
             crash_nodes(simulation, &[2, 3]);
+            if is_restarted {
+                simulation.restart(get_name(1));
+            }
             simulation.sleep(10 * MINUTE).await;
             let true_time = simulation.get_clock(get_name(2)).get_wall_time();
             assert!(simulation.get_node(get_name(1)).get_time().abs_diff(true_time) < SECOND / 10);

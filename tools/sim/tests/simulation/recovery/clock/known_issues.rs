@@ -15,3 +15,18 @@ fn three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step() {
         assert_eq!(code, "ok", "a clock step stops logins at three reachable operators");
     });
 }
+
+#[test]
+#[should_panic(expected = "a clock that only two peers have seen blocks writes")]
+fn node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change() {
+    let simulation = &start_with_account(8);
+    simulation.block_on(async {
+        crash_nodes(simulation, &[1, 4, 5]);
+        simulation.get_clock(get_name(1)).set_wall_offset(4000);
+        simulation.start(get_name(1));
+        simulation.sleep(MINUTE).await;
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+        let code = change_password(simulation, &[1, 2, 3]).await;
+        assert_eq!(code, "ok", "a clock that only two peers have seen blocks writes");
+    });
+}
