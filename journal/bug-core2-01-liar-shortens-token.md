@@ -8,4 +8,4 @@
 
 **Cost.** None. A liar beside two slow operators can still choose an earlier lifetime of the cluster, as an operator that missed the update would.
 
-**Test.** `liar_that_signs_an_expired_token_does_not_shorten_the_result`.
+**Test.** `liar_that_signs_an_expired_token_does_not_shorten_the_result`. The reproduction no longer shows the bug.

@@ -15,7 +15,7 @@ them, and counts only if no update has followed. A ticket is authentic if its tw
 **Cost.** A start with a ticket verifies it even if the open part has room. The attempt row has a new class in format version 5. A source sends a mark as a
 repetition of the entry, which earlier releases merge away.
 
-**Tests.** `tickets::admission::rebuilds`. Its first test was an expected failure, and the other two hold the bound.
+**Tests.** `tickets::admission::rebuilds`. Its first test was an expected failure, and the other two hold the bound. The reproduction no longer shows the bug.
 
 ## What remains
 
