@@ -393,6 +393,21 @@ fn connections_get_a_sixteenth_of_an_overloaded_node_and_an_authorized_write_goe
 }
 
 #[test]
+fn handshakes_beside_as_many_packets_get_neither_more_nor_less_than_their_share() {
+    let mut worker = Worker::new(0);
+    for index in 0..2000 {
+        let address = Ipv4Addr::from_bits(index).into();
+        let (rank, _) = worker.admission.admit_connection(address, worker.get_now()).unwrap();
+        worker.admission.enqueue(rank, ORIGIN, (0, rank.level), worker.time);
+        worker.submit_starts(1);
+    }
+    // 32 passes of four batches.
+    worker.run_passes(128, |_| {});
+    let counts = [Level::Connection, Level::First].map(|it| worker.count_served(it));
+    assert_eq!(counts, [8, 120 * BATCH_LENGTH]);
+}
+
+#[test]
 fn a_full_queue_sheds_its_last_job() {
     let mut worker = Worker::new(0);
     worker.submit_requests(5, 1, ORIGIN);

@@ -112,6 +112,19 @@ fn new_logins_are_served_within_two_seconds_of_an_outage_of_three_operators() {
 }
 
 #[test]
+fn no_login_fails_two_seconds_after_an_overload_or_an_outage_at_80_percent() {
+    let scenario = build_scenario().with_peak_load(0..22, 0.8);
+    let outage = (0..3).fold(scenario.clone(), |it, operator| it.with_fault(operator, 0..11, 0.0));
+    for scenario in [scenario.with_peak_load(1..11, 2.2), outage] {
+        let report = run_load(&scenario, 1);
+        assert!(Interval::count_failures(&report.get_interval(9..11).latencies) > 1000);
+        let latencies = report.get_interval(13..22).latencies;
+        assert!(latencies.len() > 10_000);
+        assert_eq!(Interval::count_failures(&latencies), 0);
+    }
+}
+
+#[test]
 fn in_an_overload_retries_and_connections_leave_most_of_the_capacity_to_logins() {
     let (report, capacity) = run_overload(build_scenario(), Carrier::Datagram);
     // From 10 s on, as many logins time out as begin. A repeated SYN counts as a connection.
