@@ -119,12 +119,16 @@ test("a distant IPv4 address connects although the IPv6 address fails at once", 
 });
 
 test("a call succeeds although all idle connections have fallen silent", async (context) => {
-  const pairs = [];
+  const [pairs, loginCount] = [[], 40];
   const firewall = net.createServer((socket) => {
     const upstream = net.connect(cluster.relayPort, LOOPBACK.address);
     for (const end of [socket, upstream]) end.on("error", () => undefined);
     pairs.push([socket, upstream]);
-    socket.pipe(upstream).pipe(socket);
+    // No request is answered before each has a connection of its own.
+    if (pairs.length < loginCount) return;
+    for (const [front, back] of pairs.slice(pairs.length === loginCount ? 0 : -1)) {
+      front.pipe(back).pipe(front);
+    }
   });
   await once(firewall.listen(0, LOOPBACK.address), "listening");
   context.after(() => {
@@ -132,13 +136,16 @@ test("a call succeeds although all idle connections have fallen silent", async (
     firewall.close();
   });
   const url = `http://${LOOPBACK.address}:${firewall.address().port}`;
-  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 10_000 });
+  const client = await createClient({ relay: url, transport: "relay" });
   const fail = (_, index) =>
     assert.rejects(client.login(`nobody-${index}`, PASSWORD), { code: "invalid_credentials" });
-  await Promise.all(Array.from({ length: 40 }, fail));
-  assert.ok(pairs.length >= 30, `${pairs.length} connections`);
+  await Promise.all(Array.from({ length: loginCount }, fail));
+  // The logins' background requests would open connections that work.
+  await sleep(1500);
   for (const [socket, upstream] of pairs) socket.unpipe(upstream);
-  await client.login("alice", PASSWORD);
+  // All clients of a process share its connections.
+  const nextClient = await createClient({ relay: url, transport: "relay", timeoutMs: 10_000 });
+  await nextClient.login("alice", PASSWORD);
 });
 
 test("a failed call closes the connections that a proxy has not answered", async (context) => {
