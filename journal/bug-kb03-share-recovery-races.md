@@ -16,5 +16,7 @@ release take no part in reservations.
 `share_that_arrives_before_its_key_epoch_is_opened_without_a_login` failed before the fix.
 The reproduction of three simultaneous replacements no longer shows the bug.
 
-**Rejected.** Counting a share under an unknown epoch as missing would let any user raise the alert for good. Share recovery is still not part of
-the random scenarios.
+**Rejected.** Counting a share under an unknown epoch as missing would let any user raise the alert for good.
+
+**Random scenarios.** A fifth of them now replace operators and erase keys beside the other faults (`tools/sim/src/scenario/shares.rs`). In 6,400 seeds they found no bug in the product. One
+early failure was the workload's: it required an application to accept a token whose signer had been replaced meanwhile.

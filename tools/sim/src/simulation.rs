@@ -190,9 +190,16 @@ impl Simulation {
 
     /// Destroys the keys and disks of `operator`, and starts its nodes again under a new entry.
     pub fn replace_operator(&self, operator: OperatorIndex) {
-        let names: Vec<_> =
-            self.list_nodes().into_iter().filter(|it| it.operator == operator).collect();
-        names.iter().for_each(|name| self.wipe(*name));
+        self.publish_cluster(self.prepare_replacement(operator));
+        let names = self.list_nodes().into_iter().filter(|it| it.operator == operator);
+        names.for_each(|name| self.start(name));
+    }
+
+    /// Stops the nodes of `operator`, empties their disks and gives it new private keys. Returns the
+    /// unpublished document that lists those.
+    pub fn prepare_replacement(&self, operator: OperatorIndex) -> Cluster {
+        let names = self.list_nodes().into_iter().filter(|it| it.operator == operator);
+        names.for_each(|name| self.wipe(name));
         let (cluster, epoch_keys) =
             (self.get_cluster(), self.scheduler.sample(EpochKeys::generate));
         let entry = cluster.get_operator(operator);
@@ -213,8 +220,7 @@ impl Simulation {
             self.get_keys(operator).get_enumeration_key().clone(),
         );
         self.set_keys(&Arc::new(keys.expect("there is an epoch")));
-        self.publish_cluster(cluster);
-        names.into_iter().for_each(|name| self.start(name));
+        cluster
     }
 
     /// Returns the private keys of `operator`.

@@ -9,6 +9,7 @@ use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::Cluster;
 
 use super::Scenario;
+use super::shares::DormantAccounts;
 use crate::{DiskImage, Host, NetworkConditions, NodeName};
 
 /// A rebuild needs three intact peers, and the median time needs three correct clocks.
@@ -33,6 +34,8 @@ enum Fault {
     Resharding,
     Replacement,
     KeyRotation,
+    KeyErasure,
+    OperatorReplacement,
 }
 
 /// Each fault as often as it should be sampled.
@@ -61,12 +64,29 @@ const FAULTS: [Fault; 19] = {
     ]
 };
 
+/// What scenarios with dormant accounts sample in addition.
+const SHARE_FAULTS: [Fault; 10] = {
+    use Fault::{EmptyDisk, KeyErasure as Erasure, OperatorReplacement as Replacement};
+    [
+        Replacement,
+        Replacement,
+        Replacement,
+        Replacement,
+        Replacement,
+        Erasure,
+        Erasure,
+        Erasure,
+        EmptyDisk,
+        EmptyDisk,
+    ]
+};
+
 impl Fault {
     /// Returns `None` for a fault that permits no refusal.
     fn get_outage_kind(self, has_restarted: bool) -> Option<OutageKind> {
         use Fault::*;
         match self {
-            KeyRotation | SlowDisk => None,
+            KeyRotation | KeyErasure | SlowDisk => None,
             Pause | Partition | OneWayPartition | LossyNetwork | FullDisk => {
                 Some(OutageKind::Unreachable)
             }
@@ -74,7 +94,9 @@ impl Fault {
             PowerLoss | PowerLossOfAll => Some(OutageKind::Restart),
             ClockStep if has_restarted => Some(OutageKind::RestartWithWrongClock),
             ClockStep => Some(OutageKind::Unreachable),
-            EmptyDisk | OldDisk | Resharding | Replacement => Some(OutageKind::Takeover),
+            EmptyDisk | OldDisk | Resharding | Replacement | OperatorReplacement => {
+                Some(OutageKind::Takeover)
+            }
         }
     }
 }
@@ -86,15 +108,18 @@ impl Scenario {
             if !self.is_active() {
                 return;
             }
-            let fault = FAULTS[self.sample_range(0..FAULTS.len())];
+            let share_faults = self.dormant_accounts.iter().flat_map(|_| SHARE_FAULTS);
+            let faults = Vec::from_iter(FAULTS.into_iter().chain(share_faults));
+            let fault = faults[self.sample_range(0..faults.len())];
             let operators = match fault {
                 Fault::PowerLossOfAll | Fault::LossyNetwork => OperatorIndex::ALL.to_vec(),
                 _ => vec![OperatorIndex::ALL[self.sample_range(0..OperatorIndex::ALL.len())]],
             };
             let counter = match fault {
-                Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement => {
-                    Some(&self.lost_disk_count)
-                }
+                Fault::EmptyDisk
+                | Fault::OldDisk
+                | Fault::Replacement
+                | Fault::OperatorReplacement => Some(&self.lost_disk_count),
                 Fault::Resharding => Some(&self.resharding_count),
                 Fault::ClockStep | Fault::Suspension => Some(&self.clock_fault_count),
                 _ => None,
@@ -133,7 +158,10 @@ impl Scenario {
                 let lost_node = (fault != Fault::Resharding).then_some(name.id);
                 let outages = operators.iter().flat_map(|&operator| {
                     let outage = Outage::new(operator, start_us, end_us, kind);
-                    outage.split_takeover(&old_map, &get_shard_map(), lost_node)
+                    match fault {
+                        Fault::OperatorReplacement => vec![outage],
+                        _ => outage.split_takeover(&old_map, &get_shard_map(), lost_node),
+                    }
                 });
                 self.outages.borrow_mut().extend(outages);
             }
@@ -147,7 +175,13 @@ impl Scenario {
         let takeover_count = lost_disk_count + self.resharding_count.get();
         let is_within_limit = match fault {
             Fault::EmptyDisk | Fault::OldDisk | Fault::Replacement => {
+                let needs_four_helpers =
+                    self.dormant_accounts.as_ref().is_some_and(DormantAccounts::needs_four_helpers);
                 takeover_count < MAX_CONCURRENT_COUNT
+                    && !(needs_four_helpers && lost_disk_count > 0)
+            }
+            Fault::OperatorReplacement => {
+                takeover_count < MAX_CONCURRENT_COUNT && self.has_all_shares()
             }
             Fault::Resharding => lost_disk_count == 0 || takeover_count < MAX_CONCURRENT_COUNT,
             Fault::ClockStep | Fault::Suspension => {
@@ -171,7 +205,11 @@ impl Scenario {
         let version = get_version(&self.simulation.get_cluster());
         let is_ready = || {
             let mut nodes = names.iter().map(|name| self.simulation.get_node(*name));
-            nodes.all(|node| node.is_ready() && get_version(&node.get_cluster()) >= version)
+            nodes.all(|node| {
+                node.is_ready()
+                    && get_version(&node.get_cluster()) >= version
+                    && node.count_shares().missing_count == 0
+            })
         };
         let has_recovered = self.simulation.wait_until(RECOVERY_TIMEOUT, is_ready).await;
         assert!(has_recovered, "operator {operator} is not ready after {RECOVERY_TIMEOUT:?}");
@@ -259,6 +297,8 @@ impl Scenario {
             Fault::Resharding => self.add_node(operator).await,
             Fault::Replacement => self.replace_node(name, duration).await,
             Fault::KeyRotation => self.rotate_keys(operator).await,
+            Fault::KeyErasure => self.erase_keys(operator).await,
+            Fault::OperatorReplacement => self.replace_operator(operator, duration).await,
         }
         false
     }

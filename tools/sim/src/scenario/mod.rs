@@ -6,6 +6,7 @@ mod faults;
 mod provider;
 mod reconfiguration;
 mod routes;
+mod shares;
 mod thief;
 
 use std::cell::{Cell, RefCell};
@@ -22,6 +23,7 @@ use splitpass_protocol::store::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use self::provider::Provider;
+use self::shares::{DormantAccounts, SHARE_LOSS_PROBABILITY};
 use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, sample_duration};
 use crate::{NetworkConditions, Simulation, SimulationConfig};
@@ -59,6 +61,8 @@ struct Scenario {
     /// The network's conditions outside faults.
     conditions: NetworkConditions,
     provider: Option<Provider>,
+    /// Only in scenarios that replace operators and erase keys.
+    dormant_accounts: Option<DormantAccounts>,
     /// How long owners and faults run.
     active_duration: Duration,
     /// Whether owners use wrong passwords and abandon operations while the guessers run. Otherwise
@@ -144,7 +148,12 @@ impl Scenario {
             }
         }
         let outages = operators.iter().copied().map(Outage::build_permanent);
+        let has_owner_errors = scheduler.sample_bool(0.6);
+        let has_share_loss = operators.is_empty() && scheduler.sample_bool(SHARE_LOSS_PROBABILITY);
+        let dormant_accounts = has_share_loss
+            .then(|| DormantAccounts::register(&simulation, scheduler.sample_bool(0.3)));
         Self {
+            dormant_accounts,
             workload: Workload::for_simulation(&simulation, account_count),
             provider,
             simulation,
@@ -157,7 +166,7 @@ impl Scenario {
             replay_route,
             conditions: NetworkConditions::default(),
             active_duration,
-            has_owner_errors: scheduler.sample_bool(0.6),
+            has_owner_errors,
             events: RefCell::new(events),
         }
     }
@@ -171,6 +180,7 @@ impl Scenario {
             let instances = self.simulation.get_disk(*name).list_rows(Table::Instances);
             assert!(instances.is_empty(), "{name:?} has {} undecided instances", instances.len());
         }
+        self.check_dormant_shares();
         // With no links between nodes, a stale operator cannot catch up during the last logins.
         self.log_event("all nodes are isolated".to_owned());
         for name in &names {

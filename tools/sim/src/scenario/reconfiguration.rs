@@ -49,35 +49,35 @@ impl Scenario {
             epoch_keys.build_public_keys(format!("{operator}.{key_epoch}").into_bytes());
         simulation
             .set_keys(&Arc::new(simulation.get_keys(operator).with_epoch(key_epoch, epoch_keys)));
-        for change in
-            [OperatorChange::AddKeys(public_keys), OperatorChange::ActivateKeys(key_epoch)]
-        {
-            self.change_entry(operator, change);
-            let (cluster, first_name) =
-                (simulation.get_cluster(), self.list_operator_nodes(operator)[0]);
-            simulation
-                .get_node(first_name)
-                .update_cluster(cluster.get_document())
-                .expect("the update is valid");
-            let revision = cluster.get_operator(operator).get_revision();
-            let has_update = |name: &NodeName| {
-                self.malicious_operators.contains(&name.operator)
-                    || simulation.is_running(*name)
-                        && simulation
-                            .get_node(*name)
-                            .get_cluster()
-                            .get_operator(operator)
-                            .get_revision()
-                            >= revision
-            };
-            let has_spread = simulation
-                .wait_until(GOSSIP_TIMEOUT, || simulation.list_nodes().iter().all(has_update))
-                .await;
-            assert!(
-                has_spread,
-                "operator {operator}'s update has not spread after {GOSSIP_TIMEOUT:?}"
-            );
-        }
+        self.spread_change(operator, OperatorChange::AddKeys(public_keys)).await;
+        self.spread_change(operator, OperatorChange::ActivateKeys(key_epoch)).await;
+    }
+
+    /// Gives `change` to one node of `operator`, and waits until every honest node has it.
+    pub(super) async fn spread_change(&self, operator: OperatorIndex, change: OperatorChange) {
+        let simulation = &self.simulation;
+        self.change_entry(operator, change);
+        let (cluster, first_name) =
+            (simulation.get_cluster(), self.list_operator_nodes(operator)[0]);
+        simulation
+            .get_node(first_name)
+            .update_cluster(cluster.get_document())
+            .expect("the update is valid");
+        let revision = cluster.get_operator(operator).get_revision();
+        let has_update = |name: &NodeName| {
+            self.malicious_operators.contains(&name.operator)
+                || simulation.is_running(*name)
+                    && simulation
+                        .get_node(*name)
+                        .get_cluster()
+                        .get_operator(operator)
+                        .get_revision()
+                        >= revision
+        };
+        let has_spread = simulation
+            .wait_until(GOSSIP_TIMEOUT, || simulation.list_nodes().iter().all(has_update))
+            .await;
+        assert!(has_spread, "operator {operator}'s update has not spread after {GOSSIP_TIMEOUT:?}");
     }
 
     fn put_node(&self, operator: OperatorIndex) -> NodeName {
@@ -95,5 +95,6 @@ impl Scenario {
             .get_cluster()
             .change_own_entry(&self.simulation.get_keys(operator), change);
         self.simulation.set_cluster(Arc::new(cluster.expect("the change is valid")));
+        self.workload.record_retirements(&self.simulation.get_cluster());
     }
 }

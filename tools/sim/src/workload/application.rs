@@ -5,7 +5,7 @@ use rand::seq::SliceRandom as _;
 use splitpass_client_core::PlatformRng;
 use splitpass_crypto::SymmetricKey;
 use splitpass_history::{Action, Outcome};
-use splitpass_protocol::cluster::{KeyPolicy, Settings};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, Settings};
 use splitpass_protocol::{Nonce, OperatorIndex, THRESHOLD};
 use splitpass_verifier::{Challenge, LoginRequest, VerifyError};
 
@@ -85,6 +85,7 @@ impl Workload {
                 Outcome::Ok { version: session.claims.generation }
             }
             Ok(_) => Outcome::Invalid,
+            Err(_) if self.has_retired_signature(request) => Outcome::Abandoned,
             Err(error) => {
                 self.refusals.lock().push((recording.operation.start_us, error.to_string()));
                 match error {
@@ -94,5 +95,18 @@ impl Workload {
                 }
             }
         };
+    }
+
+    /// Notes the keys that `cluster` retires. The application may refuse a token that one of them signed.
+    pub fn record_retirements(&self, cluster: &Cluster) {
+        *self.oldest_active_epochs.lock() =
+            OperatorIndex::ALL.map(|it| cluster.get_operator(it).get_oldest_active_epoch());
+    }
+
+    fn has_retired_signature(&self, request: &LoginRequest) -> bool {
+        let epochs = *self.oldest_active_epochs.lock();
+        request.token.decode().is_ok_and(|token| {
+            token.signatures.iter().any(|it| it.key_epoch < epochs[it.operator.to_offset()])
+        })
     }
 }

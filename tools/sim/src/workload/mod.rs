@@ -45,6 +45,8 @@ pub struct Workload {
     refusals: Mutex<Vec<(u64, String)>>,
     get_time: Box<dyn Fn() -> Duration + Send + Sync>,
     verifier: Verifier,
+    /// See [`Self::record_retirements`].
+    oldest_active_epochs: Mutex<[u32; splitpass_protocol::OPERATOR_COUNT]>,
     application_key: Element,
 }
 
@@ -133,6 +135,7 @@ impl Workload {
             refusals: Mutex::default(),
             get_time: Box::new(get_time),
             verifier: create_static_key_verifier(application_client, application_key),
+            oldest_active_epochs: Mutex::default(),
             application_key: public_key,
         }
     }

@@ -53,6 +53,8 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<login::PeerRequest>("version-5/peer-request-login");
     check_encoding::<login::PeerResponse>("version-5/peer-response-login");
     check_encoding::<ownership::PeerResponse>("version-5/peer-response-ownership");
+    check_encoding::<shares::PeerRequest>("version-5/peer-request-shares");
+    check_encoding::<shares::PeerResponse>("version-5/peer-response-shares");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 
