@@ -73,11 +73,11 @@ pub(super) async fn copy_partition(
     let first_source = get_source(peers[0]);
     let first_copy = first_source.copy_records();
     let first_result = node.environment.run_with_timeout(FIRST_SOURCE_TIMEOUT, first_copy).await;
-    if first_result.is_none() {
+    let copied_peer = matches!(first_result, Some(Ok(()))).then_some(peers[0]);
+    if copied_peer.is_none() {
         slow_copy_counts[peers[0].to_offset()].fetch_add(1, SeqCst);
     }
 
-    let copied_peer = matches!(first_result, Some(Ok(()))).then_some(peers[0]);
     let copy_from = |peer| {
         let source = get_source(peer);
         async move {

@@ -279,3 +279,20 @@ fn rolled_back_node_asks_reachable_peers_before_its_first_answer() {
         assert!(is_refusing(simulation, 1).await);
     });
 }
+
+#[test]
+fn source_that_is_silent_about_records_is_not_asked_first_for_later_partitions() {
+    let mut config = SimulationConfig::default();
+    config.settings.partition_count = 256;
+    let simulation = &Simulation::with_config(1, config);
+    simulation.crash(get_name(5));
+    drop_peer_requests(simulation, |_, receiver, request| {
+        receiver == get_name(1) && matches!(request, PeerRequest::Repair(_))
+    });
+    let (start_time, name) = (simulation.scheduler.get_elapsed_time(), NodeName::new(5, 2));
+    add_node(simulation, name, &[2]);
+    simulation.block_on(simulation.wait_until_ready());
+    // Each of the 32 windows waits 250 ms for the fourth peer in its copy and in its claim.
+    let duration = simulation.scheduler.get_elapsed_time() - start_time;
+    assert!(duration < 18 * SECOND, "{duration:?}");
+}
