@@ -12,6 +12,18 @@ that was the last to serve (`takeover/succession.rs`).
 **Tests.** `approval_of_a_reset_and_its_withdrawal_survive_a_resharding` and `cap_keeps_its_count_across_restarts_and_reshardings` failed before the fix.
 The reproduction of core-03 no longer shows the bug.
 
-**Still open.** A lost disk loses both. A restored or rolled-back store still drops its approvals, now with an audit line each, because it cannot tell which
-were withdrawn since. The reproduction of KB21 uses `node rebuild`, so it still shows. Keeping them would need signed approvals and withdrawals at the peers,
-which was not built.
+## Without a predecessor
+
+A lost disk, `node rebuild` or a dead predecessor still lost both.
+
+**Fix.** The peers hold copies of approvals, and a takeover restores those on which all four agree (`takeover/approval_copies.rs`). The count is rebuilt from the copied records,
+which have the time of their last reset or erasure.
+
+**Cost.** Two new requests, and a new row. `approve-reset` waits up to 1 s for the peers, and a withdrawal fails unless three have it, although it takes effect locally. A record names no
+registrar, so for an hour a rebuilt node counts those resets against every key. It counts an account's repeated resets once.
+
+**Tests.** `recovery::approvals` and `cap_counts_the_last_hours_resets_after_lost_disks` failed before the fix. The reproduction of KB21 no longer shows the bug.
+
+**Still open.** An approval is lost if one peer misses it, is down during the takeover, or has had a takeover of its own since. Three peers would suffice only if a withdrawal needed all four: two of the three
+may be liars that hide it, and a revived approval is worse than a lost one. Signatures do not help, because a liar can withhold the later one. The expected failure is
+`known_issue_approval_survives_a_rebuild_beside_a_stopped_operator`.

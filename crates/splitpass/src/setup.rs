@@ -180,6 +180,9 @@ pub fn run(command: SetupCommand) -> Result<()> {
             println!(
                 "There, run `splitpass serve` without a data directory: the node rebuilds it."
             );
+            println!(
+                "Once it has its shares, run `splitpass node backup` on each node: the key backup does not open the recovered shares."
+            );
         }
         SetupCommand::RestoreKeys { directory, backup, passphrase } => {
             let passphrase =

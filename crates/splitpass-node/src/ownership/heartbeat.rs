@@ -1,6 +1,7 @@
 //! Heartbeats, which carry time, `cluster.json`, claims and log positions between nodes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use super::{
     HeartbeatRequest, HeartbeatResponse, PartitionRange, PeerRequest, PeerResponse, SignedClaim,
     call, membership, position,
 };
-use crate::Node;
+use crate::{Node, repair};
 
 /// The pause between two rounds of heartbeats.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,7 +83,7 @@ impl Node {
 }
 
 /// Sends one heartbeat to every target and applies the responses.
-pub(crate) async fn run_round(node: &Node) {
+pub(crate) async fn run_round(node: &Arc<Node>) {
     let state = &node.ownership;
     let wall_offset = measure_wall_offset(&*node.environment);
     let last_wall_offset = state.links.last_wall_offset.lock().replace(wall_offset);
@@ -98,6 +99,10 @@ pub(crate) async fn run_round(node: &Node) {
     state.links.by_node.lock().retain(|key, _| targets.contains_key(key));
     let heartbeats = targets.iter().map(|(key, target)| send_heartbeat(node, key.0, target));
     let results = join_all(heartbeats).await;
+    // The machine may have returned to a snapshot of its disk, or of its memory too.
+    if !state.partitions.is_checked() || node.get_trusted_time().is_err() {
+        repair::read_feeds(node).await;
+    }
 
     // Each operator has one vote on the time: that of its node with the shortest round trip.
     let mut samples: BTreeMap<OperatorIndex, (Duration, ClockSample)> = BTreeMap::new();

@@ -106,9 +106,8 @@ struct SlotState {
     loss_accepted_until: Duration,
     /// The monotonic time at which this process loaded the partition or last completed it.
     serving_start: Duration,
-    /// The epoch under which this process served until another node fenced it, and the rollbacks that
-    /// it had noticed by then.
-    fenced_service: Option<(u32, u64)>,
+    /// The epoch under which this store served until another node fenced it, while it has all its data.
+    fenced_epoch: Option<u32>,
     row: PartitionRow,
 }
 
@@ -128,12 +127,20 @@ impl Partitions {
             let key = build_row_key(partition);
             let mut row: PartitionRow =
                 parameters.store.read(Table::Metadata, &key)?.unwrap_or_default();
-            if parameters.store_origin == StoreOrigin::Suspect && row.data == DataState::Complete {
+            let mut fenced_epoch =
+                parameters.store.read(Table::Metadata, &build_fence_key(partition))?;
+            if parameters.store_origin == StoreOrigin::Suspect
+                && (fenced_epoch.take().is_some() || row.data == DataState::Complete)
+            {
                 row.data = DataState::Incomplete;
-                write_row(&*parameters.store, partition, &row)?;
+                write_row(&*parameters.store, partition, &row, None)?;
             }
             let slot = Slot {
-                state: Mutex::new(SlotState { serving_start, ..SlotState::default() }),
+                state: Mutex::new(SlotState {
+                    serving_start,
+                    fenced_epoch,
+                    ..SlotState::default()
+                }),
                 data: AtomicU8::default(),
                 claimants: Default::default(),
             };
@@ -250,16 +257,16 @@ impl PartitionGuard<'_> {
         }
     }
 
-    /// Returns the epoch under which this process last served, if its store still holds everything
-    /// that it acknowledged until it was fenced.
+    /// Returns the epoch under which this store last served, if it still holds everything that it
+    /// acknowledged until it was fenced. Peers have yet to check that while the node starts.
     pub(crate) fn get_fenced_epoch(&self) -> Option<u32> {
-        let (epoch, rollback_count) = self.state.fenced_service?;
-        (rollback_count == self.node.ownership.positions.get_rollback_count()).then_some(epoch)
+        self.state.fenced_epoch
     }
 
-    /// Must precede any removal of the partition's rows.
-    pub(crate) fn clear_fenced_epoch(&mut self) {
-        self.state.fenced_service = None;
+    /// Must precede any removal of the partition's rows. It takes effect in memory even if it fails.
+    pub(crate) fn clear_fenced_epoch(&mut self) -> Result<(), StoreError> {
+        self.state.is_dirty |= self.state.fenced_epoch.take().is_some();
+        self.write_if_dirty()
     }
 
     pub(crate) fn is_leaving(&self) -> bool {
@@ -290,10 +297,8 @@ impl PartitionGuard<'_> {
         if operator == self.node.operator && row.data == DataState::Complete {
             row.data = DataState::Incomplete;
             let partitions = &self.node.ownership.partitions;
-            let rollback_count = self.node.ownership.positions.get_rollback_count();
-            self.state.fenced_service = (partitions.is_checked()
-                && signed.claim.node != self.node.id)
-                .then(|| (self.state.epochs.get(operator), rollback_count));
+            self.state.fenced_epoch =
+                (signed.claim.node != self.node.id).then(|| self.state.epochs.get(operator));
             partitions.fence_count.fetch_add(1, SeqCst);
             partitions.has_duplicate_node_id.fetch_or(signed.claim.node == self.node.id, SeqCst);
             tracing::warn!(
@@ -321,13 +326,13 @@ impl PartitionGuard<'_> {
     /// Sets the data state. It takes effect in memory even if the store refuses it, except that a
     /// partition becomes complete only in both.
     pub(crate) fn set_data_state(&mut self, data: DataState) -> Result<(), StoreError> {
-        self.clear_fenced_epoch();
+        self.state.is_dirty |= self.state.fenced_epoch.take().is_some();
         if self.state.row.data == data {
             return self.write_if_dirty();
         }
         let row = PartitionRow { data, claims: self.state.row.claims.clone() };
         if data == DataState::Complete {
-            write_row(&*self.node.store, self.partition, &row)?;
+            write_row(&*self.node.store, self.partition, &row, None)?;
             self.state.serving_start = self.node.environment.get_monotonic_time();
         }
         self.replace_row(row)
@@ -336,7 +341,7 @@ impl PartitionGuard<'_> {
     /// Writes the row again if the store refused it.
     pub(crate) fn write_if_dirty(&mut self) -> Result<(), StoreError> {
         if self.state.is_dirty {
-            write_row(&*self.node.store, self.partition, &self.state.row)?;
+            write_row(&*self.node.store, self.partition, &self.state.row, self.state.fenced_epoch)?;
             self.state.is_dirty = false;
         }
         Ok(())
@@ -440,10 +445,19 @@ fn write_row(
     store: &dyn Store,
     partition: Partition,
     row: &PartitionRow,
+    fenced_epoch: Option<u32>,
 ) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
     batch.put(Table::Metadata, &build_row_key(partition), row);
+    match fenced_epoch {
+        Some(epoch) => batch.put(Table::Metadata, &build_fence_key(partition), &epoch),
+        None => batch.delete(Table::Metadata, &build_fence_key(partition)),
+    };
     store.write(batch).map(drop)
+}
+
+fn build_fence_key(partition: Partition) -> Vec<u8> {
+    [b"recovery/fenced/".as_slice(), &partition.0.to_be_bytes()].concat()
 }
 
 fn build_row_key(partition: Partition) -> Vec<u8> {

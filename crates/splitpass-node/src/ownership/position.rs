@@ -17,7 +17,7 @@ use splitpass_protocol::{NodeId, OperatorIndex, implement_signable};
 use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL};
 use super::partitions::{DataState, iter_partitions};
-use crate::takeover::new_cluster;
+use crate::takeover::{new_cluster, succession};
 use crate::{Environment, Node, NodeParameters};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
@@ -244,9 +244,13 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
         range.iter_partitions().map(move |partition| (partition, *epoch))
     });
     let is_still_served = served.any(|(partition, epoch)| {
+        // This store would then serve again from a predecessor that lacks the later writes.
+        let has_served_since_claim = succession::get_claim_epoch(node, partition) == Some(epoch);
         let guard = node.lock_partition(partition);
-        guard.get_row().data == DataState::Complete
-            && guard.get_epochs().get(node.operator) == epoch
+        has_served_since_claim
+            || guard.get_fenced_epoch() == Some(epoch)
+            || guard.get_row().data == DataState::Complete
+                && guard.get_epochs().get(node.operator) == epoch
     });
     // A store that is declared new would soon serve them.
     // Otherwise the position is void, whichever key signed it.
@@ -268,7 +272,8 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     new_cluster::delete_declaration(&*node.store).ok();
     for partition in iter_partitions(&cluster) {
         let mut guard = node.lock_partition(partition);
-        if guard.get_row().data == DataState::Complete {
+        succession::remove_predecessor(node, partition).ok();
+        if guard.get_row().data == DataState::Complete || guard.get_fenced_epoch().is_some() {
             // The next checkpoint writes a row that the store refuses now.
             guard.set_data_state(DataState::Incomplete).ok();
         }

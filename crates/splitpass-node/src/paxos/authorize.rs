@@ -9,6 +9,7 @@ use splitpass_crypto::{PublicSigningKey, VerifyingKey};
 use splitpass_protocol::account::{Instance, WriteKind};
 use splitpass_protocol::cluster::SignUp;
 use splitpass_protocol::context::build_reset_proof_input;
+use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{
     AuthorizeRequest, Evidence, MAX_AUTHORIZATION_LIFETIME, Refusal, Response,
 };
@@ -20,6 +21,7 @@ use splitpass_protocol::{AccountId, Timestamp};
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
 use crate::records::{History, LoginCredential, LoginRecord};
+use crate::takeover::{self, ApprovalCopy, ExportedApproval};
 use crate::tickets::{WriteTerms, is_future_dated, is_signed_by};
 use crate::{Node, repair};
 
@@ -214,7 +216,8 @@ impl Node {
             guard.check_serving()?;
             self.store.read(Table::Logins, &account.0)?
         };
-        let live = record.and_then(|record| record.account).ok_or_else(|| {
+        let LoginRecord { version, account: live, .. } = record.unwrap_or_default();
+        let live = live.ok_or_else(|| {
             Refusal::InvalidRequest(format!("account {account} is not registered"))
         })?;
         let (generation, recovery_key) = (live.generation, Some(live.recovery_key));
@@ -225,18 +228,29 @@ impl Node {
             );
         };
         self.environment.write_audit_event(&emit_event).await?;
-        {
+        let approval = Approval { reset_key, generation, expiry, recovery_key };
+        let (epochs, issued_at, earlier) = {
             let guard = self.lock_account(&account);
-            guard.check_serving()?;
-            let mut batch = WriteBatch::default();
-            batch.put(
-                Table::Approvals,
-                &account.0,
-                &Approval { reset_key, generation, expiry, recovery_key },
-            );
+            let (epochs, mut batch) = (guard.check_serving()?, WriteBatch::default());
+            let earlier: Option<Approval> = self.store.read(Table::Approvals, &account.0)?;
+            batch.put(Table::Approvals, &account.0, &approval);
             self.store.write(batch)?;
+            (epochs, self.get_time(), earlier)
+        };
+        self.store.flush().await?;
+        let approval = ExportedApproval { account, version, row: encode(&approval) };
+        let copy = ApprovalCopy { issued_at, approval };
+        let is_stored = takeover::send_approval_copy(self, epochs.get(self.operator), copy).await;
+        let is_withdrawal = lifetime.is_zero()
+            || earlier.is_some_and(|it| it.reset_key != reset_key || it.expiry > expiry);
+        if is_withdrawal && !is_stored {
+            return Err(Refusal::NotReady(
+                "this node has ended the earlier approval, but a rebuild could restore it; repeat \
+                 the command when three other operators are ready"
+                    .to_owned(),
+            ));
         }
-        Ok(self.store.flush().await?)
+        Ok(())
     }
 }
 

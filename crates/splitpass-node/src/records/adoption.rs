@@ -17,6 +17,7 @@ use super::signatures::report_retired_signatures;
 use super::storage::{RecordBatch, RecordRow, read_version};
 use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
 use crate::Node;
+use crate::ownership::partitions::DataState;
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
 const CHUNK_SIZE: usize = 8;
@@ -146,7 +147,7 @@ fn store_records(
     let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
     let mut guard = node.lock_account(&records[0].record.account);
     guard.admit_records()?;
-    let (is_serving, mut new_writes) = (guard.check_serving().is_ok(), Vec::new());
+    let (is_complete, mut new_writes) = (guard.get_row().data == DataState::Complete, Vec::new());
     let (mut changes, mut audit_lines) = (RecordBatch::new(node), AuditLines::default());
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;
@@ -158,6 +159,9 @@ fn store_records(
             continue;
         }
         log_provider_writes(node, record);
+        if !is_complete {
+            node.ticket_caps.count_copied_record(node, record)?;
+        }
         let merged =
             held.as_ref().and_then(|held| keep_held_share(node, account, held, row, login));
         let (row, login) = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
@@ -174,7 +178,7 @@ fn store_records(
         if source == Source::Live {
             changes.feed_entries.push((*account, version));
         }
-        if is_serving && held_version.is_none_or(|held| held.digest != version.digest) {
+        if is_complete && held_version.is_none_or(|held| held.digest != version.digest) {
             let [write_vote, _] = record.list_votes(version.digest);
             new_writes.extend(write_vote);
         }
@@ -182,7 +186,7 @@ fn store_records(
             node.records.write_times.insert(record, node.environment.get_monotonic_time());
         }
         // A takeover copies records whose writes the previous owner logged.
-        if is_serving || source == Source::Live {
+        if is_complete || source == Source::Live {
             audit_lines.add_decisions(record, held_version.map_or(0, |held| held.version));
         }
         adopted.push(record);

@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, join_all};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Table, WriteBatch};
-use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::compare::{Coverage, Peer, SHORT_TIMEOUT, build_invalid_response};
 use super::{PeerRequest, PeerResponse};
+use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::records::summary::contains_account;
 use crate::records::{BucketRange, FeedCursor, MAX_VERSIONS_PER_MESSAGE, Source, Summary};
 use crate::{Node, PeerError};
@@ -28,15 +29,17 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PAGES_PER_POLL: usize = 16;
 /// How long a follower waits for another to fetch records, which are probably the same ones.
 const FETCH_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that a slow peer or a long downtime delays a node in [`read_feeds`].
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The peer node and the served ranges that this node shares with it.
+/// The peer node and the complete ranges that this node shares with it.
 type Assignment = (NodeAddress, Vec<BucketRange>);
 
 /// Starts and stops followers as partitions move.
 pub(super) async fn follow_peers(node: Arc<Node>) {
     let mut followers: BTreeMap<_, (Assignment, RemoteHandle<()>)> = BTreeMap::new();
     loop {
-        let assignments = list_assignments(&node);
+        let assignments = list_assignments(&node, node.list_served_partitions());
         followers.retain(|key, (assignment, _)| assignments.get(key) == Some(assignment));
         node.repair.feed_end_times.lock().retain(|key, _| assignments.contains_key(key));
         for (key, assignment) in assignments {
@@ -56,10 +59,28 @@ pub(super) async fn follow_peers(node: Arc<Node>) {
     }
 }
 
-fn list_assignments(node: &Node) -> BTreeMap<(OperatorIndex, NodeId), Assignment> {
+/// Adopts what the reachable peers have adopted since this node last read their feeds.
+///
+/// A node does that before it answers again, because a rollback of its machine by a few seconds loses
+/// writes that no signed position covers yet. Those are the first entries after its cursors.
+pub(crate) async fn read_feeds(node: &Arc<Node>) {
+    let partitions = iter_partitions(&node.get_cluster())
+        .filter(|it| node.ownership.partitions.get_data_state(*it) == DataState::Complete);
+    let polls = (list_assignments(node, partitions).into_iter())
+        .filter(|((operator, id), _)| node.is_reachable(*operator, *id))
+        .map(|((operator, _), (address, ranges))| async move {
+            poll_feed(&Peer { node: Arc::clone(node), operator, address }, &ranges).await
+        });
+    node.environment.run_with_timeout(CATCH_UP_TIMEOUT, join_all(Vec::from_iter(polls))).await;
+}
+
+fn list_assignments(
+    node: &Node,
+    partitions: impl IntoIterator<Item = Partition>,
+) -> BTreeMap<(OperatorIndex, NodeId), Assignment> {
     let cluster = node.get_cluster();
     let mut assignments = BTreeMap::new();
-    for partition in node.list_served_partitions() {
+    for partition in partitions {
         let range = BucketRange::from_partition(partition, cluster.get_settings().partition_count);
         for operator in node.operator.iter_peers() {
             let holder = node.get_holder(&cluster, operator, partition);

@@ -20,6 +20,7 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
 pub(super) use self::compare::copy_partition;
+pub(super) use self::follower::read_feeds;
 pub(super) use self::handover::hand_over_records;
 pub(super) use self::replacement::replace_partial_records;
 pub(super) use self::serve::handle_peer_request;

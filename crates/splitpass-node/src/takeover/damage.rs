@@ -25,8 +25,11 @@ pub(super) type DetectionTimes = Mutex<BTreeMap<DamagedRange, Duration>>;
 /// Tries once to repair each damaged range, and then to take over the missing partitions. The two
 /// must not overlap: a takeover would count on rows that a repair is about to give up.
 pub(super) async fn run_pass(node: Arc<Node>) {
-    for partition in iter_partitions(&node.get_cluster()) {
-        node.lock_partition(partition).clear_fenced_epoch();
+    let clear_epoch = |partition| node.lock_partition(partition).clear_fenced_epoch();
+    let results: Vec<_> = iter_partitions(&node.get_cluster()).map(clear_epoch).collect();
+    if let Some(error) = results.into_iter().find_map(Result::err) {
+        tracing::warn!(%error, "a corrupt row is not replaced yet");
+        return;
     }
     let ranges = node.store.list_damaged_ranges();
     node.takeover.detection_times.lock().retain(|range, _| ranges.contains(range));

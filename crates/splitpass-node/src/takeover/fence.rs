@@ -14,7 +14,7 @@ use super::pass::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use super::precopy::Sources;
-use super::{PeerRequest, PeerResponse, call, succession};
+use super::{PeerRequest, PeerResponse, approval_copies, call, succession};
 use crate::ownership::partitions::DataState;
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
@@ -81,21 +81,24 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
     let transfers = collect_quorum(node, "claim", operators, transfer, |sources| {
         has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs())
     });
-    let fetch_operator_state = async {
-        let predecessor = node.takeover.predecessors.get_predecessor(node, partition)?;
-        predecessor.fetch_operator_state(node, partition).await.ok()
+    let fetch_own_state = async {
+        if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition)
+            && let Ok(state) = predecessor.fetch_operator_state(node, partition).await
+        {
+            return (Some(state), Vec::new());
+        }
+        (None, approval_copies::fetch_copies(node, partition, signed).await)
     };
     let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
-    let (result, operator_state) = join(transfers, fetch_operator_state).await;
+    let (result, (operator_state, copies)) = join(transfers, fetch_own_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
-    succession::import_operator_state(node, partition, operator_state)?;
+    succession::import_operator_state(node, partition, operator_state, copies)?;
 
     let takeovers = &node.takeover.takeovers;
     takeovers.unsynced_count.fetch_add(1, SeqCst);
     let result = async {
         begin_serving(node, partition, rule, signed, &sources)?;
         node.takeover.attempt_copies.remove_partition(partition);
-        node.takeover.predecessors.remove_partition(partition);
         takeovers.takeover_count.fetch_add(1, SeqCst);
         let epoch = signed.claim.epoch;
         tracing::info!(target: "audit", partition = partition.0, epoch, ?rule, "partition taken over");
@@ -121,6 +124,7 @@ fn begin_serving(
     {
         return Err(TakeoverError::Superseded);
     }
+    succession::remove_predecessor(node, partition)?;
     // Every reply waits for the log, in which the imported state precedes this row.
     Ok(guard.set_data_state(DataState::Complete)?)
 }

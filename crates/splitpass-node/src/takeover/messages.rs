@@ -1,7 +1,7 @@
 //! The requests and responses of takeovers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_protocol::{AccountId, NodeId, Partition};
+use splitpass_protocol::{AccountId, NodeId, Partition, Timestamp};
 
 use crate::login::ExportedAttempts;
 use crate::ownership::{PartitionClaims, PartitionRange, SignedClaim, SourceRule};
@@ -63,6 +63,21 @@ pub enum PeerRequest {
     ExportLineages(ExportRequest),
     /// Answered by [`PeerResponse::FirstRecord`], even if the receiver does not serve the partition.
     GetFirstRecord(Partition),
+    /// Stores the sender's latest approval for an account. Answered by [`PeerResponse::Done`] once it
+    /// is durable. Releases before format version 5 refuse this and the next request as invalid.
+    HoldApproval {
+        /// The epoch under which the sender serves the account.
+        epoch: u32,
+        /// The approval.
+        copy: ApprovalCopy,
+    },
+    /// Fences the sender's previous node. Answered by [`PeerResponse::Approvals`].
+    GetApprovals {
+        /// The partition.
+        partition: Partition,
+        /// The claim of the sender.
+        claim: SignedClaim,
+    },
 }
 
 /// The response to a [`PeerRequest`].
@@ -114,6 +129,8 @@ pub enum PeerResponse {
     Lineages(Vec<ExportedLineage>),
     /// The record with the lowest account in the partition.
     FirstRecord(Option<Box<crate::records::Record>>),
+    /// What the requester has sent in [`PeerRequest::HoldApproval`].
+    Approvals(Vec<ApprovalCopy>),
 }
 
 /// What a fenced node has of a partition, and no other operator.
@@ -127,7 +144,7 @@ pub struct OperatorState {
 }
 
 /// One approval of a reset.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ExportedApproval {
     /// The account.
     pub account: AccountId,
@@ -135,6 +152,15 @@ pub struct ExportedApproval {
     pub version: u64,
     /// The stored row.
     pub row: Vec<u8>,
+}
+
+/// An approval as other operators hold it. A withdrawal is one that has expired.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ApprovalCopy {
+    /// Orders the approvals of one account.
+    pub issued_at: Timestamp,
+    /// The approval.
+    pub approval: ExportedApproval,
 }
 
 /// Separates the entries that a node has from those that it will record or renew.

@@ -2,6 +2,7 @@
 //!
 //! `docs/internals/recovery.md` states the rules and why they are safe.
 
+mod approval_copies;
 mod attempts;
 mod damage;
 mod fence;
@@ -16,7 +17,7 @@ mod precopy;
 mod release;
 mod source;
 mod statistics;
-mod succession;
+pub(crate) mod succession;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -28,9 +29,11 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
+pub(crate) use self::approval_copies::send_approval_copy;
 pub(crate) use self::loss_epoch::SigningContext;
 pub use self::messages::{
-    AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest, PeerResponse,
+    ApprovalCopy, AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest,
+    PeerResponse,
 };
 pub use self::new_cluster::declare_new_cluster;
 pub use self::own_copies::MergeError;
@@ -61,7 +64,7 @@ impl State {
         Ok(Self {
             takeovers: pass::Takeovers::default(),
             attempt_copies: attempts::Copies::default(),
-            predecessors: succession::Predecessors::default(),
+            predecessors: succession::Predecessors::load(parameters)?,
             detection_times: damage::DetectionTimes::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
@@ -96,6 +99,12 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::Succeed { partition, claim } => {
             succession::export_operator_state(node, sender, partition, claim)
+        }
+        PeerRequest::HoldApproval { epoch, copy } => {
+            approval_copies::hold_copy(node, sender, epoch, copy).await
+        }
+        PeerRequest::GetApprovals { partition, claim } => {
+            approval_copies::export_copies(node, sender, partition, claim)
         }
         PeerRequest::Identify => Ok(PeerResponse::Identity(node.takeover.process_nonce)),
         PeerRequest::Probe(partition, rule) => {

@@ -51,8 +51,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
 
 async fn delete_partition(node: &Arc<Node>, partition: Partition) -> Result<(), StoreError> {
     // If the fence is not stored first, a restart could serve the partition without its records.
-    node.lock_partition(partition).write_if_dirty()?;
-    node.lock_partition(partition).clear_fenced_epoch();
+    node.lock_partition(partition).clear_fenced_epoch()?;
     records::delete_partition(node, partition).await?;
     tracing::info!(target: "audit", partition = partition.0, "moved partition deleted");
     node.lock_partition(partition).set_data_state(DataState::Absent)

@@ -2,12 +2,14 @@
 //!
 //! Only the predecessor has the operator's approvals and its count of tickets. It also has everything
 //! else that the operator acknowledged, so it replaces the third source if too few peers serve. Both
-//! hold only if no node has served since it did, which the two processes know from memory alone.
+//! hold only if no node has served since it did, which the two stores record. A suspect or rolled-back store
+//! forgets it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::encoding::decode;
@@ -21,32 +23,50 @@ use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::{PartitionRange, SignedClaim, SourceRule, heartbeat};
 use crate::paxos::Approval;
 use crate::peer::{build_response_error, build_variant_error};
+use crate::records::MAX_RECENT_WRITES;
 use crate::records::storage::{parse_key, read_version};
-use crate::{NetworkError, Node, PeerError, records};
+use crate::{NetworkError, Node, NodeParameters, PeerError, StoreOrigin, records};
 
 /// A takeover waits once for a silent predecessor this long, while the operator is absent.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most approvals, and the most tickets, in one response: about 3.5 MB together.
 const MAX_ROW_COUNT: usize = 16_384;
+const ROW_PREFIX: &[u8] = b"recovery/predecessor/";
 
 #[derive(Default)]
 pub(super) struct Predecessors {
-    /// The predecessor of each partition that this process has claimed and not completed.
+    /// The predecessor of each partition that this store has claimed and not completed.
     by_partition: Mutex<BTreeMap<Partition, Predecessor>>,
     /// The nodes that did not answer the last request for their state.
     silent_nodes: Mutex<BTreeSet<NodeId>>,
 }
 
-#[derive(Clone)]
+/// A value in [`Table::Metadata`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Predecessor {
     address: NodeAddress,
-    /// The operator's highest epoch before this process first claimed the partition.
+    /// The operator's highest epoch before this store first claimed the partition.
     epoch: u32,
-    /// This process's latest claim. It has signed every claim after `epoch`.
+    /// This store's latest claim. It has signed every claim after `epoch`.
     pub(super) claim: SignedClaim,
 }
 
 impl Predecessors {
+    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let [first_key, last_key] = [0, u16::MAX].map(|it| build_row_key(Partition(it)));
+        if parameters.store_origin == StoreOrigin::Suspect {
+            parameters.store.delete_range(Table::Metadata, &first_key, &last_key)?;
+        }
+        let predecessors = Self::default();
+        for (key, value) in
+            parameters.store.scan_remaining(Table::Metadata, &first_key, &last_key)?
+        {
+            let partition = Partition(u16::from_be_bytes(parse_key(&key[ROW_PREFIX.len()..])?));
+            predecessors.by_partition.lock().insert(partition, decode(&value)?);
+        }
+        Ok(predecessors)
+    }
+
     /// Records this node's new claim `signed`, and remembers whom it fences.
     pub(super) fn record_claim(
         &self,
@@ -59,26 +79,40 @@ impl Predecessors {
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
         let holder = node.get_holder(&cluster, node.operator, partition);
         let mut predecessors = self.by_partition.lock();
-        let earlier = predecessors.remove(&partition).filter(|it| Some(&it.claim) == last_claim);
+        let earlier =
+            predecessors.get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned();
         let epoch = guard.get_epochs().get(node.operator);
         let predecessor = (earlier.map(|earlier| (earlier.address, earlier.epoch)))
             .or_else(|| (holder.id != node.id).then(|| (holder.clone(), epoch)));
         if let Some((address, epoch)) = predecessor {
-            predecessors.insert(partition, Predecessor { address, epoch, claim: signed.clone() });
+            let (predecessor, mut batch) =
+                (Predecessor { address, epoch, claim: signed.clone() }, WriteBatch::default());
+            batch.put(Table::Metadata, &build_row_key(partition), &predecessor);
+            node.store.write(batch)?;
+            predecessors.insert(partition, predecessor);
         }
         guard.record_claim(signed)
     }
 
-    /// Returns `None` once another claim has followed this process's.
+    /// Returns `None` once another claim has followed this store's.
     pub(super) fn get_predecessor(&self, node: &Node, partition: Partition) -> Option<Predecessor> {
         let guard = node.lock_partition(partition);
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
         self.by_partition.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
     }
+}
 
-    pub(super) fn remove_partition(&self, partition: Partition) {
-        self.by_partition.lock().remove(&partition);
-    }
+/// Returns the epoch of the claim that the predecessor of `partition` could complete.
+pub(crate) fn get_claim_epoch(node: &Node, partition: Partition) -> Option<u32> {
+    Some(node.takeover.predecessors.get_predecessor(node, partition)?.claim.claim.epoch)
+}
+
+/// Must precede the service of `partition`. It takes effect in memory even if it fails.
+pub(crate) fn remove_predecessor(node: &Node, partition: Partition) -> Result<(), StoreError> {
+    node.takeover.predecessors.by_partition.lock().remove(&partition);
+    let mut batch = WriteBatch::default();
+    batch.delete(Table::Metadata, &build_row_key(partition));
+    node.store.write(batch).map(drop)
 }
 
 impl Predecessor {
@@ -139,7 +173,8 @@ pub(super) fn export_operator_state(
     }
     heartbeat::record_relayed_claims(node, &[signed])?;
     let guard = node.lock_partition(partition);
-    let served_epoch = guard.get_fenced_epoch().ok_or_else(|| {
+    let served_epoch = guard.get_fenced_epoch().filter(|_| node.ownership.partitions.is_checked());
+    let served_epoch = served_epoch.ok_or_else(|| {
         Refusal::NotReady(format!("partition {} is not as it was last served", partition.0))
     })?;
     let mut approvals = Vec::new();
@@ -151,15 +186,24 @@ pub(super) fn export_operator_state(
     Ok(PeerResponse::OperatorState(OperatorState { served_epoch, approvals, tickets }))
 }
 
-/// Replaces the approvals of `partition`, which the node does not serve, by those in `state`, and adds
-/// its tickets. A restored store cannot tell which of its own approvals were withdrawn or replaced.
+/// Replaces the approvals of `partition`, which the node does not serve, by those in `state`, or else by
+/// the peers' `copies`. A restored store cannot tell which of its own were withdrawn or replaced.
 pub(super) fn import_operator_state(
     node: &Node,
     partition: Partition,
     state: Option<OperatorState>,
+    copies: Vec<ExportedApproval>,
 ) -> Result<(), StoreError> {
-    let OperatorState { approvals, tickets, .. } = state.unwrap_or_default();
     let _guard = node.lock_partition(partition);
+    super::approval_copies::delete_copies(node, partition)?;
+    let approvals = match state {
+        Some(OperatorState { approvals, tickets, .. }) => {
+            node.ticket_caps.remove_copied_records(node, partition)?;
+            node.ticket_caps.import_tickets(node, tickets)?;
+            approvals
+        }
+        None => copies,
+    };
     // A corrupt row has its own repair.
     for (account, _) in scan_approvals(node, partition).unwrap_or_default() {
         if approvals.iter().all(|approval| approval.account != account) {
@@ -170,8 +214,12 @@ pub(super) fn import_operator_state(
     node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)?;
     let mut batch = WriteBatch::default();
     for ExportedApproval { account, version, row } in approvals {
-        if accounts.contains(&account)
-            && !records::read_record(node, &account)?.state.has_set_recovery_key_since(version)
+        if !accounts.contains(&account) {
+            continue;
+        }
+        let state = records::read_record(node, &account)?.state;
+        if state.version.saturating_sub(version) <= MAX_RECENT_WRITES as u64
+            && !state.has_set_recovery_key_since(version)
         {
             batch.put(Table::Approvals, &account.0, &decode::<Approval>(&row)?);
         }
@@ -179,7 +227,11 @@ pub(super) fn import_operator_state(
     if !batch.0.is_empty() {
         node.store.write(batch)?;
     }
-    node.ticket_caps.import_tickets(node, tickets)
+    Ok(())
+}
+
+fn build_row_key(partition: Partition) -> Vec<u8> {
+    [ROW_PREFIX, &partition.0.to_be_bytes()].concat()
 }
 
 fn scan_approvals(
@@ -190,4 +242,14 @@ fn scan_approvals(
     let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
     let rows = node.store.scan(Table::Approvals, first_key, last_key, MAX_ROW_COUNT)?;
     rows.into_iter().map(|(key, value)| Ok((AccountId(parse_key(&key)?), value))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Predecessor>("version-5/row-predecessor");
+    }
 }

@@ -16,6 +16,7 @@ use splitpass_protocol::ticket::{TicketClaims, TicketError};
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 
 use crate::peer::build_variant_error;
+use crate::records::{History, Record};
 use crate::{Node, PeerError, PeerRequest, paxos};
 
 const CAP_WINDOW: Duration = Duration::from_secs(3600);
@@ -23,6 +24,8 @@ const CAP_WINDOW: Duration = Duration::from_secs(3600);
 /// no node.
 const COUNTING_PARTITION: Partition = Partition(0);
 const COUNT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The key of the window that counts against every registrar. It is no valid signing key.
+const UNKNOWN_REGISTRAR: [u8; 32] = [0; 32];
 const ROW_PREFIX: &[u8] = b"tickets/accepted/";
 
 /// The `reset` and `erase` tickets that this node has accepted within [`CAP_WINDOW`].
@@ -82,6 +85,9 @@ impl Caps {
         let (shares, remainder) = divide_cap(&cluster, node.operator, &registrar);
         // A previous owner serves its partitions until their new owner has copied them.
         let node_cap = shares[&cluster.get_owner(node.operator, partition).id];
+        let unknown_count =
+            self.lock_windows(node)?.get(&UNKNOWN_REGISTRAR).map_or(0, |it| it.digests.len());
+        let node_cap = node_cap.saturating_sub(unknown_count as u64);
         let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
         let ticket = AcceptedTicket { registrar: registrar.0, digest, partition };
 
@@ -160,6 +166,49 @@ impl Caps {
         }
         window.store_ticket(node, ticket, CAP_WINDOW)?;
         Ok(true)
+    }
+
+    /// Counts the reset or erasure in `record`, which a takeover copies, if it is within [`CAP_WINDOW`].
+    ///
+    /// This operator may have accepted its ticket on a disk that is lost. A record names no registrar.
+    pub(crate) fn count_copied_record(
+        &self,
+        node: &Node,
+        record: &Record,
+    ) -> Result<(), StoreError> {
+        let writes = History::get_provider_writes(record.state.history);
+        let remaining = (writes.time + CAP_WINDOW).saturating_duration_since(node.get_time());
+        if writes.count == 0 || remaining.is_zero() {
+            return Ok(());
+        }
+        let ticket = AcceptedTicket {
+            registrar: UNKNOWN_REGISTRAR,
+            digest: hash_with_domain("splitpass/5/copied-ticket", &(record.account, writes.count))
+                .0,
+            partition: node.get_partition(&record.account),
+        };
+        let remaining_ms = remaining.min(CAP_WINDOW).as_millis() as u64;
+        self.import_tickets(node, vec![ExportedTicket { ticket, remaining_ms }])
+    }
+
+    /// Reverses [`Self::count_copied_record`] for `partition`, whose true tickets are known.
+    pub(crate) fn remove_copied_records(
+        &self,
+        node: &Node,
+        partition: Partition,
+    ) -> Result<(), StoreError> {
+        let (mut windows, mut batch) = (self.lock_windows(node)?, WriteBatch::default());
+        let Some(Window { tickets, digests, .. }) = windows.get_mut(&UNKNOWN_REGISTRAR) else {
+            return Ok(());
+        };
+        for (_, ticket) in tickets.extract_if(.., |_, ticket| ticket.partition == partition) {
+            digests.remove(&ticket.digest);
+            batch.delete(Table::Metadata, &build_row_key(&ticket.digest));
+        }
+        if !batch.0.is_empty() {
+            node.store.write(batch)?;
+        }
+        Ok(())
     }
 
     /// Returns up to `limit` tickets that count for accounts of `partition`.

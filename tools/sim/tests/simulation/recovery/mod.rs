@@ -1,5 +1,6 @@
 //! Lost and old disks, fencing, resharding, clocks and heartbeats.
 
+mod approvals;
 mod clock;
 mod concurrent_updates;
 mod corruption;
@@ -11,6 +12,7 @@ mod peers;
 mod rebuild;
 mod resharding;
 mod shares;
+mod short_rollback;
 mod store_identity;
 mod window;
 

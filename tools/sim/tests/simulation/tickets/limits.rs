@@ -92,6 +92,25 @@ fn cap_keeps_its_count_across_restarts_and_reshardings() {
 }
 
 #[test]
+fn cap_counts_the_last_hours_resets_after_lost_disks() {
+    let fixture = Fixture::new(5);
+    limit_registrar(&fixture, &ALL, false, 1);
+    let reset = || fixture.write_with_new_ticket(Action::Reset).map(drop);
+    assert_eq!(reset(), Ok(()));
+    fixture.advance_time(1800 * SECOND);
+    for name in fixture.list_nodes() {
+        fixture.wipe(name);
+        fixture.start(name);
+        fixture.block_on(fixture.wait_until_ready());
+        fixture.restart(name);
+        fixture.advance_time(10 * SECOND);
+    }
+    assert_eq!(reset(), Err(TicketError::CapReached.into()));
+    fixture.advance_time(1800 * SECOND);
+    assert_eq!(reset(), Ok(()));
+}
+
+#[test]
 fn operator_suspends_a_registrar_by_itself() {
     let fixture = Fixture::new(3);
     let reset_through = |operators: &[OperatorIndex]| {

@@ -44,6 +44,71 @@ fn resharding_beside_two_lost_disks_completes_without_a_loss() {
 }
 
 #[test]
+fn resharding_beside_two_lost_disks_completes_after_a_restart_of_either_node() {
+    for names in [&[get_name(1)][..], &[OWNERS[0]], &[get_name(1), OWNERS[0]]] {
+        let simulation = &start_with_account(1);
+        simulation.block_on(async {
+            fence_first_node(simulation).await;
+            simulation.sleep(SECOND).await;
+            wipe_nodes(simulation, &[2, 3]);
+            names.iter().for_each(|name| simulation.restart(*name));
+            simulation.network.clear_interceptor();
+            simulation.wait_until_ready().await;
+            assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+        });
+    }
+}
+
+#[test]
+fn predecessor_that_was_down_during_the_claim_is_a_source_unless_it_is_rolled_back() {
+    for is_rolled_back in [false, true] {
+        let simulation = &start_with_account(8);
+        simulation.block_on(async {
+            let image = simulation.get_disk(get_name(1)).copy_image();
+            assert_eq!(change_password(simulation, &[1, 2, 3]).await, "ok");
+            simulation.sleep(5 * SECOND).await;
+            simulation.crash(get_name(1));
+            if is_rolled_back {
+                simulation.replace_disk(get_name(1), image, StoreOrigin::Intact);
+            }
+            drop_peer_requests(simulation, |_, _, request| is_claim(request));
+            add_node(simulation, OWNERS[0], &[2]);
+            simulation.sleep(10 * SECOND).await;
+            wipe_nodes(simulation, &[2, 3]);
+            simulation.start(get_name(1));
+            simulation.network.clear_interceptor();
+            simulation.sleep(2 * MINUTE).await;
+            let served_count = simulation.get_node(OWNERS[0]).list_served_partitions().len();
+            assert_eq!(served_count, if is_rolled_back { 0 } else { 4 });
+        });
+    }
+}
+
+/// Node 2 has served, and then returns to an image from before that.
+#[test]
+fn rolled_back_or_restored_successor_does_not_use_its_predecessor() {
+    for origin in [StoreOrigin::Intact, StoreOrigin::Suspect] {
+        let simulation = &start_with_account(9);
+        simulation.block_on(async {
+            // Node 1 keeps its data, because it cannot hand that over.
+            drop_peer_requests(simulation, |from, to, _| from == get_name(1) && to == OWNERS[0]);
+            add_node(simulation, OWNERS[0], &[2]);
+            let mut image = None;
+            while simulation.get_node(OWNERS[0]).list_served_partitions().is_empty() {
+                image = Some(simulation.get_disk(OWNERS[0]).copy_image());
+                simulation.sleep(Duration::from_micros(100)).await;
+            }
+            simulation.sleep(10 * SECOND).await;
+            simulation.replace_disk(OWNERS[0], image.expect("a takeover takes time"), origin);
+            wipe_nodes(simulation, &[2, 3]);
+            simulation.start(OWNERS[0]);
+            simulation.sleep(2 * MINUTE).await;
+            assert_eq!(simulation.get_node(OWNERS[0]).list_served_partitions(), []);
+        });
+    }
+}
+
+#[test]
 fn three_operators_that_fence_their_owners_at_once_recover() {
     let simulation = &Simulation::with_config(2, {
         let mut config = SimulationConfig::default();
@@ -157,23 +222,4 @@ fn measure_replacement(stop_node: fn(&Simulation, NodeName)) -> Duration {
 fn silent_predecessor_costs_its_timeout_once_and_not_for_each_batch() {
     let durations = [Simulation::crash, Simulation::pause].map(measure_replacement);
     assert!(durations[1] < durations[0] + 5 * SECOND, "{durations:?}");
-}
-
-#[test]
-#[should_panic(expected = "the approval is lost")]
-fn known_issue_approval_of_a_reset_survives_a_rebuild() {
-    let simulation = &start_with_account(6);
-    let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
-    let code = simulation.scheduler.sample(RecoveryCode::generate);
-    let reset_key = code.derive_key(&account).get_public_key();
-    simulation.block_on(async {
-        for node in [1, 2, 3].map(|operator| simulation.get_node(get_name(operator))) {
-            node.approve_reset(account, reset_key, 60 * MINUTE).await.expect("the node serves");
-        }
-        wipe_nodes(simulation, &[1]);
-        simulation.wait_until_ready().await;
-        let client = simulation.create_client();
-        let reset = client.reset(USERNAME, &code, NEW_PASSWORD, Default::default());
-        assert_eq!(get_code(reset.await), "ok", "the approval is lost");
-    });
 }

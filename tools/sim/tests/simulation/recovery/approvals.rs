@@ -1,0 +1,100 @@
+//! Approvals of resets across takeovers without a predecessor.
+
+use splitpass_client_core::RecoveryCode;
+use splitpass_protocol::AccountId;
+
+use super::*;
+use crate::support::get_operator;
+
+/// A cluster in which operators 1 to 3 have approved a reset with `code`.
+struct Fixture {
+    simulation: Simulation,
+    code: RecoveryCode,
+}
+
+impl Fixture {
+    fn new(seed: u64) -> Self {
+        let simulation = start_with_account(seed);
+        let fixture =
+            Self { code: simulation.scheduler.sample(RecoveryCode::generate), simulation };
+        (1..=3).for_each(|it| fixture.approve_reset(it, 60 * MINUTE).expect("the node serves"));
+        fixture
+    }
+
+    fn approve_reset(&self, operator: u8, lifetime: Duration) -> Result<(), Refusal> {
+        let account = AccountId::derive(self.simulation.get_cluster().get_id(), USERNAME);
+        let (node, key) =
+            (self.simulation.get_node(get_name(operator)), self.code.derive_key(&account));
+        self.simulation.block_on(node.approve_reset(account, key.get_public_key(), lifetime))
+    }
+
+    fn rebuild_operator(&self, operator: u8) {
+        wipe_nodes(&self.simulation, &[operator]);
+        self.simulation.block_on(self.simulation.wait_until_ready());
+    }
+
+    fn reset_password(&self) -> &'static str {
+        let client = self.simulation.create_client();
+        let reset = client.reset(USERNAME, &self.code, NEW_PASSWORD, Default::default());
+        get_code(self.simulation.block_on(reset))
+    }
+}
+
+#[test]
+fn approval_and_its_withdrawal_survive_a_lost_disk_a_restore_and_a_dead_predecessor() {
+    for (case, is_withdrawn) in itertools::iproduct!(0..3, [false, true]) {
+        let fixture @ Fixture { simulation, .. } = &Fixture::new(1);
+        let image = simulation.get_disk(get_name(1)).copy_image();
+        if is_withdrawn {
+            assert_eq!(fixture.approve_reset(1, Duration::ZERO), Ok(()));
+        }
+        simulation.crash(get_name(1));
+        match case {
+            0 => wipe_nodes(simulation, &[1]),
+            1 => {
+                simulation.replace_disk(get_name(1), image, StoreOrigin::Suspect);
+                simulation.start(get_name(1));
+            }
+            _ => add_node(simulation, NodeName::new(1, 2), &[2]),
+        }
+        simulation.block_on(simulation.wait_until_ready());
+        let expected = if is_withdrawn { "invalid_credentials" } else { "ok" };
+        assert_eq!(fixture.reset_password(), expected, "case {case}");
+    }
+}
+
+/// Operators 2 and 3 hide the withdrawal, and operator 4 misses it.
+#[test]
+fn one_peer_that_has_a_withdrawal_keeps_a_rebuild_from_undoing_it() {
+    let fixture = Fixture::new(2);
+    drop_peer_requests(&fixture.simulation, |from, to, request| {
+        from == get_name(1) && to != get_name(5) && matches!(request, PeerRequest::Takeover(_))
+    });
+    assert!(matches!(fixture.approve_reset(1, Duration::ZERO), Err(Refusal::NotReady(_))));
+    fixture.simulation.network.clear_interceptor();
+    assert_eq!(fixture.reset_password(), "invalid_credentials");
+    fixture.rebuild_operator(1);
+    assert_eq!(fixture.reset_password(), "invalid_credentials");
+}
+
+#[test]
+fn rebuild_restores_no_approval_from_before_a_retirement_or_replacement_of_keys() {
+    let change_keys: [fn(&Simulation); 2] =
+        [Simulation::rotate_keys, |simulation| simulation.replace_operator(get_operator(1))];
+    for change_keys in change_keys {
+        let fixture = Fixture::new(3);
+        change_keys(&fixture.simulation);
+        fixture.rebuild_operator(1);
+        assert_eq!(fixture.reset_password(), "invalid_credentials");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the approval is lost")]
+fn known_issue_approval_survives_a_rebuild_beside_a_stopped_operator() {
+    let fixture = Fixture::new(4);
+    crash_nodes(&fixture.simulation, &[5]);
+    fixture.rebuild_operator(1);
+    start_nodes(&fixture.simulation, &[5]);
+    assert_eq!(fixture.reset_password(), "ok", "the approval is lost");
+}
