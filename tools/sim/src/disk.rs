@@ -20,7 +20,6 @@ const BACKGROUND_SYNC_INTERVAL: Duration = Duration::from_millis(100);
 /// One node's simulated disk.
 pub struct Disk {
     scheduler: Arc<Scheduler>,
-    initial_position: LogPosition,
     state: Arc<Mutex<State>>,
 }
 
@@ -47,7 +46,6 @@ impl Disk {
 
     /// Returns a disk that durably holds `image`.
     pub fn new(scheduler: &Arc<Scheduler>, image: DiskImage) -> Arc<Self> {
-        let initial_position = image.get_position();
         let state = State {
             image,
             unsynced_batches: VecDeque::new(),
@@ -55,11 +53,7 @@ impl Disk {
             is_failing: false,
             is_detached: false,
         };
-        Arc::new(Self {
-            scheduler: Arc::clone(scheduler),
-            initial_position,
-            state: Arc::new(Mutex::new(state)),
-        })
+        Arc::new(Self { scheduler: Arc::clone(scheduler), state: Arc::new(Mutex::new(state)) })
     }
 
     /// Sets the longest time that a sync takes.
@@ -94,10 +88,6 @@ impl Disk {
     /// Returns all rows of `table`.
     pub fn list_rows(&self, table: Table) -> Vec<Row> {
         self.state.lock().image.scan(table, &[], &[0xff; 255], usize::MAX)
-    }
-
-    pub(crate) fn get_initial_position(&self) -> LogPosition {
-        self.initial_position
     }
 
     /// Fails all later writes and returns what a power loss leaves: the synced batches and a random

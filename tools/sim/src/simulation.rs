@@ -13,6 +13,7 @@ use splitpass_protocol::cluster::{
     Cluster, EpochKeys, GeneratedCluster, OperatorChange, OperatorEntry, OperatorKeys, Settings,
     SignUp, SignedUpdate, generate_cluster,
 };
+use splitpass_protocol::store::{LogPosition, Store as _};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::{Clock, Disk, DiskImage, Driver, Host, Network, NodeName, ProcessId, Scheduler, Udp};
@@ -47,6 +48,8 @@ struct Machine {
     disk: Arc<Disk>,
     /// What the local checks report at the next start.
     store_origin: StoreOrigin,
+    /// The end of the log when the node last finished starting.
+    start_position: LogPosition,
     process: Option<(ProcessId, Arc<Node>)>,
 }
 
@@ -326,7 +329,10 @@ impl Simulation {
         };
         let process = Some((process_id, Node::start(parameters).expect("the disk works")));
         self.network.set_listener(name, process.clone());
-        self.access_machine(name, |machine| machine.process = process);
+        self.access_machine(name, |machine| {
+            (machine.process, machine.start_position) =
+                (process, machine.disk.get_written_position());
+        });
     }
 
     /// Cuts the node's power, which loses unsynced writes. A stopped node is left alone.
@@ -340,7 +346,7 @@ impl Simulation {
         self.scheduler.kill(process);
         self.access_machine(name, |machine| {
             // The local checks keep failing until the node has durably recorded their result.
-            if image.get_position() > disk.get_initial_position() {
+            if image.get_position() >= machine.start_position {
                 machine.store_origin = StoreOrigin::Intact;
             }
             machine.disk = Disk::new(&self.scheduler, image);
@@ -423,6 +429,7 @@ impl Simulation {
             clock: Clock::new(&self.scheduler),
             disk: Disk::new(&self.scheduler, DiskImage::default()),
             store_origin: StoreOrigin::Suspect,
+            start_position: LogPosition(0),
             process: None,
         }))
     }
