@@ -19,4 +19,5 @@ The reproduction of three simultaneous replacements no longer shows the bug.
 **Rejected.** Counting a share under an unknown epoch as missing would let any user raise the alert for good.
 
 **Random scenarios.** A fifth of them now replace operators and erase keys beside the other faults (`tools/sim/src/scenario/shares.rs`). In 6,400 seeds they found no bug in the product. One
-early failure was the workload's: it required an application to accept a token whose signer had been replaced meanwhile.
+early failure was the workload's: it required an application to accept a token whose signer had been replaced meanwhile. Another was the simulator's, which trusted an old disk again once the first
+batch of a start was durable.
