@@ -9,7 +9,7 @@
 **What falls outside it.** The three operators still have their current keys, so their shares need not be gone. Each could seal its shares to its current HPKE key and store them at its peers, as a client does.
 That is as secret as a fresh credential, and the next `rotate erase` would void the copies in stolen backups. The storage key would not do, because it never rotates.
 
-That fix was designed and not built. The copies are outside the certified record, so they need their own table, repair, takeover and resharding, and their own condition in `rotate erase`. They add 448 bytes per dormant account
+So a fix exists. It is untried, for lack of time. The copies are outside the certified record, so they need their own table, repair, takeover and resharding, and their own condition in `rotate erase`. They add 448 bytes per dormant account
 at each operator.
 
 **What changed.** The runbook named only `rotate erase`. It and `setup rejoin` now tell a replaced operator to take data backups, which restore the shares. That is no fix.

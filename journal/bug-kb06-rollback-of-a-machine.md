@@ -15,7 +15,8 @@ records, so the lost writes are the first that it gets.
 
 **Test.** `node_that_lost_seconds_revives_no_password_beside_an_informed_peer` failed before the fix. The simulator cannot restore a snapshot of memory, so that case has no test.
 
-**Not fixed.** The attempts and undecided votes of those seconds stay lost. A takeover at every start would restore them, but a restart must not need three peers.
+**Not fixed.** The attempts and undecided votes of those seconds stay lost. A takeover at every start would restore them, but a restart must not need three peers. A model that reviewed this
+file named a fix for some cases, which is untried: a fetched record whose certificate has the node's own vote proves the rollback if the store lacks that vote, and could start a takeover.
 
 ## No informed peer: no fix
 

@@ -72,7 +72,7 @@ fn copy_files(source: impl AsRef<Path>, destination: impl AsRef<Path>) {
 }
 
 /// Returns the rows of `table` at `operator`. The backup also moves them to its database file.
-fn list_rows(cluster: &TestCluster, operator: u8, table: Table) -> Vec<Row> {
+pub fn list_rows(cluster: &TestCluster, operator: u8, table: Table) -> Vec<Row> {
     let path = cluster.build_path("rows");
     cluster.run_node_command(operator, 1, &["backup", &path]).assert_success();
     let store = DiskStore::open(&StoreOptions::new(&path)).unwrap();

@@ -2,7 +2,16 @@
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize as _;
 use splitpass_client::{Client, ClientConfig, NativePlatform};
+use splitpass_crypto::Digest;
+use splitpass_node::records::{EncryptedShare, LoginRecord, StateId};
+use splitpass_node::{PeerRequest, shares};
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::{Row, Table};
+use splitpass_protocol::{AccountId, Partition};
+use splitpass_server::PeerClient;
 use splitpass_sim::dealing::build_uncommitted_registration;
 use splitpass_testkit::{
     CommandOutput, Signal, TIMEOUT, TestCluster, build_command, run_command, wait_until,
@@ -13,6 +22,7 @@ use crate::operations::{
     NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, sign_and_apply, wait_for_records,
     wait_for_shares,
 };
+use crate::recovery::list_rows;
 
 const USERNAMES: [&str; 3] = ["alice", "bob", "carol"];
 
@@ -59,6 +69,25 @@ fn three_helpers_recover_shares_with_a_commitment_without_a_command() {
     assert!(
         administer(&cluster, 5, &["status"]).contains("{0: 3}, 0 shares missing, 0 unverified")
     );
+    cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
+fn unverified_shares_of_an_earlier_release_are_counted_and_a_replacement_warns_of_them() {
+    let cluster = TestCluster::start();
+    register_uncommitted_accounts(&cluster);
+    for step in ROTATION_STEPS.into_iter().chain([&["rotate", "erase"][..]]) {
+        administer(&cluster, 5, step);
+    }
+    let [records, logins] = [Table::Records, Table::Logins].map(|it| list_rows(&cluster, 5, it));
+    cluster.kill_operator(4);
+    cluster.wipe_node(5, 1);
+    cluster.start_node(5, 1);
+    offer_unverified_shares(&cluster, &records, &logins);
+
+    assert!(administer(&cluster, 5, &["status"]).contains("0 shares missing, 3 unverified"));
+    let output = propose_replacement(&cluster, 4, &[]).assert_success();
+    assert!(output.stderr.contains("operator 5 has 3 unverified shares"), "{output:?}");
     cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
 }
 
@@ -191,6 +220,26 @@ async fn register_uncommitted_accounts(cluster: &TestCluster) {
         client.submit_registration(registration, Default::default()).await.unwrap();
     }
     (1..=5).for_each(|operator| wait_for_records(cluster, operator, USERNAMES.len() as u64));
+}
+
+/// Gives operator 5 the shares in its earlier rows, as one of its nodes that holds them unverified.
+#[tokio::main]
+async fn offer_unverified_shares(cluster: &TestCluster, records: &[Row], logins: &[Row]) {
+    let build_share = |((key, record), (_, login)): (&Row, &Row)| {
+        // A row begins with its format, and the state's version and digest.
+        let (_, _, digest) = <(u8, u64, Digest)>::deserialize(&mut &record[..]).unwrap();
+        let login: LoginRecord = decode(login).unwrap();
+        let ciphertext = login.account.unwrap().encrypted_share.unwrap();
+        let id = StateId { account: AccountId(key[..].try_into().unwrap()), digest };
+        (id, EncryptedShare { ciphertext, is_verified: false })
+    };
+    let offered = std::iter::zip(records, logins).map(build_share).collect();
+    let request = PeerRequest::Shares(shares::PeerRequest::OfferShares(offered));
+    let (config, directory) = (cluster.read_config(5, 1), cluster.open_operator(5));
+    let client = PeerClient::for_local_node(&config, directory.get_cluster()).unwrap();
+    let node = directory.get_cluster().get_owner(config.operator, Partition(0));
+    let response = client.call(config.operator, node, request.get_class(), encode(&request)).await;
+    decode::<Result<shares::PeerResponse, Refusal>>(&response.unwrap()).unwrap().unwrap();
 }
 
 fn check_status(cluster: &TestCluster) -> CommandOutput {

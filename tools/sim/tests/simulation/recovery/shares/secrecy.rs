@@ -276,8 +276,8 @@ fn splice_credential(fixture: &mut Fixture) -> [Record; 1] {
     records
 }
 
-/// An earlier release let operator 5 recover from operators 2, 3 and 4, after which those four lie on one
-/// polynomial even if the credential is spliced.
+/// A share that an earlier release recovered from three helpers lies on their polynomial even if the
+/// credential is spliced, so operator 5 must prove nothing with one that has this status.
 #[test]
 fn an_unverified_share_stays_so_and_does_not_make_a_spliced_credential_pass() {
     let mut fixture = Fixture::with_commitments(0, 1, Commitments::None);
