@@ -8,4 +8,4 @@ Its shares needed four helpers, so three ready operators refused every login.
 **Not changed.** `/readyz` still returns 200 while shares are missing, as they are during a recovery, and beside a stopped operator for credentials of earlier clients. A 503 would take the node
 out of service for all accounts, and one user's [inconsistent dealing](bug-kb24-inconsistent-dealing.md) could cause that. `splitpass status --check` and an alert report missing shares.
 
-**Test.** `three_helpers_recover_shares_with_a_commitment_without_a_command`. RERUN
+**Test.** `three_helpers_recover_shares_with_a_commitment_without_a_command`. The tester's script no longer shows the bug.
