@@ -2,15 +2,19 @@
 
 **Found by** language models that read the protocol.
 
-## It vetoed a first start (fixed)
+## It vetoed a first start (open)
 
 **Symptom.** A peer that called every partition used kept the other four of a new cluster from starting.
 
 **Cause.** One peer's word outweighed three. That protects the last copy if four operators wrongly run `node init`.
 
-**Fix.** That peer must show one certified record of the partition, and is asked up to three times. Otherwise it counts as unreachable.
+**Attempt.** That peer is asked for one certified record of the partition, up to three times. If it has none, it is ignored.
 
-**Cost.** A new peer request. A peer that holds only undecided writes of a partition, or that runs an earlier release, no longer stops four nodes that were wrongly initialized.
+**What failed.** The first version also ignored a peer that did not answer. An honest peer of an earlier release, or one behind a failing link, then no longer
+protected the last copy. A lost account is worse than a delayed first start, so such a peer counts as having data, and a malicious one can still veto by
+refusing (`known_issue_peer_that_refuses_to_show_a_record_vetoes_no_first_start`). Blocking it ends the veto.
+
+**Cost.** A new peer request. A peer that holds only undecided writes of a partition no longer stops four nodes that were wrongly initialized.
 
 **Test.** `peer_that_claims_data_without_a_certified_record_vetoes_no_first_start` failed before. `one_peer_with_data_outweighs_three_that_are_declared_new` still passes.
 

@@ -30,11 +30,20 @@ function readContents<LoginName extends string, TextName extends string>(version
     Record<TextName | "signUpLink", string>;
 }
 
-/** Returns the location of a database with the fixture's rows, and its accounts. */
-async function loadFixture(deployment: Deployment, version: 2 | 3) {
+/**
+ * Returns the location of a database with the fixture's rows, and its accounts. The fixture's cluster is
+ * gone, so its sessions get `token`.
+ */
+async function loadFixture(deployment: Deployment, version: 2 | 3, token: object) {
   const path = join(deployment.directory, "fixture.sqlite");
   copyFileSync(getFixturePath(version, "login.sqlite"), path);
   await using fixture = connectToSqlite(path);
+  const text = JSON.stringify(token);
+  const update =
+    version === 2
+      ? sql`UPDATE items SET value = json_replace(value, '$.token', json(${text})) WHERE key LIKE 'session:%'`
+      : sql`UPDATE sessions SET token = ${text}`;
+  await update.execute(fixture);
   const accounts = await fixture.selectFrom("accounts").selectAll().orderBy("id").execute();
   if (!deployment.config.database) return { location: path, accounts };
 
@@ -91,7 +100,7 @@ for (const database of DATABASES) {
     it("accounts, sessions, tokens and links of version 2 keep their state", async () => {
       const { email } = await deployment.createUser();
       const { token } = await deployment.prove(await deployment.getUsername(email), PASSWORD);
-      const { location, accounts } = await loadFixture(deployment, 2);
+      const { location, accounts } = await loadFixture(deployment, 2, token);
       await deployment.stopInstances();
       deployment.config.database = location;
       await deployment.startInstances(contents.time - Date.now());
@@ -127,13 +136,8 @@ for (const database of DATABASES) {
       writeFileSync(join(deployment.directory, "login.json"), JSON.stringify(deployment.config));
       const { stdout } = await deployment.runCommand("import-users", "users.csv");
       assert.equal(stdout, "0 added, 1 already present, 0 rejected\n");
-      // The fixture's cluster is gone, so its tokens are replaced by one of this cluster.
       const sessions = await upgraded.selectFrom("sessions").select("token").execute();
-      for (const row of sessions) assert.match(row.token, /^\{"payload":"[\w-]+","signatures":/);
-      await upgraded
-        .updateTable("sessions")
-        .set({ token: JSON.stringify(token) })
-        .execute();
+      for (const row of sessions) assert.equal(row.token, JSON.stringify(token));
 
       const agent = new UserAgent(deployment);
       async function listAnswers(login: Login) {
@@ -169,7 +173,7 @@ for (const database of DATABASES) {
     await deployment.start({ database, hasBrowser: false });
     const { email } = await deployment.createUser();
     const { token } = await deployment.prove(await deployment.getUsername(email), PASSWORD);
-    const { location, accounts } = await loadFixture(deployment, 3);
+    const { location, accounts } = await loadFixture(deployment, 3, token);
     await deployment.stopInstances();
     deployment.config.database = location;
     const { clients } = deployment.config;
@@ -188,11 +192,6 @@ for (const database of DATABASES) {
       })),
     );
     assert.equal((await new Store(upgraded, "decoys").find("parts-per-million"))?.counter, 600_000);
-    // The fixture's cluster is gone, so its tokens are replaced by one of this cluster.
-    await upgraded
-      .updateTable("sessions")
-      .set({ token: JSON.stringify(token) })
-      .execute();
 
     const agent = new UserAgent(deployment);
     async function listAnswers(login: Login) {

@@ -122,13 +122,13 @@ async fn is_unused_at_peers(node: &Node, partition: Partition) -> bool {
     let (users, others): (Vec<_>, Vec<_>) = usages.into_iter().flatten().partition(|it| it.1);
     others.len() >= THRESHOLD
         && match users.first() {
-            Some((peer, _)) => !has_certified_record(node, *peer, partition).await,
+            Some((peer, _)) => !may_have_certified_record(node, *peer, partition).await,
             None => true,
         }
 }
 
-/// A peer's word alone would let one operator keep a new cluster from starting.
-async fn has_certified_record(node: &Node, peer: OperatorIndex, partition: Partition) -> bool {
+/// A peer that does not answer may hold the last copy, as one of an earlier release does.
+async fn may_have_certified_record(node: &Node, peer: OperatorIndex, partition: Partition) -> bool {
     let request = crate::PeerRequest::Takeover(PeerRequest::GetFirstRecord(partition));
     for _ in 0..MAX_PROOF_REQUEST_COUNT {
         if let Ok(PeerResponse::FirstRecord(record)) =
@@ -144,5 +144,5 @@ async fn has_certified_record(node: &Node, peer: OperatorIndex, partition: Parti
             });
         }
     }
-    false
+    true
 }

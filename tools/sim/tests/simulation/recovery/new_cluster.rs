@@ -116,8 +116,32 @@ fn earlier_position_disproves_the_declaration_although_no_peer_has_data() {
 
 #[test]
 fn peer_that_claims_data_without_a_certified_record_vetoes_no_first_start() {
+    assert_eq!(start_beside_a_peer_that_claims_data(false), [4; 4]);
+}
+
+#[test]
+fn peer_that_claims_data_and_refuses_to_show_a_record_keeps_the_others_from_starting_empty() {
+    assert_eq!(start_beside_a_peer_that_claims_data(true), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "one operator has vetoed the first start")]
+fn known_issue_peer_that_refuses_to_show_a_record_vetoes_no_first_start() {
+    let counts = start_beside_a_peer_that_claims_data(true);
+    assert_eq!(counts, [4; 4], "one operator has vetoed the first start");
+}
+
+/// Returns how many partitions each of the other four operators serves after a minute.
+fn start_beside_a_peer_that_claims_data(refuses_records: bool) -> [usize; 4] {
     let simulation = &Simulation::new(7);
-    simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Takeover(takeover::PeerRequest::GetFirstRecord(_))))
+            if refuses_records && call.destination == get_name(5) =>
+        {
+            let refusal = splitpass_protocol::message::Refusal::InvalidRequest(String::new());
+            let response: RecoveryResult = Err(refusal);
+            futures::future::ready(Ok(encode(&response))).boxed()
+        }
         Some((_, PeerRequest::Takeover(takeover::PeerRequest::GetUsage(_))))
             if call.destination == get_name(5) =>
         {
@@ -130,6 +154,6 @@ fn peer_that_claims_data_without_a_certified_record_vetoes_no_first_start() {
         initialize_nodes(simulation, &[1, 2, 3, 4, 5]);
         start_nodes(simulation, &[1, 2, 3, 4, 5]);
         simulation.sleep(MINUTE).await;
-        assert_eq!([1, 2, 3, 4].map(|it| count_served_partitions(simulation, it)), [4; 4]);
-    });
+        [1, 2, 3, 4].map(|it| count_served_partitions(simulation, it))
+    })
 }
