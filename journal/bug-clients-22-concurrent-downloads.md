@@ -1,8 +1,7 @@
 # Concurrent downloads of `cluster.json` still failed logins on a slow link (open)
 
-**The fix below was undone.** With it, two of 6,400 random seeds failed: beside an operator's replacement, a write waited for its whole timeout for a newer
-`cluster.json`. Both pass without it, but the cause was not isolated. A guess: the replaced operator stopped before its postponed download began, and
-`awaits_cluster_update` kept waiting for that document. The fix and its tests are in commit f90f06c. No expected failure shows this bug.
+**The fix below was undone on a wrong guess.** Two random seeds failed with it and passed without it, but their cause was
+[another](bug-clients-23-wait-for-a-vanished-document.md). The fix and its tests are in commit f90f06c, and have not been through the whole CI. No expected failure shows this bug.
 
 **Found by** a language model that tested the clients. It is a remainder of [bug-keys-16-slow-link.md](bug-keys-16-slow-link.md).
 

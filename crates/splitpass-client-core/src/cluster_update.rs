@@ -61,11 +61,19 @@ pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientEr
 pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
     if operation.awaits_cluster_update() {
         let mut exchange = Exchange::new(operation.clone());
+        let mut status_time = exchange.get_time() + STATUS_INTERVAL;
         while exchange.operation.awaits_cluster_update() {
             if exchange.get_time() >= operation.deadline {
                 let detail =
                     "their newer cluster.json did not arrive, or does not chain from the client's";
                 return Err(ClientError::Unavailable(detail.to_owned()));
+            }
+            // A reported document may never arrive, but newer reports can settle the update without it.
+            if exchange.get_time() >= status_time {
+                status_time = exchange.get_time() + STATUS_INTERVAL;
+                for operator in exchange.list_due().iter() {
+                    exchange.send(operator, &encode(&Request::GetStatus));
+                }
             }
             for operator in exchange.operation.list_updated_operators().iter() {
                 exchange.request_cluster_update(operator);
