@@ -4,8 +4,12 @@
 - **Symptom:** Beside a replacement and a key erasure, a registration or change ended as `unavailable` after its whole timeout: "their newer
   cluster.json did not arrive".
 - **Cause:** A write waits while three operators may hold an update that the client has not adopted. It judged that by the digests in its first
-  replies, and only downloaded. One or two of those digests stayed unknown, and nobody was asked again. Why their downloads did not resolve them was not traced.
-- **Fix:** After each second of that wait, the client asks all operators for their status.
-- **Cost:** Five requests a second while it waits.
-- **Test:** Those three seeds failed before the fix and pass with it. Seeds shift with the code, and there is no directed test.
+  replies, and only downloaded. It also kept sealing under the keys with which it began, so it could not reach an operator that had erased
+  those or been replaced.
+- **Fix:** After every 2 s of that wait, the client takes its newest routes and asks all operators for their status.
+- **Cost:** Five requests every 2 s while it waits.
+- **Test:** Those seeds and 6100 failed before the fix and pass with it. Seeds shift with the code, and there is no directed test.
+- **What failed:** The first fix only asked for the status, after 1 s. Seed 6100 then showed the old keys, and the requests kept a download from
+  leaving a relay that shed it (`relay_that_sheds_only_downloads_delays_a_change_by_less_than_two_seconds`). A download that needs over 2 s to
+  change its route may still be disturbed so; that was not tested.
 - **Wrong guess:** Two such seeds first passed when [the postponed downloads](bug-clients-22-concurrent-downloads.md) were undone. That had only shifted them.

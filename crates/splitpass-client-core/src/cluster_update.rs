@@ -16,6 +16,8 @@ use super::operation::Operation;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How often it asks the operators for their digests while it lacks a confirmation.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a wait for documents renews its reports. A download first gets time to change its route.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns once the client has the documents of three operators, and the others had time to reply.
 pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientError> {
@@ -61,7 +63,7 @@ pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientEr
 pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result<(), ClientError> {
     if operation.awaits_cluster_update() {
         let mut exchange = Exchange::new(operation.clone());
-        let mut status_time = exchange.get_time() + STATUS_INTERVAL;
+        let mut status_time = exchange.get_time() + REFRESH_INTERVAL;
         while exchange.operation.awaits_cluster_update() {
             if exchange.get_time() >= operation.deadline {
                 let detail =
@@ -70,7 +72,13 @@ pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result
             }
             // A reported document may never arrive, but newer reports can settle the update without it.
             if exchange.get_time() >= status_time {
-                status_time = exchange.get_time() + STATUS_INTERVAL;
+                status_time = exchange.get_time() + REFRESH_INTERVAL;
+                // An operator may have replaced the keys under which this exchange seals.
+                if exchange.operation.has_newer_cluster() {
+                    let mut current = exchange.operation.clone();
+                    current.adopt_cluster();
+                    std::mem::replace(&mut exchange, Exchange::new(current)).linger();
+                }
                 for operator in exchange.list_due().iter() {
                     exchange.send(operator, &encode(&Request::GetStatus));
                 }
