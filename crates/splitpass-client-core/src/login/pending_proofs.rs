@@ -35,6 +35,7 @@ const DELIVERY_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 3, 1);
 pub(crate) struct ProofCache(Mutex<VecDeque<(AccountId, PendingProof)>>);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(Debug))]
 pub(super) struct PendingProof {
     proof: PasswordProof,
     /// Whether each operator may still hold the attempt's entry.
@@ -176,4 +177,14 @@ async fn load_stored_proofs(operation: &Operation) -> Vec<PendingProof> {
     log_failure(items.load(&Digest(operation.account.0), EXTENSION).await)
         .flatten()
         .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn item_fixture_is_unchanged() {
+        splitpass_fixtures::check_encoding::<Vec<PendingProof>>("version-5/item-proofs");
+    }
 }

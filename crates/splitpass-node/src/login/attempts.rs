@@ -487,6 +487,7 @@ pub(super) mod tests {
     fn row_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-1/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-2/row-attempts");
+        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-5/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<EntryKey>>("version-1/row-confirmations");
     }
 }
