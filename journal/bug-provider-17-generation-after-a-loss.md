@@ -15,5 +15,9 @@ longer current, or if the login completes a reset by link in a partition that ha
 
 **Tests.** `apps/login/test/data-loss.test.ts`. All three failed with the fixed nodes and the old service. The reproduction no longer shows the bug.
 
-**Left.** A reset by recovery code that repeats the lost generation goes unnoticed if the account has no session from before the loss. The service then sends no
-notice, and does not know that the code is new.
+**A second fix.** A reset by recovery code that repeated the lost generation went unnoticed if the account had no session from before the loss. The service
+sent no notice, and did not know that the code was new. It now keeps the token of the first login with each password after the account's first, until the next one or the deletion.
+That costs one item for each such account. A password that an earlier release recorded still has only its sessions.
+"takes a reset by code with the lost generation for a new password, without a session" failed before it.
+
+**Rejected.** Storing only the last loss that the account has seen. The service would then report a new password to every user of the partition.

@@ -15,6 +15,8 @@ const LOST_PASSWORD = "a password that is lost";
 const deployment = new Deployment();
 /** Each has a session and tokens under its last, lost password. */
 let victims: Record<"link" | "code" | "twice", User & { agent: UserAgent; tokens: Tokens }>;
+/** Each has changed its password and logged out. Only the first one's change is lost. */
+let loggedOutUsers: Record<"lost" | "kept", User>;
 
 async function changePassword(user: User, changeCount: number) {
   const [client, username] = [
@@ -28,6 +30,12 @@ async function changePassword(user: User, changeCount: number) {
   return { ...user, agent, tokens: await agent.obtainTokens() };
 }
 
+async function changePasswordAndLogOut(user: User): Promise<User> {
+  const { agent } = await changePassword(user, 1);
+  await agent.post("account/logout", { isEverywhere: false });
+  return user;
+}
+
 async function readCodeSerial({ subject }: User): Promise<number> {
   const query = deployment.database.selectFrom("accounts").select("code_serial");
   return (await query.where("id", "=", subject).executeTakeFirstOrThrow()).code_serial;
@@ -38,8 +46,10 @@ before(async () => {
   const { cluster } = deployment;
   const createUser = () => deployment.createUser();
   const [link, code, twice] = [await createUser(), await createUser(), await createUser()];
+  const [lost, kept] = [await createUser(), await changePasswordAndLogOut(await createUser())];
   await cluster.waitForReplication();
   await cluster.stopOperators(4, 5);
+  loggedOutUsers = { lost: await changePasswordAndLogOut(lost), kept };
   victims = {
     link: await changePassword(link, 1),
     code: await changePassword(code, 1),
@@ -96,4 +106,21 @@ it("ends only the old sessions after a reset by code with the lost generation", 
   const ownTokens = await owner.obtainTokens();
   assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
   assert.equal((await owner.fetchUserinfo(ownTokens)).status, 200);
+});
+
+it("takes a reset by code with the lost generation for a new password, without a session", async () => {
+  const user = loggedOutUsers.lost;
+  const [client, codeSerial] = [await deployment.createClient(), await readCodeSerial(user)];
+  await client.reset(await deployment.getUsername(user.email), user.recoveryCode, NEW_PASSWORD);
+  for (let index = 0; index < 2; index++) {
+    await deployment.logIn({ ...user, password: NEW_PASSWORD });
+    assert.equal(await readCodeSerial(user), codeSerial + 1);
+  }
+});
+
+it("does not take a password that survived the loss for a new one", async () => {
+  const user = loggedOutUsers.kept;
+  const codeSerial = await readCodeSerial(user);
+  await deployment.logIn({ ...user, password: LOST_PASSWORD });
+  assert.equal(await readCodeSerial(user), codeSerial);
 });

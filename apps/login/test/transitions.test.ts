@@ -231,6 +231,19 @@ function defineTests(database: DatabaseName): void {
       assert.deepEqual(await query.where("value", "like", `%${subject}%`).execute(), []);
     });
 
+    it("deletes the token of an account's last new password with it", async () => {
+      const { username, ...user } = await deployment.createConfirmedLogin();
+      await (await deployment.createClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
+      const query = deployment.database.selectFrom("items").select("key");
+      const countTokens = async () =>
+        (await query.where("key", "like", "password-login:%").execute()).length;
+      const initialCount = await countTokens();
+      const agent = await deployment.logIn({ ...user, password: NEW_PASSWORD });
+      assert.equal(await countTokens(), initialCount + 1);
+      await agent.post("account/delete", await deployment.prove(username, NEW_PASSWORD));
+      assert.equal(await countTokens(), initialCount);
+    });
+
     it("revokes only the tokens of one authorization, and sends one notice for all", async () => {
       const agent = await deployment.logIn(await deployment.createUser());
       const [earlier, later] = [await agent.obtainTokens(), await agent.obtainTokens()];

@@ -173,6 +173,7 @@ export class Accounts {
       // A sign-up link names no account, so no epoch can end it.
       await new Store(transaction, "link").deleteByTags([row.email]);
       if (email === null) {
+        await new Store(transaction, "password-login").delete(id);
         await acquireLock(transaction, `events ${id}`);
         await transaction.deleteFrom("events").where("account_id", "=", id).execute();
       }

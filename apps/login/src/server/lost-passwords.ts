@@ -4,14 +4,49 @@
 import type { Claims, Token } from "splitpass";
 
 import { ApiError } from "../protocol.js";
+import type { AccountRow } from "./accounts.js";
+import type { Database } from "./database.js";
 import type { Service } from "./service.js";
 import { selectValidSessions } from "./sessions.js";
+import { PERMANENT_LIFETIME_MS, Store } from "./store.js";
+
+/** The login that showed an account's password for the first time. */
+interface PasswordLogin {
+  generation: number;
+  loginTime: number;
+  token: Token;
+}
 
 /** See "Accepting a loss" in `docs/internals/recovery.md`. */
 const MIN_LOSS_EPOCH = 2 ** 30;
 const EXCLUDED_EPOCH = 2 ** 32 - 1;
 /** The most by which a loss epoch is behind this service's clock at the loss. */
 const LOSS_EPOCH_LAG_S = 180;
+
+/** Keeps `token` beyond its session, so that the operators can say whether its password was lost. */
+export function savePasswordLogin(database: Database, account: AccountRow, token: Token) {
+  const { id, generation } = account;
+  const store = new Store<PasswordLogin>(database, "password-login");
+  return store.set(id, { generation, loginTime: Date.now(), token }, PERMANENT_LIFETIME_MS);
+}
+
+/** Returns a token of the recorded password from before `lossTime`. */
+async function findEarlierToken(
+  database: Database,
+  { id, generation }: Pick<AccountRow, "id" | "generation">,
+  lossTime: number,
+): Promise<Token | undefined> {
+  const login = await new Store<PasswordLogin>(database, "password-login").get(id);
+  if (login?.generation === generation) return login.loginTime < lossTime ? login.token : undefined;
+  // An account's first password, or one that an earlier release recorded, has only its sessions.
+  const session = await selectValidSessions(database)
+    .select("token")
+    .where("account_id", "=", id)
+    .where("login_time", "<", lossTime)
+    .orderBy("login_time")
+    .executeTakeFirst();
+  return session && (JSON.parse(session.token) as Token);
+}
 
 /**
  * Returns the generation that is recorded for `username`, if its password is lost and is not that of
@@ -37,14 +72,8 @@ export async function findLostGeneration(
 
   const lossTime = getLossTime(claims);
   if (lossTime === undefined) return undefined;
-  const session = await selectValidSessions(database)
-    .select("token")
-    .where("account_id", "=", row.id)
-    .where("login_time", "<", lossTime)
-    .orderBy("login_time")
-    .executeTakeFirst();
-  const isLost =
-    session && !(await checkToken(JSON.parse(session.token) as Token)) && (await checkToken(token));
+  const earlierToken = await findEarlierToken(database, row, lossTime);
+  const isLost = earlierToken && !(await checkToken(earlierToken)) && (await checkToken(token));
   return isLost ? row.generation : undefined;
 }
 

@@ -15,7 +15,7 @@ import { finishMigration } from "../cleanup.js";
 import { type EventType, recordEvent } from "../events.js";
 import type { Link } from "../links.js";
 import { logError } from "../log.js";
-import { findLostGeneration, isResetAfterLoss } from "../lost-passwords.js";
+import { findLostGeneration, isResetAfterLoss, savePasswordLogin } from "../lost-passwords.js";
 import type { Service, Transaction } from "../service.js";
 import { getSource } from "../source.js";
 import { addressSchema, type ApiRouter, linkTokenSchema, loginProofSchema } from "./router.js";
@@ -110,6 +110,9 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
           claim?.link.purpose === "password" &&
           isResetAfterLoss(claims));
       let account = await recordPassword(transaction, request, row, claims, isRecordedLost);
+      if (row.subject && account.session_epoch !== row.session_epoch) {
+        await savePasswordLogin(transaction.database, account, token);
+      }
       if (body.link && claim) {
         account = await applyLink(transaction, request, account, claim.link);
         await links.spend(request, body.link, account.username);
