@@ -1,7 +1,4 @@
-# Concurrent downloads of `cluster.json` still failed logins on a slow link (open)
-
-**The fix below was undone on a wrong guess.** Two random seeds failed with it and passed without it, but their cause was
-[another](bug-clients-23-wait-for-a-vanished-document.md). The fix and its tests are in commit f90f06c, and have not been through the whole CI. No expected failure shows this bug.
+# Concurrent downloads of `cluster.json` still failed logins on a slow link
 
 **Found by** a language model that tested the clients. It is a remainder of [bug-keys-16-slow-link.md](bug-keys-16-slow-link.md).
 

@@ -69,12 +69,21 @@ export class Host {
   post(url: string, body: Uint8Array<ArrayBuffer>, maxReplyBytes: number): Task<Uint8Array> {
     return startTask(async (signal) => {
       try {
-        return await readReply(await this.carriers.post(url, body, signal), maxReplyBytes);
+        const chunks = await this.carriers.post(url, body, signal);
+        this.#partialReplyCount += 1;
+        return await readReply(chunks, maxReplyBytes).finally(() => (this.#partialReplyCount -= 1));
       } catch (error) {
         // eslint-disable-next-line @typescript-eslint/only-throw-error
         throw `${url}: ${describeError(error)}`;
       }
     });
+  }
+
+  #partialReplyCount = 0;
+
+  /** Whether the response to a `post` has begun to arrive and is incomplete. */
+  isReceiving(): boolean {
+    return this.#partialReplyCount > 0;
   }
 
   /** Whether this is a browser's page. Node.js and edge runtimes may serve many users. */

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{Request, Response};
+use splitpass_protocol::message::Request;
 use splitpass_protocol::subsets::OperatorSet;
-use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
 
 use super::ClientError;
 use super::delivery::timers::REQUEST_TIMEOUT;
-use super::exchange::{Event, Exchange, OperatorReply};
+use super::exchange::{Event, Exchange};
 use super::operation::Operation;
 
 /// How often an operation checks whether the `cluster.json` that it waits for has arrived.
@@ -22,22 +22,22 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Returns once the client has the documents of three operators, and the others had time to reply.
 pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientError> {
     let mut exchange = Exchange::new(operation);
-    exchange.operation.get_operators().iter().for_each(|it| exchange.send_cluster_request(it));
-    let mut has_served = [false; OPERATOR_COUNT];
+    // A status has the document's digest, and only an unknown digest starts a download.
+    let request = encode(&Request::GetStatus);
+    exchange.operation.get_operators().iter().for_each(|it| exchange.send(it, &request));
     let mut end_time = None;
     let result = loop {
         let event = exchange.wait_for_event().await;
         let silent = exchange.operation.list_silent_operators();
         // A document that does not chain stays unknown, and has nothing to adopt.
         let updated = exchange.operation.list_updated_operators()
-            - OperatorSet::from_fn(|it| has_served[it.to_offset()]);
+            - OperatorSet::from_fn(|it| exchange.has_sent_document[it.to_offset()]);
         let missing = OperatorSet::from_fn(|it| silent.contains(it) || updated.contains(it));
         match event {
-            Event::Reply(OperatorReply { operator, result, .. }) => {
-                has_served[operator.to_offset()] |= matches!(result, Ok(Response::Cluster(_)));
-            }
+            Event::Reply(_) => {}
             Event::Stall if exchange.operation.has_quorum_without(missing) => {
                 // One operator's document may hold a key that the others lack.
+                exchange.driver.expedite_downloads();
                 let now = exchange.get_time();
                 if updated.is_empty() || now >= *end_time.get_or_insert(now + REQUEST_TIMEOUT) {
                     break Ok(());
@@ -46,10 +46,9 @@ pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientEr
             Event::Deadline if exchange.operation.has_quorum_without(missing) => break Ok(()),
             Event::Stall if exchange.check_permanent_failures().is_ok() => {}
             Event::Stall | Event::Deadline => break Err(exchange.build_unavailable_error()),
-            // A status has the document's digest, and does not compete with a slow download.
             Event::Retry => {
                 for operator in exchange.list_due().iter().filter(|it| silent.contains(*it)) {
-                    exchange.send(operator, &encode(&Request::GetStatus));
+                    exchange.send(operator, &request);
                 }
                 updated.iter().for_each(|operator| exchange.request_cluster_update(operator));
             }

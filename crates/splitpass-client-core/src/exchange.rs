@@ -26,6 +26,8 @@ use super::{Carrier, ClientError, PlatformFuture};
 pub(super) struct Exchange {
     pub operation: Operation,
     pub driver: Driver,
+    /// Whether each operator has sent its `cluster.json` under a seal.
+    pub has_sent_document: [bool; OPERATOR_COUNT],
     /// Of each request that [`Self::send`] took.
     ids: Vec<(OperatorIndex, Option<RequestId>)>,
     replies: VecDeque<OperatorReply>,
@@ -54,6 +56,7 @@ impl Exchange {
         Self {
             driver: Driver::new(&operation, operation.get_operators()),
             operation,
+            has_sent_document: Default::default(),
             ids: Vec::new(),
             replies: VecDeque::new(),
             outcomes: Default::default(),
@@ -86,14 +89,6 @@ impl Exchange {
         if operation.has_cluster_update(operator) {
             let target = (operator, operation.get_owner(operator).id);
             self.driver.queue_download(operation, target, DownloadKind::Sealed);
-        }
-    }
-
-    /// As [`Self::send`], for a request for the `cluster.json` of `operator`.
-    pub fn send_cluster_request(&mut self, operator: OperatorIndex) {
-        self.send(operator, &encode(&Request::GetCluster));
-        if let Some(&(_, Some(id))) = self.ids.last() {
-            self.driver.track_download(&self.operation, operator, id);
         }
     }
 
@@ -156,6 +151,7 @@ impl Exchange {
         mode: Mode,
         end_time: Duration,
     ) -> Option<OperatorReply> {
+        self.driver.expedite_downloads();
         self.receive_reply(mode, &|driver| if driver.is_idle() { Duration::ZERO } else { end_time })
             .await
     }
@@ -294,6 +290,7 @@ impl Exchange {
 
     fn handle_reply(&mut self, operator: OperatorIndex, id: RequestId, reply: &[u8]) {
         let result = self.operation.read_reply(operator, reply);
+        self.has_sent_document[operator.to_offset()] |= matches!(result, Ok(Response::Cluster(_)));
         if let Err(Failure::Refused(Refusal::RateLimited(_))) = result {
             self.operation.client.shared.record_rate_limit(operator);
         }

@@ -249,6 +249,11 @@ impl Operation {
         !updated.is_empty() && OperatorSet::from_fn(may_hold).count() >= THRESHOLD
     }
 
+    /// Returns the digest of the `cluster.json` that `operator` has last reported.
+    pub fn get_cluster_digest(&self, operator: OperatorIndex) -> Option<Digest> {
+        self.reports[operator.to_offset()].cluster_digest
+    }
+
     /// Returns whether `operator` has reported a `cluster.json` that the client has not fetched.
     pub fn has_cluster_update(&self, operator: OperatorIndex) -> bool {
         self.reports[operator.to_offset()]

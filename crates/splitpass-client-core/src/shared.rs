@@ -132,15 +132,6 @@ impl Shared {
         Some(permit)
     }
 
-    /// As [`Self::begin_download`], for a sealed download that begins whatever others there are.
-    pub fn renew_download(&self, operator: OperatorIndex) -> DownloadPermit {
-        let (now, permit) = (self.platform.get_monotonic_time(), DownloadPermit::default());
-        let entry =
-            LastDownload { start_time: now, next_time: now, permit: Arc::downgrade(&permit) };
-        self.lock_downloads().downloads[usize::from(true)][operator.to_offset()] = entry;
-        permit
-    }
-
     fn lock_downloads(&self) -> MutexGuard<'_, State> {
         let (digest, mut state) = (*self.get_cluster().get_digest(), self.state.lock());
         if state.update_digest.replace(digest) != Some(digest) {

@@ -12,6 +12,8 @@ pub(crate) struct NativeCarriers {
     pub pool: Arc<Pool>,
     pub limits: Arc<RequestLimits>,
     pub max_response_bytes: usize,
+    /// Each response holds a clone while its body arrives.
+    pub body_guard: Arc<()>,
 }
 
 impl Carriers for NativeCarriers {
@@ -30,11 +32,17 @@ impl Carriers for NativeCarriers {
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         let (permit, pool, url) =
             (self.limits.acquire_permit(url), Arc::clone(&self.pool), url.to_owned());
-        let max_bytes = self.max_response_bytes;
+        let (max_bytes, body_guard) = (self.max_response_bytes, Arc::downgrade(&self.body_guard));
         Box::pin(async move {
             let _permit = permit?;
-            read_body(pool.send_request(&url, body).await?, max_bytes).await
+            let body = pool.send_request(&url, body).await?;
+            let _body_guard = body_guard.upgrade();
+            read_body(body, max_bytes).await
         })
+    }
+
+    fn is_receiving(&self) -> bool {
+        Arc::strong_count(&self.body_guard) > 1
     }
 
     fn preconnect(&self, url: &str) {

@@ -144,6 +144,7 @@ impl Platform for NativePlatform {
             pool,
             limits: Arc::clone(&self.limits),
             max_response_bytes: self.max_response_bytes,
+            body_guard: Arc::default(),
         })
     }
 

@@ -15,6 +15,8 @@ use crate::platform::{Host, Task, describe_exception, run_task};
 extern "C" {
     #[wasm_bindgen(method)]
     fn post(this: &Host, url: &str, body: Uint8Array, max_reply_bytes: usize) -> Task;
+    #[wasm_bindgen(method, js_name = isReceiving)]
+    fn is_receiving(this: &Host) -> bool;
     #[wasm_bindgen(method, js_name = openSocket)]
     fn open_socket(this: &Host) -> Option<DatagramSocket>;
 
@@ -73,6 +75,10 @@ impl Carriers for WebCarriers {
             let reply = task.await.map_err(|error| CarrierError(describe_exception(&error)))?;
             Ok(reply.unchecked_into::<Uint8Array>().to_vec())
         })
+    }
+
+    fn is_receiving(&self) -> bool {
+        self.host.is_receiving()
     }
 }
 

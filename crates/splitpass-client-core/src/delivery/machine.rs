@@ -63,6 +63,8 @@ pub struct Conditions {
     pub timeout: Duration,
     /// Whether an HTTP request to the relay is leaving anyway.
     pub has_relay_request: bool,
+    /// Whether a part of an HTTP response has arrived, and the rest is outstanding.
+    pub is_receiving: bool,
 }
 
 /// How a request relates to the others to its operator.
@@ -621,7 +623,7 @@ impl Delivery {
             }
             (Relay, _) if request.is_download && relay.is_in_flight => return None,
             (Https, State::Due) if request.is_download && relay.is_in_flight => {
-                return Some(relay.last_time + REQUEST_TIMEOUT.min(conditions.timeout / 10));
+                return Some(relay.last_time + conditions.get_download_delay());
             }
             (Https, _)
                 if (is_congested || self.silence.is_shed[Relay as usize])
@@ -677,6 +679,14 @@ impl Delivery {
             _ => {}
         }
         Some(last_time + back_off(timeout, count - 1 + 2 * timeout_count, 2 * REQUEST_TIMEOUT))
+    }
+}
+
+impl Conditions {
+    /// Returns how long a download of `cluster.json` runs before another joins it. One that is
+    /// arriving gets longer, but not forever, because its sender may never complete it.
+    pub(crate) fn get_download_delay(&self) -> Duration {
+        REQUEST_TIMEOUT.min(self.timeout / 10) * if self.is_receiving { 3 } else { 1 }
     }
 }
 

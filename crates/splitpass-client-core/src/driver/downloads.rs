@@ -26,6 +26,7 @@ pub(super) struct Downloads {
     /// In the order of their creation.
     entries: Vec<Download>,
     searches: Vec<Search>,
+    is_expedited: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,28 +67,21 @@ impl Driver {
         target: (OperatorIndex, NodeId),
         kind: DownloadKind,
     ) {
-        if let Some(permit) = acquire_permit(operation, target.0, kind) {
-            self.cancel_downloads(|it| {
-                (it.target.0, it.kind) == (target.0, kind)
-                    && it.id.and(it.permit.as_ref()).is_none()
-            });
-            let (start_time, permit) = (Duration::ZERO, Some(permit));
-            self.downloads.entries.push(Download { kind, target, id: None, start_time, permit });
+        let Some(permit) = acquire_permit(operation, target.0, kind) else { return };
+        let is_same = |it: &Download| (it.target.0, it.kind) == (target.0, kind);
+        self.cancel_downloads(|it| is_same(it) && it.id.is_some() && it.permit.is_none());
+        let (start_time, permit) = (Duration::ZERO, Some(permit));
+        let download = Download { kind, target, id: None, start_time, permit };
+        // A queued download keeps its position, or the repetitions of stalled ones would precede it.
+        match self.downloads.entries.iter_mut().find(|it| is_same(it) && it.id.is_none()) {
+            Some(entry) => *entry = download,
+            None => self.downloads.entries.push(download),
         }
     }
 
-    /// Counts the awaited request `id` for `cluster.json` as a running download.
-    pub fn track_download(
-        &mut self,
-        operation: &Operation,
-        operator: OperatorIndex,
-        id: RequestId,
-    ) {
-        let (kind, target) = (DownloadKind::Sealed, (operator, operation.get_owner(operator).id));
-        let (start_time, permit) =
-            (operation.get_monotonic_time(), operation.client.shared.renew_download(operator));
-        let download = Download { kind, target, id: Some(id), start_time, permit: Some(permit) };
-        self.downloads.entries.push(download);
+    /// Lets three sealed downloads run at once, because the phase ends before a second would be due.
+    pub fn expedite_downloads(&mut self) {
+        self.downloads.is_expedited = true;
     }
 
     /// Begins to probe the nodes of `operator` that do not own the account, in a random rotation.
@@ -167,27 +161,31 @@ impl Driver {
     }
 
     fn start_queued_downloads(&mut self, operation: &Operation, now: Duration) -> Duration {
+        let is_receiving = self.connections.is_receiving();
+        self.scheduler.conditions.is_receiving = is_receiving;
         let mut next_time = Duration::MAX;
         for index in 0..self.downloads.entries.len() {
             let Download { kind, target, id: None, start_time, .. } = self.downloads.entries[index]
             else {
                 continue;
             };
-            let (mut running_count, mut last_time) = (0, Duration::ZERO);
+            let (mut running_count, mut last_time, mut is_copy) = (0, Duration::ZERO, false);
             for other in &self.downloads.entries {
                 if other.kind == kind && other.id.is_some() && other.permit.is_some() {
                     (running_count, last_time) =
                         (running_count + 1, last_time.max(other.start_time));
+                    is_copy |= operation.get_cluster_digest(other.target.0)
+                        == operation.get_cluster_digest(target.0);
                 }
             }
-            // One of three operators is honest. A sealed download may have only the 0.5 s for which
-            // its phase lingers, so three start at once.
-            let step_count = match kind {
-                DownloadKind::Sealed if running_count < THRESHOLD => 0,
-                _ => running_count.min(2) as u32,
-            };
-            let step = REQUEST_TIMEOUT.min(operation.client.config.timeout / 10);
-            let time = start_time.max(last_time + step * step_count);
+            // One of three operators is honest.
+            let is_expedited = kind == DownloadKind::Sealed
+                && running_count < THRESHOLD
+                && (self.downloads.is_expedited || !is_copy);
+            let step_count =
+                if is_expedited { 0 } else { running_count.min(if is_receiving { 1 } else { 2 }) };
+            let delay = self.scheduler.conditions.get_download_delay() * step_count as u32;
+            let time = start_time.max(last_time + delay);
             if time > now {
                 next_time = next_time.min(time);
                 continue;

@@ -1,7 +1,9 @@
 //! Downloads of `cluster.json` over slow links, and from operators that never complete them.
 
+use std::sync::Weak;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use splitpass_client_core::{Carriers, PlatformFuture};
 use splitpass_protocol::cluster::OperatorChange;
 use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 
@@ -16,11 +18,21 @@ fn is_document(reply: &ReplyPacket) -> bool {
 /// Makes concurrent downloads share a link on which one alone takes `transfer_duration`. Returns the
 /// number of downloads that have begun.
 fn limit_bandwidth(fixture: &Fixture, transfer_duration: Duration) -> Arc<AtomicU32> {
-    let (scheduler, link) = (Arc::clone(&fixture.scheduler), Arc::new(()));
+    share_link(fixture, Arc::default(), move |_| transfer_duration)
+}
+
+/// As [`limit_bandwidth`], with a duration for each operator. Each running download holds a clone of `link`.
+fn share_link(
+    fixture: &Fixture,
+    link: Arc<()>,
+    get_duration: impl Fn(OperatorIndex) -> Duration + Send + Sync + 'static,
+) -> Arc<AtomicU32> {
+    let scheduler = Arc::clone(&fixture.scheduler);
     let download_count = Arc::new(AtomicU32::new(0));
     let counter = Arc::clone(&download_count);
     fixture.intercept_packets(move |network, transmission| {
         let (scheduler, counter) = (Arc::clone(&scheduler), Arc::clone(&counter));
+        let transfer_duration = get_duration(transmission.destination.operator);
         let (link, reply) = (Arc::downgrade(&link), network.transmit_packet(transmission));
         let transfer = async move {
             let reply = reply.await?;
@@ -37,6 +49,97 @@ fn limit_bandwidth(fixture: &Fixture, transfer_duration: Duration) -> Arc<Atomic
         transfer.boxed()
     });
     download_count
+}
+
+/// Reports the downloads on a link of [`share_link`] as arriving.
+struct LinkMonitor(Weak<()>);
+
+struct MonitoredCarriers(Box<dyn Carriers>, Weak<()>);
+
+impl PlatformHooks for LinkMonitor {
+    fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
+        Box::new(MonitoredCarriers(carriers, self.0.clone()))
+    }
+}
+
+impl Carriers for MonitoredCarriers {
+    fn has_datagrams(&self) -> bool {
+        self.0.has_datagrams()
+    }
+
+    fn send_datagram(&self, address: &str, datagram: &[u8]) {
+        self.0.send_datagram(address, datagram);
+    }
+
+    fn receive_datagram(&self) -> PlatformFuture<Vec<u8>> {
+        self.0.receive_datagram()
+    }
+
+    fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.0.post(url, body)
+    }
+
+    fn is_receiving(&self) -> bool {
+        self.1.strong_count() > 1
+    }
+}
+
+fn create_monitored_client(fixture: &Fixture, udp: Udp) -> (Client, Arc<()>) {
+    let (inner, link) = (fixture.create_client_driver_with(udp), Arc::new(()));
+    let platform = HookedPlatform { inner, hooks: LinkMonitor(Arc::downgrade(&link)) };
+    let config = Simulation::build_client_config(&OperatorIndex::ALL);
+    (Client::new(fixture.get_cluster(), Arc::new(platform), config), link)
+}
+
+#[test]
+fn login_and_update_succeed_if_one_download_takes_half_of_the_timeout() {
+    let mut failures = Vec::new();
+    for (is_retired, udp, is_login) in
+        itertools::iproduct!([true, false], [Udp::Open, Udp::Absent], [true, false])
+    {
+        let fixture = Fixture::new(9);
+        let (client, link) = create_monitored_client(&fixture, udp);
+        if is_retired {
+            fixture.rotate_keys()
+        } else {
+            activate_keys(&fixture)
+        }
+        share_link(&fixture, link, |_| TIMEOUT / 2);
+        let result = match is_login {
+            true => fixture.log_in_with(&client, PASSWORD, None).0.map(drop),
+            false => fixture.block_on(client.update_cluster()).map(drop),
+        };
+        if result.is_err() || client.get_cluster().get_key_epochs() != [1; 5] {
+            failures.push((is_retired, udp, is_login));
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
+    for is_retired in [true, false] {
+        let fixture = Fixture::new(10);
+        let (client, link) = create_monitored_client(&fixture, Udp::Open);
+        if is_retired {
+            fixture.rotate_keys()
+        } else {
+            activate_keys(&fixture)
+        }
+        fixture.set_round_trips([10, 10, 100, 100, 100]);
+        share_link(&fixture, link, |it| if it.get() <= 2 { 10 * TIMEOUT } else { TIME_SLICE });
+        assert!(fixture.measure_login(&client) < TIMEOUT * 3 / 4);
+    }
+}
+
+#[test]
+fn update_cluster_downloads_nothing_if_the_document_is_current() {
+    let fixture = Fixture::new(11);
+    let client = fixture.create_routed_client(Udp::Open, None);
+    let download_count = limit_bandwidth(&fixture, TIME_SLICE);
+    fixture.block_on(client.update_cluster()).unwrap();
+    fixture.block_on(client.wait_until_idle());
+    assert_eq!(download_count.load(Ordering::Relaxed), 0);
 }
 
 #[test]
@@ -67,7 +170,7 @@ fn update_cluster_does_not_repeat_a_slow_download() {
     let download_count = limit_bandwidth(&fixture, 900 * MILLISECOND);
     let cluster = fixture.block_on(client.update_cluster()).unwrap();
     assert_eq!(cluster.get_digest(), fixture.get_cluster().get_digest());
-    assert_eq!(download_count.load(Ordering::Relaxed), 5);
+    assert_eq!(download_count.load(Ordering::Relaxed), 1);
 }
 
 #[test]
