@@ -24,14 +24,25 @@ was not measured on a large database. Copying the rows needs room for a second d
 `node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_restart` runs real processes. Two tests in `tests::corruption`
 changed: a row on the corrupt page is now refused, and a truncated file no longer has to open empty.
 
-**Still open.** A truncation that takes the roots of the tables still leaves nothing. A scan of all leaves could not tell current pages from
-freed ones, and would bring back old credentials.
+## Outdated pages, false corrections and lost roots
 
-The correction of one bit still accepts worse damage to a row of 1 kB with a probability of 8,000 in 2^32. A longer checksum would have to
-rewrite every row, and without the correction one bit at each of three operators could stop a partition. Eight more bytes in new rows
-alone would not help while a database may hold old ones, because damage to a new row can pass for one bit in an old row. It would protect databases that are created
-or rebuilt afterwards, and was not built. A model that reviewed this found a better fix for records, also untried: verify a corrected record's certificate, derive a corrected
-login row from its record, and treat the row as damaged if that fails. It changes no format.
+**Symptom.** A page that the disk returned in an older version gave an old credential. Damage that was one bit from another valid row, about two cases
+in a million, was "corrected" to that row. A truncation that took the tables' roots left no row.
 
-A page that the disk returns in an older, valid version is not noticed. Its rows are genuine, so only a hash or transaction number in its parent could expose it, and LMDB's
-branch pages have room for neither. A sum over each table would show it at the next scrub, after the row was served, and was not built.
+**Cause.** Nothing outside a page said what it should hold, or whether it was still in use.
+
+**Fix.** The file `database/digests` has a digest of each page, and says which leaves are current. Every read of a page compares it. A correction must reproduce the digest.
+The digest is two sums over the rows' hashes, so it verifies the other rows of a leaf beside one lost row. A start that has lost a branch or a root copies the current
+leaves, under one damaged range.
+
+**Cost.** Format 6. A lookup makes one more small read for each page, and a transaction of a checkpoint two more syncs and up to two small writes for each changed page. None of that was
+measured. The first start after the upgrade reads the whole database. Two lost rows on one page now count as a corrupt page, which needs a restart.
+
+**What the digests trust.** They are computed from the page cache just after each commit, and from the disk at the upgrade, after a crash between the two, or if the file is lost.
+A page that is already outdated at that moment passes.
+
+**Rejected.** A sum over each table shows a fault only at the next scrub, and not its place. Verifying a corrected record's certificate covers only two of the nine tables.
+
+**Tests.** The three expected failures are now among `tests::digests`, where the tests of older leaves, overflow pages, false corrections and restores failed before.
+`node_that_has_lost_the_roots_of_all_tables_fetches_no_record` runs real processes. `start_after_a_corrupt_page_keeps_the_rows_of_the_other_pages_and_of_the_log`
+now requires that a corrupt branch loses no row.

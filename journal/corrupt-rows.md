@@ -19,8 +19,8 @@ A record's two rows each name its version, so one peer's certified record replac
 clock. Only votes, attempts and the loss of both rows need a takeover.
 
 A range in a small table can cover every account. So the store first tries each single bit against the CRC, which repairs
-the most common fault without any peer. The price is that worse damage to a row of 1 kB passes for one bit with a
-probability of 8,000 in 2^32.
+the most common fault without any peer. Worse damage to a row of 1 kB passes for one bit with a
+probability of 8,000 in 2^32, so [the page's digest](bug-kb07-corrupt-page.md) must confirm the result.
 
 A lookup that misses now verifies both neighbors, which takes a second descent of the tree.
 

@@ -34,5 +34,5 @@ pub use self::store::DiskStore;
 
 /// The version of the files in a data directory. Each one reads the earlier ones as they are: version 2
 /// added damaged ranges, version 3 the status of an invalid share, version 4 the store's owner and its
-/// archived runs, version 5 a record's lineage, and version 6 new rows and optional fields.
+/// archived runs, version 5 a record's lineage, and version 6 the digest file and further rows.
 pub const FORMAT_VERSION: u32 = 6;

@@ -130,9 +130,8 @@ fn salvage_database(directory: &DataDirectory, staging_path: &Path) -> Result<()
     let path = directory.get_database_path();
     let file = DatabaseFile::open(&path)?.ok_or(io::Error::from(io::ErrorKind::NotFound))?;
     // No copy of the rows would make up for the log.
-    if let Some(state) = file.read_state()? {
-        ReplayedLog::read(&directory.get_log_path(), &state, drop)?.check_end(&state)?;
-    }
+    let (state, _) = file.recover_state()?;
+    ReplayedLog::read(&directory.get_log_path(), &state, drop)?.check_end(&state)?;
     file.salvage(staging_path)?;
     directory.quarantine_files(&[DATABASE_DIRECTORY])?;
     fs::rename(staging_path, &path)?;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use splitpass_protocol::store::{Store, StoreError};
 
-use crate::database::{DatabaseError, DatabaseFile};
+use crate::database::{DatabaseError, DatabaseFile, DigestFile};
 use crate::directory::{
     DATABASE_DIRECTORY, FORMAT_FILE, LOG_DIRECTORY, STAGING_DIRECTORY, create_directory,
     is_complete_backup, list_entries, read_format_version, remove_directory, sync_directory,
@@ -73,9 +73,11 @@ fn copy_files(source: &Path, destination: &Path) -> Result<(), DiskError> {
         fs::set_permissions(&copy_path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
         File::open(copy_path)?.sync_all()
     };
-    let database_path = DatabaseFile::build_path(&source.join(DATABASE_DIRECTORY));
+    let database_path = source.join(DATABASE_DIRECTORY);
+    let database_paths = [DatabaseFile::build_path, DigestFile::build_path]
+        .map(|build_path| build_path(&database_path));
     for (name, paths) in [
-        (DATABASE_DIRECTORY, Vec::from_iter(database_path.exists().then_some(database_path))),
+        (DATABASE_DIRECTORY, database_paths.into_iter().filter(|path| path.exists()).collect()),
         (LOG_DIRECTORY, list_segments(&source.join(LOG_DIRECTORY)).with_path(source)?),
         ("", vec![source.join(FORMAT_FILE)]),
     ] {

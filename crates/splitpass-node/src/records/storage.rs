@@ -22,6 +22,9 @@ use super::{
 };
 use crate::{Node, NodeParameters};
 
+/// Lost digests are computed from this many scans, because all records may exceed the memory.
+const REBUILD_PART_COUNT: usize = 256;
+
 /// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordRow {
@@ -234,8 +237,8 @@ impl Index {
             buckets.set_bucket(u16::from_be_bytes(parse_key(&key)?), &decode(&value)?);
         }
         for range in parameters.store.list_damaged_ranges() {
-            if range.table == Table::Digests {
-                let range = BucketRange::from_damaged_range(&range);
+            let parts = BucketRange::from_damaged_range(&range).split(REBUILD_PART_COUNT);
+            for range in parts.into_iter().filter(|_| range.table == Table::Digests) {
                 let rows = RecordRow::scan_remaining(&*parameters.store, range)?;
                 for (number, bucket) in compute_buckets(rows.iter()) {
                     buckets.set_bucket(number, &bucket);

@@ -8,10 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use heed::RwTxn;
 use splitpass_protocol::store::{DamagedRange, Row, Table};
 
-use super::pages::PageFile;
-use super::rows::{
-    KeyRange, Rows, build_next_key, build_range_from, correct_row, put_row, verify_value,
-};
+use super::rows::{KeyRange, Rows, build_next_key, build_range_from, put_row, verify_value};
 use super::{DAMAGE_KEY, Database, DatabaseError, get_table_name};
 
 /// The corrupt rows on one side of a key, up to the next valid one.
@@ -79,20 +76,20 @@ impl Database {
         let _writer = self.writer_lock.lock();
         let environment = self.get_environment()?;
         let rows = environment.tables[table as usize];
-        let mut transaction = environment.handle.write_txn()?;
+        let mut transaction = self.begin_transaction(&environment)?;
         let mut ranges = self.list_damaged_ranges();
         let (mut corrected_count, mut lost_count) = (0, 0);
         // A corrected row is inserted once no other corrupt row misleads the search for its key.
         let mut pending = vec![(key, None::<Vec<u8>>)];
         while let Some((key, value)) = pending.last() {
-            let Some(((corrupt_key, stored), range)) =
+            let Some((corrected_row, range)) =
                 self.remove_corrupt_row(&mut transaction, rows, table, key)?
             else {
                 value.iter().try_for_each(|value| put_row(rows, &mut transaction, key, value))?;
                 pending.pop();
                 continue;
             };
-            if let Some((key, value)) = correct_row(&corrupt_key, &stored) {
+            if let Some((key, value)) = corrected_row {
                 corrected_count += 1;
                 pending.push((key, Some(value)));
             } else {
@@ -122,13 +119,14 @@ impl Database {
         Ok(())
     }
 
+    /// Returns the correction of the removed row, if it has one, and the range of its key.
     fn remove_corrupt_row(
         &self,
         transaction: &mut RwTxn,
         rows: Rows,
         table: Table,
         key: &[u8],
-    ) -> Result<Option<(Row, DamagedRange)>, DatabaseError> {
+    ) -> Result<Option<(Option<Row>, DamagedRange)>, DatabaseError> {
         let (below, above): (KeyRange, _) = ((Unbounded, Excluded(key)), build_range_from(key));
         let lower = match key.is_empty() {
             true => Side::default(),
@@ -141,11 +139,16 @@ impl Database {
         };
         // LMDB would spread the damage if it deleted a row whose stored length is wrong.
         let first_key = lower.valid_key.as_deref().unwrap_or_default();
-        let _ =
-            PageFile::read(&self.file)?.visit_table(&get_table_name(table), first_key, |leaf| {
-                let is_last = leaf.iter().any(|node| Some(node.key) == upper.valid_key.as_deref());
-                Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-            })?;
+        let (pages, mut corrected_row) = (self.read_pages()?, None);
+        let _ = pages.visit_table(&get_table_name(table), first_key, |leaf| {
+            for node in leaf.iter().filter(|node| node.key == row.0) {
+                if pages.read_value(node)? == row.1 {
+                    corrected_row = pages.recover_node(node)?;
+                }
+            }
+            let is_last = leaf.iter().any(|node| Some(node.key) == upper.valid_key.as_deref());
+            Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
         #[allow(unsafe_code)]
         // SAFETY: `row` is a copy, so nothing refers to the deleted bytes.
         let is_deleted = unsafe {
@@ -158,7 +161,8 @@ impl Database {
             }
         };
         let first_key = lower.valid_key.as_deref().map(build_next_key).unwrap_or_default();
-        Ok(is_deleted.then_some((row, DamagedRange { table, first_key, end_key: upper.valid_key })))
+        let range = DamagedRange { table, first_key, end_key: upper.valid_key };
+        Ok(is_deleted.then_some((corrected_row, range)))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The LMDB environment that holds checkpointed rows, each with a checksum.
 
+mod digests;
 mod file;
 mod isolation;
 mod lock_table;
@@ -9,6 +10,7 @@ mod prefetch;
 mod rows;
 mod salvage;
 pub(crate) mod scrub;
+mod verification;
 mod walk;
 
 use std::fs::File;
@@ -19,10 +21,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, WithoutTls};
+use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, RwTxn, WithoutTls};
 use parking_lot::{Mutex, RwLock};
 use splitpass_protocol::store::{DamagedRange, Row, Table};
 
+pub(crate) use self::digests::DigestFile;
 pub(crate) use self::file::DatabaseFile;
 use self::lock_table::LockTable;
 use self::pages::PageFile;
@@ -72,6 +75,7 @@ pub(crate) enum DatabaseError {
 pub(crate) struct Database {
     path: PathBuf,
     file: Arc<File>,
+    digests: Arc<DigestFile>,
     identity: FileIdentity,
     /// The highest transaction that `file` is known to have had.
     transaction_id: AtomicU64,
@@ -83,7 +87,7 @@ pub(crate) struct Database {
     environment: RwLock<Option<Arc<Environment>>>,
     /// Held for each write transaction and each step of a scrub.
     writer_lock: Mutex<()>,
-    /// Of the last transaction that changed a table. `None` if they could not be read.
+    /// Of the last transaction. `None` if they could not be read.
     trees: RwLock<Option<Arc<Trees>>>,
     login_hits: HitCounter,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
@@ -170,7 +174,8 @@ impl Environment {
 impl Snapshot {
     pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, DatabaseError> {
         self.trees.check_key(table, key)?;
-        self.environment.view_table(&self.transaction, table).get(key)
+        let value = self.environment.view_table(&self.transaction, table).get(key)?;
+        self.trees.check_value(table, key, value.map_or(0, <[u8]>::len)).map(|()| value)
     }
 
     /// Iterates over the rows from `first_key`, which may be empty, to the end of `table`.
@@ -190,7 +195,11 @@ impl Snapshot {
             {
                 return Some(Err(error));
             }
-            Some(rows.next()?.inspect(|(key, _)| previous_key = Some(*key)))
+            Some(rows.next()?.and_then(|(key, value)| {
+                previous_key = Some(key);
+                self.trees.check_value(table, key, value.map_or(0, <[u8]>::len))?;
+                Ok((key, value))
+            }))
         }))
     }
 }
@@ -229,6 +238,7 @@ impl Database {
             identity: FileIdentity::from_metadata(&file.metadata()?),
             transaction_id: AtomicU64::new(PageFile::read(&file)?.transaction_id),
             file,
+            digests: Arc::new(DigestFile::open_or_create(path)?),
             map_bytes,
             lock_table,
             page_bytes: environment.handle.unnamed_database_stat().page_size as usize,
@@ -332,7 +342,7 @@ impl Database {
             let environment = self.get_environment()?;
             self.get_trees()?.check_changes(table, changes.iter().map(|(key, _)| *key))?;
             let rows = environment.tables[table as usize];
-            let mut transaction = environment.handle.write_txn()?;
+            let mut transaction = self.begin_transaction(&environment)?;
             let mut row_count = 0;
             for (key, value) in self.order_for_packing(changes) {
                 // A corrupt key could make LMDB duplicate the row, or miss its deletion.
@@ -365,14 +375,33 @@ impl Database {
         value: &impl BorshSerialize,
     ) -> Result<(), DatabaseError> {
         let environment = self.get_environment()?;
-        let mut transaction = environment.handle.write_txn()?;
+        let mut transaction = self.begin_transaction(&environment)?;
         put_row(environment.state_table, &mut transaction, key, &borsh::to_vec(value)?)?;
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        self.update_trees()
     }
 
-    /// Must follow each transaction that changes a table, before the next begins.
+    /// Fails unless the digests describe the last transaction. The caller holds the writer's lock.
+    fn begin_transaction<'a>(
+        &self,
+        environment: &'a Environment,
+    ) -> Result<RwTxn<'a>, DatabaseError> {
+        self.digests.record_transaction(&self.file)?;
+        Ok(environment.handle.write_txn()?)
+    }
+
+    /// Returns the pages of the last transaction. The caller holds the writer's lock.
+    fn read_pages(&self) -> Result<PageFile<'_>, DatabaseError> {
+        PageFile::read(&self.file)?.with_digests(Some(&self.digests))
+    }
+
+    /// Must follow each transaction, before the next begins.
     fn update_trees(&self) -> Result<(), DatabaseError> {
-        let trees = Trees::read(&self.file).map(Arc::new);
+        // Reads continue on a full disk. The next transaction repeats this, and reports its error.
+        if let Err(error) = self.digests.record_transaction(&self.file) {
+            tracing::warn!(%error, "cannot write the digests of the database's pages");
+        }
+        let trees = Trees::read(&self.file, &self.digests).map(Arc::new);
         *self.trees.write() = trees.as_ref().ok().cloned();
         trees.map(drop)
     }

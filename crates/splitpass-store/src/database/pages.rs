@@ -7,6 +7,9 @@ use std::io;
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 
+use twox_hash::XxHash3_64;
+
+use super::digests::DigestFile;
 use super::rows::verify_value;
 use super::{DatabaseError, PAGE_HEADER_BYTES};
 
@@ -14,7 +17,7 @@ const MAGIC_AND_VERSION: [u32; 2] = [0xbeef_c0de, 1];
 const META_BYTES: usize = 152;
 const META_PAGE_COUNT: u64 = 2;
 pub(super) const NO_PAGE: u64 = u64::MAX;
-const MAX_DEPTH: usize = 32;
+pub(super) const MAX_DEPTH: usize = 32;
 const NODE_HEADER_BYTES: usize = 8;
 const BRANCH_PAGE_FLAG: u16 = 1;
 const LEAF_PAGE_FLAG: u16 = 2;
@@ -33,13 +36,17 @@ pub(super) struct PageFile<'a> {
     file: &'a File,
     pub(super) page_bytes: usize,
     pub(super) transaction_id: u64,
+    /// The hash of the transaction's meta page.
+    pub(super) meta_digest: u64,
     /// Includes free pages.
     pub(super) used_page_count: u64,
     pub(super) file_page_count: u64,
     /// Whether to zero the unused bytes of each page that is read. LMDB leaves old rows there.
     pub(super) is_zeroing: bool,
-    free_root: u64,
-    main_root: u64,
+    /// The digests that each page must match, if they describe this transaction.
+    pub(super) digests: Option<&'a DigestFile>,
+    pub(super) free_tree: Tree,
+    pub(super) main_tree: Tree,
 }
 
 /// The pages of one table.
@@ -53,6 +60,10 @@ pub(super) struct Tree {
 /// A row of a leaf page, or a child of a branch page.
 pub(super) struct Node<'a> {
     pub(super) key: &'a [u8],
+    /// The node's header, key and data, once its page is parsed.
+    pub(super) bytes: &'a [u8],
+    /// Whether the page's digest shows that the row is corrupt beyond correction.
+    pub(super) is_lost: bool,
     /// The length of the value, or the low bits of the child's page number.
     size: u32,
     flags: u16,
@@ -63,6 +74,22 @@ pub(super) struct Node<'a> {
 
 impl<'a> PageFile<'a> {
     pub(super) fn read(file: &'a File) -> Result<Self> {
+        Self::read_meta(file, true)
+    }
+
+    /// Returns the transaction before the last.
+    pub(super) fn read_previous(file: &'a File) -> Result<Self> {
+        Self::read_meta(file, false)
+    }
+
+    /// Checks each page against `digests`, unless they describe another transaction.
+    pub(super) fn with_digests(self, digests: Option<&'a DigestFile>) -> Result<Self> {
+        let header = digests.map(DigestFile::read_header).transpose()?.flatten();
+        let is_current = header.is_some_and(|header| header.meta_digest == self.meta_digest);
+        Ok(Self { digests: digests.filter(|_| is_current), ..self })
+    }
+
+    fn read_meta(file: &'a File, is_last: bool) -> Result<Self> {
         let first = read_bytes(file, 0, META_BYTES)?;
         let page_bytes = u32::from_ne_bytes(get_field(&first, 40)?) as usize;
         require(page_bytes.is_power_of_two() && (512..=1 << 16).contains(&page_bytes), 0)?;
@@ -71,16 +98,19 @@ impl<'a> PageFile<'a> {
             let identity = [get_field(meta, 16)?, get_field(meta, 20)?].map(u32::from_ne_bytes);
             require(identity == MAGIC_AND_VERSION, number)?;
         }
-        let meta = if get_u64(&first, 144)? < get_u64(&second, 144)? { second } else { first };
+        let is_second_last = get_u64(&first, 144)? < get_u64(&second, 144)?;
+        let meta = if is_second_last == is_last { second } else { first };
         Ok(Self {
             file,
             page_bytes,
             transaction_id: get_u64(&meta, 144)?,
+            meta_digest: XxHash3_64::oneshot(&meta[40..]),
             used_page_count: get_u64(&meta, 136)?.saturating_add(1),
             file_page_count: file.metadata()?.len() / page_bytes as u64,
             is_zeroing: false,
-            free_root: get_u64(&meta, 40 + ROOT_OFFSET)?,
-            main_root: get_u64(&meta, 88 + ROOT_OFFSET)?,
+            digests: None,
+            free_tree: Tree::parse(&meta[40..])?,
+            main_tree: Tree::parse(&meta[88..])?,
         })
     }
 
@@ -90,11 +120,13 @@ impl<'a> PageFile<'a> {
             file,
             page_bytes,
             transaction_id: 0,
+            meta_digest: 0,
             used_page_count: file_page_count,
             file_page_count,
             is_zeroing: false,
-            free_root: NO_PAGE,
-            main_root: NO_PAGE,
+            digests: None,
+            free_tree: Tree::EMPTY,
+            main_tree: Tree::EMPTY,
         }
     }
 
@@ -119,7 +151,7 @@ impl<'a> PageFile<'a> {
     /// Returns the free pages that no snapshot from `transaction_id` on uses, in no order.
     pub(super) fn list_free_pages(&self, transaction_id: u64) -> Result<Vec<u64>> {
         let mut pages = Vec::new();
-        let _ = self.visit_tree(self.free_root, &[], 0, &mut |leaf| {
+        let _ = self.visit_tree(self.free_tree.root, &[], 0, &mut |leaf| {
             for node in leaf {
                 if get_u64(node.key, 0)? <= transaction_id {
                     let list = self.read_value(node)?;
@@ -154,15 +186,11 @@ impl<'a> PageFile<'a> {
 
     pub(super) fn find_optional_tree(&self, name: &str) -> Result<Option<Tree>> {
         let mut tree = None;
-        let _ = self.visit_tree(self.main_root, &[], 0, &mut |leaf| {
+        let _ = self.visit_tree(self.main_tree.root, &[], 0, &mut |leaf| {
             let is_table =
                 |node: &&Node| node.key.strip_suffix(&[0]).unwrap_or(node.key) == name.as_bytes();
             if let Some(Node { data, .. }) = leaf.iter().find(is_table) {
-                tree = Some(Tree {
-                    root: get_u64(data, ROOT_OFFSET)?,
-                    depth: get_u16(data, DEPTH_OFFSET)?,
-                    row_count: get_u64(data, ROW_COUNT_OFFSET)?,
-                });
+                tree = Some(Tree::parse(data)?);
             }
             Ok(ControlFlow::Continue(()))
         })?;
@@ -183,6 +211,7 @@ impl<'a> PageFile<'a> {
         let end = PAGE_HEADER_BYTES + length;
         require(is_valid && page_count >= end.div_ceil(self.page_bytes), number)?;
         let pages = self.read_pages(number, end.div_ceil(self.page_bytes))?;
+        self.verify_overflow(number, node.key, &pages[PAGE_HEADER_BYTES..end])?;
         self.zero_unused_bytes(number, &pages, end..pages.len())?;
         Ok(pages[PAGE_HEADER_BYTES..end].to_vec())
     }
@@ -206,6 +235,17 @@ impl<'a> PageFile<'a> {
             self.file.write_all_at(&zeros, offset)?;
         }
         Ok(())
+    }
+
+    /// Passes to `visit` whether the page `number` is a leaf, and its nodes.
+    pub(super) fn visit_page<T>(
+        &self,
+        number: u64,
+        visit: impl FnOnce(bool, &[Node]) -> Result<T>,
+    ) -> Result<T> {
+        let page = self.read_pages(number, 1)?;
+        let (is_leaf, nodes) = self.parse_page(number, &page)?;
+        visit(is_leaf, &nodes)
     }
 
     fn visit_tree(
@@ -268,7 +308,7 @@ impl<'a> PageFile<'a> {
         Ok(nodes)
     }
 
-    /// Checks the layout of `page`, and returns whether it is a leaf, and its nodes.
+    /// Checks the layout and the digest of `page`, and returns whether it is a leaf, and its nodes.
     fn parse_page<'b>(&self, number: u64, page: &'b [u8]) -> Result<(bool, Vec<Node<'b>>)> {
         require(get_u64(page, 0)? == number, number)?;
         let [lower, upper] = [get_u16(page, 12)?, get_u16(page, 14)?].map(usize::from);
@@ -300,12 +340,26 @@ impl<'a> PageFile<'a> {
         let is_filled =
             node_bytes == 2 * (page.len() - upper) && boundaries.iter().all(|it| *it == 0);
         require(is_valid && is_filled, number)?;
+        for node in &mut nodes {
+            node.bytes = &page[node.offset..][..node.get_length(page_flags)];
+        }
+        self.verify_nodes(number, &mut nodes)?;
         self.zero_unused_bytes(number, page, lower..upper)?;
         Ok((page_flags == LEAF_PAGE_FLAG, nodes))
     }
 }
 
 impl Tree {
+    const EMPTY: Self = Self { root: NO_PAGE, depth: 0, row_count: 0 };
+
+    fn parse(description: &[u8]) -> Result<Self> {
+        Ok(Self {
+            root: get_u64(description, ROOT_OFFSET)?,
+            depth: get_u16(description, DEPTH_OFFSET)?,
+            row_count: get_u64(description, ROW_COUNT_OFFSET)?,
+        })
+    }
+
     /// Returns the offset of the leaf that covers `key`, without reading that leaf. The result is
     /// arbitrary if later transactions have reused the tree's pages.
     pub(super) fn locate_leaf(self, file: &File, page_bytes: usize, key: &[u8]) -> Result<u64> {
@@ -331,11 +385,24 @@ impl<'a> Node<'a> {
         u64::from(self.flags) << 32 | u64::from(self.size)
     }
 
+    /// Returns the first page of a leaf's value that is too large for the leaf.
+    pub(super) fn get_overflow_page(&self) -> Option<u64> {
+        get_u64(self.data, 0).ok().filter(|_| self.flags == OVERFLOW_NODE_FLAG)
+    }
+
+    /// Returns [`Self::bytes`] of a leaf's node with another `key` and `stored` value of equal lengths.
+    pub(super) fn encode_with(&self, key: &[u8], stored: &[u8]) -> Vec<u8> {
+        let data = if self.flags == OVERFLOW_NODE_FLAG { &self.data[..8] } else { stored };
+        [&self.bytes[..NODE_HEADER_BYTES], key, data].concat()
+    }
+
     fn parse(page: &'a [u8], offset: usize) -> Result<Self> {
         let key_start = offset + NODE_HEADER_BYTES;
         let key_end = key_start + usize::from(get_u16(page, offset + 6)?);
         Ok(Self {
             key: get_slice(page, key_start..key_end)?,
+            bytes: &[],
+            is_lost: false,
             size: u32::from_ne_bytes(get_field(page, offset)?),
             flags: get_u16(page, offset + 4)?,
             data: &page[key_end..],
@@ -344,13 +411,16 @@ impl<'a> Node<'a> {
     }
 
     fn get_extent(&self, page_flags: u16) -> Range<usize> {
+        self.offset..self.offset + self.get_length(page_flags).next_multiple_of(2)
+    }
+
+    fn get_length(&self, page_flags: u16) -> usize {
         let data_bytes = match (page_flags, self.flags) {
             (BRANCH_PAGE_FLAG, _) => 0,
             (_, OVERFLOW_NODE_FLAG) => 8,
             _ => self.size as usize,
         };
-        let length = NODE_HEADER_BYTES + self.key.len() + data_bytes;
-        self.offset..self.offset + length.next_multiple_of(2)
+        NODE_HEADER_BYTES + self.key.len() + data_bytes
     }
 }
 

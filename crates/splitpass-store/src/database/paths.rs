@@ -8,10 +8,19 @@ use std::sync::Arc;
 
 use splitpass_protocol::store::Table;
 
-use super::pages::{NO_PAGE, PageFile, Tree};
+use super::digests::DigestFile;
+use super::pages::{NO_PAGE, Node, PageFile, Tree};
+use super::rows::{build_next_key, verify_value};
 use super::{DatabaseError, get_table_name};
 
 type Result<T> = std::result::Result<T, DatabaseError>;
+
+/// LMDB keeps a row in its leaf if it is at least this much shorter than half a page.
+const OVERFLOW_MARGIN_BYTES: usize = 64;
+
+trait LeafVisitor: Fn(&PageFile, &[Node]) -> Result<()> {}
+
+impl<F: Fn(&PageFile, &[Node]) -> Result<()>> LeafVisitor for F {}
 
 /// The tables of one committed transaction.
 ///
@@ -19,6 +28,8 @@ type Result<T> = std::result::Result<T, DatabaseError>;
 /// before these were the latest.
 pub(super) struct Trees {
     file: Arc<File>,
+    /// `None` if the digests of this transaction could not be written.
+    digests: Option<Arc<DigestFile>>,
     page_bytes: usize,
     file_page_count: u64,
     by_table: Vec<Tree>,
@@ -35,12 +46,13 @@ pub(super) struct Leaf {
 
 impl Trees {
     /// The caller holds the writer's lock.
-    pub(super) fn read(file: &Arc<File>) -> Result<Self> {
-        let pages = PageFile::read(file)?;
+    pub(super) fn read(file: &Arc<File>, digests: &Arc<DigestFile>) -> Result<Self> {
+        let pages = PageFile::read(file)?.with_digests(Some(digests))?;
         let by_table = Table::ALL.into_iter().map(|table| pages.find_tree(&get_table_name(table)));
         Ok(Self {
             by_table: by_table.collect::<Result<_>>()?,
             file: Arc::clone(file),
+            digests: pages.digests.map(|_| Arc::clone(digests)),
             page_bytes: pages.page_bytes,
             file_page_count: pages.file_page_count,
         })
@@ -52,30 +64,57 @@ impl Trees {
 
     /// Checks the leaves that hold `key` and its two neighbors. Returns the last of them.
     pub(super) fn check_key(&self, table: Table, key: &[u8]) -> Result<Option<Leaf>> {
-        let Some(leaf) = self.check_path(table, |separator| separator <= key)? else {
+        let Some(leaf) = self.visit_path(table, |separator| separator <= key, accept_leaf)? else {
             return Ok(None);
         };
         if *key <= *leaf.first_key {
-            self.check_previous_leaf(table, &leaf)?;
+            self.check_previous_leaf(table, &leaf, accept_leaf)?;
         }
-        let next_leaf =
-            if *key > *leaf.last_key { self.check_next_leaf(table, &leaf)? } else { None };
+        let next_leaf = if *key > *leaf.last_key {
+            self.check_next_leaf(table, &leaf, accept_leaf)?
+        } else {
+            None
+        };
         Ok(next_leaf.or(Some(leaf)))
     }
 
-    /// Checks the leaves that LMDB may read or merge when it changes any of `keys`.
+    /// Checks the overflow pages of `key`, if a value of `value_bytes` can have any.
+    pub(super) fn check_value(&self, table: Table, key: &[u8], value_bytes: usize) -> Result<()> {
+        if key.len() + value_bytes + OVERFLOW_MARGIN_BYTES > self.page_bytes / 2 {
+            let read_value = |pages: &PageFile, leaf: &[Node]| {
+                let mut nodes = leaf.iter().filter(|node| node.key == key);
+                nodes.try_for_each(|node| pages.read_value(node).map(drop))
+            };
+            self.visit_path(table, |separator| separator <= key, read_value)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the leaves that LMDB may read or merge when it changes any of `keys`. None may have a lost
+    /// row, whose correction the digest of the leaf's copy could not refute.
     pub(super) fn check_changes<'a>(
         &self,
         table: Table,
         keys: impl Iterator<Item = &'a [u8]>,
     ) -> Result<()> {
+        let refuse_lost_row = |pages: &PageFile, leaf: &[Node]| {
+            let Some(index) = leaf.iter().position(|node| node.is_lost) else { return Ok(()) };
+            let is_valid = |node: &&Node| {
+                pages.read_value(node).is_ok_and(|stored| verify_value(node.key, &stored).is_some())
+            };
+            // A search for either key ends next to the lost row.
+            let previous_key =
+                leaf[..index].iter().rfind(is_valid).map(|it| build_next_key(it.key));
+            let key = previous_key.or_else(|| Some(leaf.iter().find(is_valid)?.key.to_vec()));
+            Err(DatabaseError::CorruptRow(table, key.unwrap_or_else(|| leaf[index].key.to_vec())))
+        };
         let mut checked: Option<Leaf> = None;
         for key in keys {
             if !checked.as_ref().is_some_and(|leaf| leaf.covers(key)) {
-                checked = self.check_path(table, |separator| separator <= key)?;
+                checked = self.visit_path(table, |separator| separator <= key, refuse_lost_row)?;
                 let Some(leaf) = &checked else { break };
-                self.check_previous_leaf(table, leaf)?;
-                self.check_next_leaf(table, leaf)?;
+                self.check_previous_leaf(table, leaf, refuse_lost_row)?;
+                self.check_next_leaf(table, leaf, refuse_lost_row)?;
             }
         }
         Ok(())
@@ -89,26 +128,43 @@ impl Trees {
         leaf: &mut Option<Leaf>,
     ) -> Result<()> {
         while let Some(current) = leaf.as_ref().filter(|leaf| *key >= *leaf.last_key) {
-            *leaf = self.check_next_leaf(table, current)?;
+            *leaf = self.check_next_leaf(table, current, accept_leaf)?;
         }
         Ok(())
     }
 
-    fn check_previous_leaf(&self, table: Table, leaf: &Leaf) -> Result<()> {
+    fn check_previous_leaf(
+        &self,
+        table: Table,
+        leaf: &Leaf,
+        visit: impl LeafVisitor,
+    ) -> Result<()> {
         if !leaf.lower_bound.is_empty() {
-            self.check_path(table, |separator| *separator < *leaf.lower_bound)?;
+            self.visit_path(table, |separator| *separator < *leaf.lower_bound, visit)?;
         }
         Ok(())
     }
 
-    fn check_next_leaf(&self, table: Table, leaf: &Leaf) -> Result<Option<Leaf>> {
+    fn check_next_leaf(
+        &self,
+        table: Table,
+        leaf: &Leaf,
+        visit: impl LeafVisitor,
+    ) -> Result<Option<Leaf>> {
         let Some(bound) = leaf.upper_bound.as_deref() else { return Ok(None) };
-        self.check_path(table, |separator| separator <= bound)
+        self.visit_path(table, |separator| separator <= bound, visit)
     }
 
-    /// Descends past each separator that `is_passed` selects. Returns `None` for an empty table.
-    fn check_path(&self, table: Table, is_passed: impl Fn(&[u8]) -> bool) -> Result<Option<Leaf>> {
-        let pages = PageFile::with_size(&self.file, self.page_bytes, self.file_page_count);
+    /// Checks each page while it descends past the separators that `is_passed` selects, and passes the
+    /// leaf to `visit`. Returns `None` for an empty table.
+    fn visit_path(
+        &self,
+        table: Table,
+        is_passed: impl Fn(&[u8]) -> bool,
+        visit: impl LeafVisitor,
+    ) -> Result<Option<Leaf>> {
+        let mut pages = PageFile::with_size(&self.file, self.page_bytes, self.file_page_count);
+        pages.digests = self.digests.as_deref();
         let Tree { root: mut number, mut depth, row_count } = self.get_tree(table);
         if (number, depth, row_count) == (NO_PAGE, 0, 0) {
             return Ok(None);
@@ -119,6 +175,7 @@ impl Trees {
             let nodes =
                 pages.check_page(number, &page, depth, &lower_bound, upper_bound.as_deref())?;
             if depth == 1 {
+                visit(&pages, &nodes)?;
                 let [first_key, last_key] = [0, nodes.len() - 1].map(|it| nodes[it].key.to_vec());
                 return Ok(Some(Leaf { lower_bound, upper_bound, first_key, last_key }));
             }
@@ -137,4 +194,8 @@ impl Leaf {
     fn covers(&self, key: &[u8]) -> bool {
         *key >= *self.lower_bound && self.upper_bound.as_deref().is_none_or(|bound| key < bound)
     }
+}
+
+fn accept_leaf(_: &PageFile, _: &[Node]) -> Result<()> {
+    Ok(())
 }

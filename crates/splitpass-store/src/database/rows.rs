@@ -100,6 +100,11 @@ pub(super) fn put_row(
     })
 }
 
+/// Returns what [`put_row`] stores for `key` and `value`.
+pub(super) fn encode_value(key: &[u8], value: &[u8]) -> Vec<u8> {
+    [value, &compute_checksum(key, value)].concat()
+}
+
 /// Returns the value in `stored`, unless the row is corrupt.
 pub(super) fn verify_value<'a>(key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
     let (value, checksum) = stored.split_last_chunk()?;
@@ -113,7 +118,7 @@ pub(super) fn recover_row(key: &[u8], stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>
 }
 
 /// Returns the key and value of the valid row that differs from this one in one bit.
-pub(super) fn correct_row(key: &[u8], stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+fn correct_row(key: &[u8], stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
     let mut bytes =
         (key.len() + stored.len() <= MAX_CORRECTED_BYTES).then(|| [key, stored].concat())?;
     (0..8 * bytes.len()).find_map(|bit| {

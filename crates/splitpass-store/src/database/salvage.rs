@@ -4,10 +4,11 @@ use std::path::Path;
 
 use splitpass_protocol::store::{DamagedRange, Row, Table};
 
-use super::pages::PageFile;
+use super::digests::{DigestFile, ignore_corruption};
+use super::file::read_state_table;
 use super::rows::build_next_key;
 use super::walk::{Item, Walk};
-use super::{Database, DatabaseError, DatabaseFile, DatabaseState, get_table_name};
+use super::{Database, DatabaseError, DatabaseFile, DatabaseState};
 use crate::checkpoint::URGENT_TRANSACTION_BYTES;
 use crate::directory::check_free_space;
 
@@ -20,18 +21,33 @@ struct TableCopy<'a> {
     row_bytes: usize,
     /// The lowest key after the last row.
     next_key: Vec<u8>,
-    has_open_gap: bool,
+    /// The first key of the range in which rows are missing, until a row ends it.
+    gap_start: Option<Vec<u8>>,
     ranges: Vec<DamagedRange>,
 }
 
 impl DatabaseFile {
+    /// Returns the state and the damaged ranges. If the state table is lost, the digest file has the
+    /// state, and any row may be missing.
+    pub(crate) fn recover_state(
+        &self,
+    ) -> Result<(DatabaseState, Vec<DamagedRange>), DatabaseError> {
+        let pages = self.read_pages()?;
+        if let Some((Some(state), ranges)) = ignore_corruption(read_state_table(&pages))? {
+            return Ok((state, ranges));
+        }
+        let header = pages.digests.map(DigestFile::read_header).transpose()?.flatten();
+        let build_error = || DatabaseError::Corrupt("the state row is missing".to_owned());
+        let state = header.and_then(|header| header.state).ok_or_else(build_error)?;
+        let build_range = |table| DamagedRange { table, first_key: Vec::new(), end_key: None };
+        Ok((state, Table::ALL.map(build_range).to_vec()))
+    }
+
     /// Creates a database in the directory `path` that continues this one's log, and opens as suspect.
     pub(crate) fn salvage(&self, path: &Path) -> Result<(), DatabaseError> {
-        let (Some(state), mut ranges) = self.read_state_table()? else {
-            return Err(DatabaseError::Corrupt("the state row is missing".to_owned()));
-        };
+        let (state, mut ranges) = self.recover_state()?;
         let (database, _) = Database::open(path)?;
-        let pages = PageFile::read(&self.0)?;
+        let pages = self.read_pages()?;
         let mut walk = Walk::new(&pages);
         if let Err(error) = walk.exclude_free_pages() {
             tracing::warn!(%error, "the list of free pages is lost");
@@ -44,14 +60,16 @@ impl DatabaseFile {
                 rows: Vec::new(),
                 row_bytes: 0,
                 next_key: Vec::new(),
-                has_open_gap: false,
+                gap_start: None,
                 ranges: Vec::new(),
             };
-            walk.visit_table(&get_table_name(table), &mut |item| copy.add_item(item))?;
+            walk.visit_table(Some(table), &mut |item| copy.add_item(item))?;
             copy.close_gap(None);
             copy.commit_rows()?;
             ranges.extend(copy.ranges);
         }
+        ranges.sort();
+        ranges.dedup();
         tracing::warn!(damaged_range_count = ranges.len(), "copied the valid rows");
         // Any range in this table makes the store suspect, and this one hides no row.
         let end_key = Some(Vec::new());
@@ -65,19 +83,26 @@ impl TableCopy<'_> {
         match item {
             Item::Row(key, value) if key >= self.next_key => {
                 self.close_gap(Some(&key));
-                self.next_key = build_next_key(&key);
-                self.row_bytes += key.len() + value.len();
-                self.rows.push((key, value));
+                self.add_row(key, value);
             }
-            Item::Row(..) | Item::LostRow | Item::LostPage(_) => self.has_open_gap = true,
-            Item::WrongRowCount(_) => (self.next_key, self.has_open_gap) = (Vec::new(), true),
+            Item::DetachedRow(key, value) if key >= self.next_key => self.add_row(key, value),
+            Item::Row(..) | Item::DetachedRow(..) | Item::LostRow | Item::LostPage(_) => {
+                self.gap_start.get_or_insert_with(|| self.next_key.clone());
+            }
+            Item::WrongRowCount(_) => self.gap_start = Some(Vec::new()),
         }
         if self.row_bytes >= URGENT_TRANSACTION_BYTES { self.commit_rows() } else { Ok(()) }
     }
 
+    fn add_row(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.next_key = build_next_key(&key);
+        self.row_bytes += key.len() + value.len();
+        self.rows.push((key, value));
+    }
+
     fn close_gap(&mut self, end_key: Option<&[u8]>) {
-        if std::mem::take(&mut self.has_open_gap) {
-            let (first_key, end_key) = (self.next_key.clone(), end_key.map(<[u8]>::to_vec));
+        if let Some(first_key) = self.gap_start.take() {
+            let end_key = end_key.map(<[u8]>::to_vec);
             self.ranges.push(DamagedRange { table: self.table, first_key, end_key });
         }
     }

@@ -122,7 +122,7 @@ impl Database {
 
     fn read_pages_for_zeroing(&self) -> Result<PageFile<'_>, DatabaseError> {
         self.check_open()?;
-        let mut pages = PageFile::read(&self.file)?;
+        let mut pages = self.read_pages()?;
         pages.is_zeroing = true;
         Ok(pages)
     }

@@ -1,8 +1,13 @@
 //! Visits every row of a database file, and every place at which rows are missing.
 
-use super::DatabaseError;
+use std::collections::BTreeMap;
+
+use splitpass_protocol::store::Table;
+
+use super::digests::ignore_corruption;
 use super::pages::{NO_PAGE, PageFile, require};
-use super::rows::{recover_row, verify_value};
+use super::rows::verify_value;
+use super::{DatabaseError, STATE_NAME, get_table_name};
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
@@ -10,9 +15,11 @@ type Result<T> = std::result::Result<T, DatabaseError>;
 pub(super) enum Item {
     /// A key and its value, after any correction of one bit.
     Row(Vec<u8>, Vec<u8>),
+    /// As `Row`, in a leaf below the preceding `LostPage`. Rows may be missing on either side.
+    DetachedRow(Vec<u8>, Vec<u8>),
     /// A row that is corrupt beyond correction.
     LostRow,
-    /// A page that is missing, invalid or not in its place, with all rows below it.
+    /// A page that is missing, invalid or not in its place.
     LostPage(DatabaseError),
     /// The table ends with fewer or more rows than LMDB has counted, although no page was lost.
     WrongRowCount(DatabaseError),
@@ -25,11 +32,21 @@ pub(super) struct Walk<'a> {
     is_taken: Vec<bool>,
     /// In the current table. `None` after a lost page.
     row_count: Option<u64>,
+    /// The current table, unless that is the state table.
+    table: Option<Table>,
+    /// Its leaves by their first valid keys, once a branch is lost.
+    leaves: Option<BTreeMap<Vec<u8>, u64>>,
 }
 
 impl<'a> Walk<'a> {
     pub(super) fn new(pages: &'a PageFile<'a>) -> Self {
-        Self { pages, is_taken: vec![false; pages.file_page_count as usize], row_count: None }
+        Self {
+            pages,
+            is_taken: vec![false; pages.file_page_count as usize],
+            row_count: None,
+            table: None,
+            leaves: None,
+        }
     }
 
     /// Reads the list of free pages, none of which a table may use.
@@ -39,13 +56,19 @@ impl<'a> Walk<'a> {
         numbers.into_iter().filter(|it| *it < page_count).try_for_each(|it| self.take_page(it))
     }
 
+    /// Visits `table`, or the state table for `None`.
     pub(super) fn visit_table(
         &mut self,
-        name: &str,
+        table: Option<Table>,
         visit: &mut dyn FnMut(Item) -> Result<()>,
     ) -> Result<()> {
-        let tree = match self.pages.find_tree(name) {
-            Err(error @ DatabaseError::Corrupt(_)) => return visit(Item::LostPage(error)),
+        let name = table.map_or_else(|| STATE_NAME.to_owned(), get_table_name);
+        (self.table, self.leaves) = (table, None);
+        let tree = match self.pages.find_tree(&name) {
+            Err(error @ DatabaseError::Corrupt(_)) => {
+                visit(Item::LostPage(error))?;
+                return self.visit_detached_leaves(&[], None, visit);
+            }
             tree => tree?,
         };
         self.row_count = Some(0);
@@ -76,7 +99,11 @@ impl<'a> Walk<'a> {
         let (rows, children) = match self.read_page(number, depth, lower_bound, upper_bound) {
             Err(error @ DatabaseError::Corrupt(_)) => {
                 self.row_count = None;
-                return visit(Item::LostPage(error));
+                visit(Item::LostPage(error))?;
+                return match depth {
+                    1 => Ok(()),
+                    _ => self.visit_detached_leaves(lower_bound, upper_bound, visit),
+                };
             }
             contents => contents?,
         };
@@ -89,6 +116,40 @@ impl<'a> Walk<'a> {
             self.visit_page(*child, depth - 1, lower_bound, upper_bound, visit)?;
         }
         Ok(())
+    }
+
+    /// Visits the rows of the leaves that the digest file lists between the bounds of a lost branch.
+    fn visit_detached_leaves(
+        &mut self,
+        lower_bound: &[u8],
+        upper_bound: Option<&[u8]>,
+        visit: &mut dyn FnMut(Item) -> Result<()>,
+    ) -> Result<()> {
+        let leaves = self.leaves.take().map_or_else(|| self.index_leaves(), Ok)?;
+        for (key, number) in leaves.range(lower_bound.to_vec()..) {
+            if upper_bound.is_some_and(|bound| **key >= *bound) {
+                break;
+            }
+            let contents = ignore_corruption(self.read_page(*number, 1, lower_bound, upper_bound))?;
+            for item in contents.into_iter().flat_map(|(rows, _)| rows) {
+                if let Item::Row(key, value) = item {
+                    visit(Item::DetachedRow(key, value))?;
+                }
+            }
+        }
+        self.leaves = Some(leaves);
+        Ok(())
+    }
+
+    fn index_leaves(&self) -> Result<BTreeMap<Vec<u8>, u64>> {
+        let (pages, mut leaves) = (self.pages, BTreeMap::new());
+        for number in self.table.map_or(Ok(Vec::new()), |table| pages.list_leaves(table))? {
+            let first_row = ignore_corruption(pages.visit_page(number, |_, nodes| {
+                nodes.iter().find_map(|node| pages.recover_node(node).transpose()).transpose()
+            }))?;
+            leaves.extend(first_row.flatten().map(|(key, _)| (key, number)));
+        }
+        Ok(leaves)
     }
 
     /// Returns the rows of a leaf, or the key and number of each child of a branch.
@@ -110,7 +171,7 @@ impl<'a> Walk<'a> {
         for node in &nodes {
             let stored = self.pages.read_value(node)?;
             valid_keys.extend(verify_value(node.key, &stored).map(|_| node.key));
-            let row = recover_row(node.key, &stored);
+            let row = self.pages.recover_node(node)?;
             rows.push(row.map_or(Item::LostRow, |(key, value)| Item::Row(key, value)));
         }
         require(valid_keys.is_sorted_by(|left, right| left < right), number)?;

@@ -1,6 +1,7 @@
 //! Tests that need access to checkpoints or injected faults.
 
 mod corruption;
+mod digests;
 mod durability;
 mod erasure;
 pub(crate) mod faults;

@@ -11,14 +11,14 @@ use super::*;
 use crate::guard::{Guard, GuardRecord};
 
 /// The database file of a closed store, whose table `Records` has one branch page.
-struct DatabaseImage {
-    path: PathBuf,
-    bytes: Vec<u8>,
-    page_bytes: usize,
+pub(super) struct DatabaseImage {
+    pub(super) path: PathBuf,
+    pub(super) bytes: Vec<u8>,
+    pub(super) page_bytes: usize,
 }
 
 impl DatabaseImage {
-    fn read(fixture: &Fixture) -> Self {
+    pub(super) fn read(fixture: &Fixture) -> Self {
         let path = fixture.options.directory.join("database/data.mdb");
         let bytes = fs::read(&path).unwrap();
         let page_bytes = u32::from_ne_bytes(*bytes[40..].first_chunk().unwrap()) as usize;
@@ -29,12 +29,12 @@ impl DatabaseImage {
         u16::from_ne_bytes([self.bytes[offset], self.bytes[offset + 1]]).into()
     }
 
-    fn find_branch(&self) -> usize {
+    pub(super) fn find_branch(&self) -> usize {
         let mut pages = (2 * self.page_bytes..self.bytes.len()).step_by(self.page_bytes);
         pages.rfind(|page| self.read_u16(page + 10) == 1).unwrap()
     }
 
-    fn find_leaf(&self, row_index: usize) -> usize {
+    pub(super) fn find_leaf(&self, row_index: usize) -> usize {
         let value = build_value(row_index);
         let offset = self.bytes.windows(value.len()).position(|found| found == value).unwrap();
         offset - offset % self.page_bytes
@@ -45,7 +45,7 @@ impl DatabaseImage {
     }
 
     /// Writes the original file with `bytes` at `offset`.
-    fn write_with(&self, offset: usize, bytes: &[u8]) {
+    pub(super) fn write_with(&self, offset: usize, bytes: &[u8]) {
         let file = fs::File::options().write(true).open(&self.path).unwrap();
         file.write_all_at(&self.bytes, 0).unwrap();
         file.write_all_at(bytes, offset as u64).unwrap();
@@ -54,7 +54,7 @@ impl DatabaseImage {
 
 /// Requires that each read returns what was written, or fails. Returns the number of failed lookups.
 #[track_caller]
-fn count_failed_reads(store: &DiskStore, indices: impl Iterator<Item = usize>) -> usize {
+pub(super) fn count_failed_reads(store: &DiskStore, indices: impl Iterator<Item = usize>) -> usize {
     let is_failed = |index: &usize| match store.get(Table::Records, &build_key(*index)) {
         Ok(value) => {
             assert_eq!(value, Some(build_value(*index)), "row {index}");
@@ -131,7 +131,9 @@ fn start_after_a_corrupt_page_keeps_the_rows_of_the_other_pages_and_of_the_log()
         for _ in 0..2 {
             let store = fixture.open_expecting(Suspect);
             let failed_count = count_failed_reads(&store, 0..ROW_COUNT);
-            assert!((1..ROW_COUNT / 10).contains(&failed_count), "{failed_count}");
+            // The leaves of a corrupt branch are all found without it.
+            let expected_counts = if fault_index == 2 { 0..1 } else { 1..ROW_COUNT / 10 };
+            assert!(expected_counts.contains(&failed_count), "{failed_count}");
             assert_eq!(store.get(Table::Records, b"in the log"), Ok(Some(Vec::new())));
             store.check_writable().unwrap();
         }
@@ -162,46 +164,4 @@ fn corrupt_last_group_is_suspect_after_a_power_loss() {
         corrupt_last_group_in_power_loss(&fixture, table);
         fixture.open_expecting(Suspect);
     }
-}
-
-#[test]
-#[should_panic(expected = "the rows in the remaining pages are lost")]
-fn known_issue_truncation_that_takes_the_root_keeps_no_row() {
-    let fixture = build_checkpointed_fixture();
-    let image = DatabaseImage::read(&fixture);
-    assert!(image.find_leaf(0) < image.find_leaf(ROW_COUNT / 2));
-    let length = image.find_branch().min(image.find_leaf(ROW_COUNT / 2));
-    fs::write(&image.path, &image.bytes[..length]).unwrap();
-    let rows = fixture.open_expecting(Suspect).scan_remaining(Table::Records, &[], &[0xff]);
-    assert!(!rows.unwrap().is_empty(), "the rows in the remaining pages are lost");
-}
-
-#[test]
-#[should_panic(expected = "an outdated row is returned")]
-fn known_issue_older_version_of_a_page_passes_the_checks() {
-    let fixture = build_checkpointed_fixture();
-    let old_image = DatabaseImage::read(&fixture);
-    let store = fixture.open_expecting(Intact);
-    write_row(&store, &build_key(900), Some(&build_value(99_999))).unwrap();
-    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
-    drop(store);
-    // The page's number, in its first 8 bytes, stays.
-    let image = DatabaseImage::read(&fixture);
-    let old_page = &old_image.bytes[old_image.find_leaf(900)..][8..image.page_bytes];
-    image.write_with(image.find_leaf(99_999) + 8, old_page);
-    let result = fixture.open_expecting(Intact).get(Table::Records, &build_key(900));
-    assert!(result != Ok(Some(build_value(900))), "an outdated row is returned");
-}
-
-#[test]
-#[should_panic(expected = "a wrong row is returned")]
-fn known_issue_damage_that_is_one_bit_from_another_valid_row_is_miscorrected() {
-    let fixture = build_checkpointed_fixture();
-    let (image, value) = (DatabaseImage::read(&fixture), build_value(900));
-    let offset = image.bytes.windows(value.len()).position(|found| found == value).unwrap();
-    let wrong_value = build_value(99_999);
-    let checksum = crc32fast::hash(&[build_key(900), wrong_value.clone()].concat()) ^ 1;
-    image.write_with(offset, &[&wrong_value[..], &checksum.to_le_bytes()].concat());
-    let result = fixture.open_expecting(Intact).get(Table::Records, &build_key(900));
-    assert!(result != Ok(Some(wrong_value)), "a wrong row is returned");
 }

@@ -260,6 +260,28 @@ fn node_with_a_corrupt_page_is_not_ready_and_fetches_only_that_page_after_a_rest
 }
 
 #[test]
+fn node_that_has_lost_the_roots_of_all_tables_fetches_no_record() {
+    let cluster = start_with_account();
+    cluster.start_operators(&[4]);
+    wait_until("the node has the record", || read_metric(&cluster, "splitpass_records") == 1.0);
+    // The backup moves the rows to the database file.
+    write_backup(&cluster, 1);
+    cluster.stop_node(1, 1);
+    let path = cluster.read_config(1, 1).files.data_directory.join("database/data.mdb");
+    let (mut bytes, table_name) = (fs::read(&path).unwrap(), b"Confirmations");
+    let page_bytes = u32::from_ne_bytes(*bytes[40..].first_chunk().unwrap()) as usize;
+    while let Some(offset) = bytes.windows(table_name.len()).position(|found| found == table_name) {
+        bytes[offset - offset % page_bytes..][..page_bytes].fill(0);
+    }
+    fs::write(path, bytes).unwrap();
+
+    cluster.start_node(1, 1);
+    assert_eq!(read_metric(&cluster, "splitpass_takeovers_total"), 16.0);
+    assert_eq!(read_metric(&cluster, "splitpass_fetched_records_total"), 0.0);
+    cluster.login_through("1,2,3", "alice", PASSWORD).assert_result("ok");
+}
+
+#[test]
 fn node_that_rebuilds_writes_no_backup() {
     let cluster = TestCluster::create(Default::default());
     cluster.wipe_node(1, 1);

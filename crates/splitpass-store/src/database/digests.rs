@@ -1,0 +1,257 @@
+//! The digest file: a digest of each page in use, kept beside LMDB's file.
+//!
+//! LMDB cannot tell a page from an older version of it, whose rows have valid checksums too. The digests
+//! can, they confirm the correction of a bit, and they identify the leaves whose parents are lost.
+//!
+//! The file has a header, and an entry at the offset of each page's number. It describes one
+//! transaction, and is brought up to date before the next begins.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_protocol::store::Table;
+use twox_hash::XxHash3_64;
+
+use super::file::read_state_table;
+use super::pages::{MAX_DEPTH, NO_PAGE, Node, PageFile, Tree};
+use super::{DatabaseError, DatabaseState, STATE_NAME, get_table_name};
+use crate::directory::open_file;
+
+const FILE_NAME: &str = "digests";
+const ENTRY_BYTES: usize = 32;
+/// The header replaces the entries of LMDB's two meta pages.
+const HEADER_BYTES: usize = 2 * ENTRY_BYTES;
+
+type Result<T> = std::result::Result<T, DatabaseError>;
+
+pub(crate) struct DigestFile(File);
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Header {
+    /// Identifies the transaction that the entries describe.
+    pub(super) meta_digest: u64,
+    /// A copy of that transaction's state row.
+    pub(super) state: Option<DatabaseState>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Entry {
+    pub(super) digest: PageDigest,
+    pub(super) kind: PageKind,
+}
+
+/// Two sums over the hashes of a page's nodes, which verify the others if one node is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PageDigest {
+    sum: u64,
+    /// Each hash is multiplied by its node's index.
+    weighted_sum: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum PageKind {
+    /// A branch, or a page of LMDB's own tables. Its nodes have no checksums.
+    Index,
+    /// A current leaf of this table.
+    Leaf(Table),
+    /// A replaced leaf, a leaf of the state table, or the first overflow page of a row.
+    OtherRows,
+}
+
+impl PageDigest {
+    /// Returns the digest of the encoded `nodes`.
+    pub(super) fn compute(nodes: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        nodes.into_iter().zip(0_u64..).fold(Self::default(), |digest, (node, index)| {
+            let hash = XxHash3_64::oneshot(node.as_ref());
+            Self {
+                sum: digest.sum.wrapping_add(hash),
+                weighted_sum: digest.weighted_sum.wrapping_add(hash.wrapping_mul(index)),
+            }
+        })
+    }
+
+    /// Returns whether the pages of `self` and `other` differ in no node but the one at `index`.
+    pub(super) fn matches_except(self, other: Self, index: usize) -> bool {
+        self.weighted_sum.wrapping_sub(other.weighted_sum)
+            == self.sum.wrapping_sub(other.sum).wrapping_mul(index as u64)
+    }
+}
+
+impl DigestFile {
+    /// Returns the path of the digest file in `directory`.
+    pub(crate) fn build_path(directory: &Path) -> PathBuf {
+        directory.join(FILE_NAME)
+    }
+
+    pub(super) fn open_or_create(directory: &Path) -> io::Result<Self> {
+        open_file(&Self::build_path(directory)).map(Self)
+    }
+
+    /// Returns `None` if `directory` has no digest file, as before format version 6.
+    pub(super) fn open_read_only(directory: &Path) -> io::Result<Option<Self>> {
+        match File::open(Self::build_path(directory)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Ok(Some(Self(file?))),
+        }
+    }
+
+    pub(super) fn read_header(&self) -> io::Result<Option<Header>> {
+        self.read_slot::<HEADER_BYTES, _>(0)
+    }
+
+    /// Returns `None` if the entry is missing or corrupt, which says nothing about its page.
+    pub(super) fn read_entry(&self, number: u64) -> io::Result<Option<Entry>> {
+        self.read_slot::<ENTRY_BYTES, _>(number)
+    }
+
+    /// Durably describes the last transaction of `file`. The caller holds the writer's lock.
+    ///
+    /// Reads the pages that this transaction changed, or all if the one before it is not described.
+    pub(super) fn record_transaction(&self, file: &File) -> Result<()> {
+        let (pages, recorded_digest) =
+            (PageFile::read(file)?, self.read_header()?.map(|header| header.meta_digest));
+        if recorded_digest == Some(pages.meta_digest) {
+            return Ok(());
+        }
+        let previous_pages = PageFile::read_previous(file)?;
+        let previous_trees = match recorded_digest == Some(previous_pages.meta_digest) {
+            true => ignore_corruption(list_trees(&previous_pages))?,
+            false => None,
+        };
+        let trees = list_trees(&pages)?;
+        if previous_trees.is_none() {
+            self.0.set_len(0)?;
+        }
+        for (index, (tree, kind)) in trees.into_iter().enumerate() {
+            let previous_tree = previous_trees.as_ref().map(|trees| trees[index].0);
+            self.record_tree(&pages, previous_tree, tree, kind)?;
+        }
+        self.0.sync_data()?;
+        let header = Header { meta_digest: pages.meta_digest, state: read_state_table(&pages)?.0 };
+        self.write_slot::<HEADER_BYTES>(0, &header)?;
+        Ok(self.0.sync_data()?)
+    }
+
+    /// Writes the entries of the pages that `tree` does not share with `previous_tree`. An invalid page
+    /// gets none, and fails the check of its layout.
+    fn record_tree(
+        &self,
+        pages: &PageFile,
+        previous_tree: Option<Tree>,
+        tree: Tree,
+        leaf_kind: PageKind,
+    ) -> Result<()> {
+        let select_root = |tree: Tree, depth| {
+            Some(tree.root).filter(|root| *root != NO_PAGE && usize::from(tree.depth) == depth)
+        };
+        let (mut old_children, mut new_children) = (BTreeSet::new(), BTreeSet::new());
+        for depth in (1..=MAX_DEPTH).rev() {
+            let mut old_numbers = std::mem::take(&mut old_children);
+            let mut new_numbers = std::mem::take(&mut new_children);
+            old_numbers.extend(previous_tree.and_then(|tree| select_root(tree, depth)));
+            new_numbers.extend(select_root(tree, depth));
+            for &number in old_numbers.difference(&new_numbers) {
+                ignore_corruption(pages.visit_page(number, |is_leaf, nodes| {
+                    old_children.extend(nodes.iter().filter_map(|node| match is_leaf {
+                        true => node.get_overflow_page(),
+                        false => Some(node.get_child()),
+                    }));
+                    Ok(())
+                }))?;
+                if let Some(Entry { digest, kind: PageKind::Leaf(_) }) = self.read_entry(number)? {
+                    self.write_entry(number, digest, PageKind::OtherRows)?;
+                }
+            }
+            for &number in new_numbers.difference(&old_numbers) {
+                ignore_corruption(pages.visit_page(number, |is_leaf, nodes| {
+                    let digest = PageDigest::compute(nodes.iter().map(|node| node.bytes));
+                    if is_leaf {
+                        self.write_entry(number, digest, leaf_kind)?;
+                        self.record_overflow_pages(pages, nodes, &old_children, leaf_kind)
+                    } else {
+                        new_children.extend(nodes.iter().map(Node::get_child));
+                        Ok(self.write_entry(number, digest, PageKind::Index)?)
+                    }
+                }))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes an entry for each value of `leaf` that is on overflow pages other than `old_numbers`.
+    fn record_overflow_pages(
+        &self,
+        pages: &PageFile,
+        leaf: &[Node],
+        old_numbers: &BTreeSet<u64>,
+        leaf_kind: PageKind,
+    ) -> Result<()> {
+        let kind = if leaf_kind == PageKind::Index { leaf_kind } else { PageKind::OtherRows };
+        for node in leaf {
+            if let Some(number) = node.get_overflow_page().filter(|it| !old_numbers.contains(it))
+                && let Some(stored) = ignore_corruption(pages.read_value(node))?
+            {
+                self.write_entry(number, PageDigest::compute([stored]), kind)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_entry(&self, number: u64, digest: PageDigest, kind: PageKind) -> io::Result<()> {
+        self.write_slot::<ENTRY_BYTES>(number, &Entry { digest, kind })
+    }
+
+    fn read_slot<const N: usize, T: BorshDeserialize>(&self, number: u64) -> io::Result<Option<T>> {
+        let mut bytes = [0; N];
+        match self.0.read_exact_at(&mut bytes, number.saturating_mul(ENTRY_BYTES as u64)) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            result => result?,
+        }
+        let (checksum, mut fields) = bytes.split_at(4);
+        let is_valid = checksum == compute_checksum(number, fields);
+        Ok(T::deserialize(&mut fields).ok().filter(|_| is_valid))
+    }
+
+    fn write_slot<const N: usize>(
+        &self,
+        number: u64,
+        value: &impl BorshSerialize,
+    ) -> io::Result<()> {
+        let mut bytes = [0; N];
+        let (checksum, fields) = bytes.split_at_mut(4);
+        value.serialize(&mut &mut *fields)?;
+        checksum.copy_from_slice(&compute_checksum(number, fields));
+        self.0.write_all_at(&bytes, number * ENTRY_BYTES as u64)
+    }
+}
+
+/// Returns each tree of `pages` with the kind of its leaves, always in the same order.
+fn list_trees(pages: &PageFile) -> Result<Vec<(Tree, PageKind)>> {
+    let mut trees = vec![
+        (pages.free_tree, PageKind::Index),
+        (pages.main_tree, PageKind::Index),
+        (pages.find_tree(STATE_NAME)?, PageKind::OtherRows),
+    ];
+    for table in Table::ALL {
+        trees.push((pages.find_tree(&get_table_name(table))?, PageKind::Leaf(table)));
+    }
+    Ok(trees)
+}
+
+pub(super) fn ignore_corruption<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(DatabaseError::Corrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn compute_checksum(number: u64, fields: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&number.to_le_bytes());
+    hasher.update(fields);
+    hasher.finalize().to_le_bytes()
+}
