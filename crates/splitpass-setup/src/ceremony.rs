@@ -24,7 +24,7 @@ use crate::directory::{
 use crate::files::{
     Access, FORMAT_VERSION, create_file, create_private_directory, encode_json, ensure_replaceable,
     list_names, lock_directory, parse_file, read_cluster, read_json, read_json_with_keys,
-    write_cluster, write_file,
+    remove_file, write_cluster, write_file,
 };
 use crate::{BackupPassphrase, OperatorDirectory, Proposal};
 
@@ -270,7 +270,7 @@ impl<'a> PendingDirectory<'a> {
         write_file(&self.path.join(KEY_FILE), Access::Private, &keys.to_file_text())?;
         let mut directory = OperatorDirectory::open(self.path)?;
         directory.write_derived_files()?;
-        std::fs::remove_file(self.path.join(PENDING_KEY_FILE))?;
+        remove_file(&self.path.join(PENDING_KEY_FILE))?;
         Ok(directory)
     }
 }

@@ -12,6 +12,7 @@ mod discovery;
 mod environments;
 mod https;
 mod import;
+mod linked_files;
 mod local_commands;
 mod maintenance;
 mod monitoring;
