@@ -13,7 +13,7 @@ use splitpass_protocol::cluster::{Cluster, OperatorChange};
 use splitpass_store::{DiskError, StoreExcerpt};
 
 use crate::audit_log::find_standard_stream;
-use crate::files::{Credentials, load_cluster};
+use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::relay_link::RelayLinks;
 use crate::{NodeConfig, ServerError};
 
@@ -67,6 +67,7 @@ pub fn check_config(config: &NodeConfig) -> Result<(), ServerError> {
         (Arc::new(load_cluster(config)?), Credentials::load(config)?);
     let (cluster, damage) = check_start(config, &credentials, &pinned_cluster)?;
     credentials.identity.check_public_certificate(config, &cluster)?;
+    build_store_options(config).validate()?;
     let (files, listen) = (&config.files, &config.listen);
     // A node creates the data directory with its missing ancestors.
     let data_path = files.data_directory.ancestors().find(|path| path.exists());

@@ -45,7 +45,8 @@ impl StoreOptions {
         }
     }
 
-    pub(crate) fn validate(&self) -> Result<(), DiskError> {
+    /// Fails if no store can open with these options.
+    pub fn validate(&self) -> Result<(), DiskError> {
         if self.memory_budget_bytes < MIN_MEMORY_BUDGET_BYTES {
             return Err(DiskError::InvalidOption(format!(
                 "memory_budget_bytes is {}; the minimum is {MIN_MEMORY_BUDGET_BYTES}",
@@ -57,6 +58,12 @@ impl StoreOptions {
                 "guard_path {} must be outside the data directory {}",
                 self.guard_path.display(),
                 self.directory.display()
+            )));
+        }
+        if self.guard_path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(DiskError::InvalidOption(format!(
+                "the high-water mark {} must be a regular file, which keeps what is written to it",
+                self.guard_path.display()
             )));
         }
         Ok(())

@@ -104,3 +104,10 @@ fn a_node_number_that_was_never_listed_fails_the_check_and_leaves_the_data_intac
     set_number(1);
     cluster.start_node(1, 1);
 }
+
+#[test]
+fn check_refuses_a_high_water_mark_that_is_no_regular_file() {
+    let cluster = TestCluster::create(Default::default());
+    cluster.edit_config(1, 1, |config| config.files.high_water_mark = "/dev/null".into());
+    cluster.run_node_command(1, 1, &["check"]).assert_error("must be a regular file");
+}
