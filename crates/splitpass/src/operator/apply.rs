@@ -2,13 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use splitpass_protocol::OperatorIndex;
+use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_server::AdminRequest;
 use splitpass_setup::Proposal;
 
 use super::session::AdminSession;
 use super::shares::ShareLossOption;
+use crate::probe::Unavailable;
 
 /// The options of `splitpass operator apply`.
 #[derive(clap::Args)]
@@ -30,6 +32,17 @@ pub(super) async fn apply_proposal(
 ) -> Result<()> {
     let proposal = Proposal::read(&arguments.proposal)?;
     let cluster = proposal.apply(session.directory.get_cluster())?;
+    let count_profiles = |cluster: &Cluster| cluster.get_settings().argon2_profiles.len();
+    let has_new_profile =
+        count_profiles(&cluster) > count_profiles(session.directory.get_cluster());
+    let owner = cluster.get_owner(session.directory.get_operator(), Partition(0));
+    let describe_owners = || {
+        format!(
+            "a proposal with --argon2 needs the node that owns partition 0 at three operators, among \
+             them node {} of this one",
+            owner.id.0
+        )
+    };
     if !session.views.iter().any(|(_, view)| proposal.is_applied(view)) {
         if let Some(operator) = proposal.get_replaced_operator()
             && !arguments.discard_registrar_limits
@@ -38,13 +51,25 @@ pub(super) async fn apply_proposal(
         }
         super::check_replacement(&session.directory, &proposal, &arguments.share_loss).await?;
         session.confirm_cluster().await?;
+        if has_new_profile {
+            session.find_running_node().await?;
+            session
+                .send_request(owner, &AdminRequest::GetStatus)
+                .await
+                .with_context(describe_owners)?;
+        }
         // A command that the first count refuses blocks no other replacement.
         if let Some(operator) = proposal.get_replaced_operator() {
             arguments.share_loss.reserve_replacement(&session.directory, operator).await?;
             super::check_replacement(&session.directory, &proposal, &arguments.share_loss).await?;
         }
     }
-    session.propagate_update(&cluster).await?;
+    match session.propagate_update(&cluster).await {
+        Err(error) if has_new_profile && error.is::<Unavailable>() => {
+            return Err(error.context(describe_owners()));
+        }
+        result => result?,
+    }
     session.directory.merge_document(cluster.get_document())?;
     println!("Published revision {} of cluster.json.", cluster.get_revision());
     Ok(())
