@@ -18,8 +18,11 @@ A document from a client would do the same. For the node, an honest operator tha
 Only signed receipts of those two would tell them apart. Operators would have to collect and store them, and clients to carry them with the update to a node that
 reaches nobody. That is a new protocol, and was not built.
 
-**Untried.** A model that reviewed this proposed that `rotate activate` wait for all five operators, with an override for breaches. No ordinary rotation would then leave an
-operator without the key, but none would be possible while an operator is down.
+**Second fix**, which a model proposed in a review. `rotate activate` waits until every node of all five operators lists the prepared keys. A node that has them serves logins and session
+checks although it misses the later steps. So the case above now takes `rotate activate --immediately`, a replaced operator, or a node that is rolled back or installed from an older `cluster.json`.
 
-**Tests.** `login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
+**Cost.** While any node is down, or one operator withholds its confirmation, a rotation needs `--immediately`. The tests and the chaos runs that rotate beside stopped operators pass it.
+
+**Tests.** `activation_waits_until_every_node_of_all_five_operators_has_the_new_keys` failed before the second fix.
+`operator_that_has_only_the_prepared_keys_serves_logins_and_session_checks` shows that it suffices. `login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
 `session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation` are expected failures.

@@ -13,5 +13,5 @@ list, which applications refuse. A half-accepted login is worse than a refusal.
 
 **Fix.** A node now fetches `cluster.json` from other operators' client ports, so the third operator learns the rotation unless it cannot reach both of the others.
 
-**Open.** In that case the login is still refused: `known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation`.
+**Open.** `rotate activate` now [waits for all five operators](bug-kb17-operators-without-a-new-key.md). After `--immediately` the login is still refused in that case: `known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation`.
 The reproduction no longer shows the bug.

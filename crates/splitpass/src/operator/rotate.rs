@@ -10,9 +10,9 @@ use splitpass_server::{AdminError, AdminRequest, NodeStatus};
 use splitpass_setup::Proposal;
 use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
 
-use super::session::{AdminSession, report_failures, survey_operators};
+use super::session::{AdminSession, report_failures, select_source, survey_operators};
 use super::shares::ShareLossOption;
-use crate::probe::Unavailable;
+use crate::probe::{Unavailable, list_targets};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,8 +31,13 @@ pub struct RotateArguments {
 enum RotateCommand {
     /// Step 1: generate and announce the next keys, and write them to the nodes' directories
     Prepare,
-    /// Step 2: once every node has the new files, use the new keys
-    Activate,
+    /// Step 2: once every node has the new files and all five operators know the new keys, use them
+    Activate {
+        /// Need only three operators, because the old keys are stolen. A node that lacks the new keys
+        /// can refuse logins until it reaches its peers again
+        #[arg(long)]
+        immediately: bool,
+    },
     /// Step 3: wait until the old key's tokens have expired, then end the acceptance of the old
     /// signing, 3DH and TLS keys and delete them
     Retire {
@@ -66,7 +71,7 @@ async fn run_step(directory_path: &Path, command: &RotateCommand) -> Result<()> 
     let session = &mut AdminSession::open(directory_path).await?;
     match command {
         RotateCommand::Prepare => prepare_keys(session).await,
-        RotateCommand::Activate => activate_keys(session).await,
+        RotateCommand::Activate { immediately } => activate_keys(session, *immediately).await,
         RotateCommand::Retire { immediately } => retire_keys(session, *immediately).await,
         RotateCommand::Erase(share_loss) => erase_sealing_keys(session, share_loss).await,
     }
@@ -83,13 +88,16 @@ async fn prepare_keys(session: &mut AdminSession) -> Result<()> {
     Ok(())
 }
 
-async fn activate_keys(session: &mut AdminSession) -> Result<()> {
+async fn activate_keys(session: &mut AdminSession, is_immediate: bool) -> Result<()> {
     let entry = session.directory.get_entry();
     let key_epoch = entry.get_newest_key_epoch();
     ensure!(key_epoch > 0, "no keys are prepared; run `operator rotate prepare`");
     if entry.get_key_epoch() < key_epoch {
         // Nobody may see a signature by the new key before the key itself.
         session.propagate_cluster().await?;
+        if !is_immediate {
+            check_keys_known(session, key_epoch).await?;
+        }
         let nodes = session.list_nodes();
         for response in session.broadcast_request(&nodes, &AdminRequest::Reload).await {
             response.context("every node must load the new keys first")?;
@@ -109,6 +117,33 @@ async fn activate_keys(session: &mut AdminSession) -> Result<()> {
     let delay_s = compute_retirement_delay(session)?.as_secs_f64().ceil();
     println!("Tokens signed with the old key expire within {delay_s} s.");
     println!("Run `splitpass operator rotate retire`, which waits for that.");
+    Ok(())
+}
+
+/// Fails unless every node of every operator lists `key_epoch`. One that does not, and is later cut
+/// off from its peers, cannot be in a quorum with this operator.
+async fn check_keys_known(session: &AdminSession, key_epoch: u32) -> Result<()> {
+    let (cluster, operator) = (session.directory.get_cluster(), session.directory.get_operator());
+    let targets = list_targets(cluster, usize::MAX);
+    let documents =
+        select_source(&session.directory).await.fetch_documents(cluster, &targets).await;
+    let own_updates = &cluster.get_document().operator_updates[operator.to_offset()];
+    let lagging_nodes: Vec<_> = (targets.iter().zip(documents))
+        .filter(|(_, document)| {
+            !document.as_ref().is_ok_and(|it| {
+                it.operator_updates[operator.to_offset()].len() >= own_updates.len()
+            })
+        })
+        .map(|((operator, node), _)| format!("node {} of operator {operator}", node.id.0))
+        .collect();
+    ensure!(
+        lagging_nodes.is_empty(),
+        Unavailable(format!(
+            "key epoch {key_epoch} is not confirmed by {}; repeat the command when all nodes are \
+             running, or add --immediately if the old keys are stolen",
+            lagging_nodes.join(", ")
+        ))
+    );
     Ok(())
 }
 

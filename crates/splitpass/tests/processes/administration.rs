@@ -160,9 +160,8 @@ fn an_operator_whose_rotation_a_replacement_supersedes_keeps_serving_dormant_acc
     let cluster = replace_fifth_operator(true, |cluster| {
         cluster.kill_operator(4);
         install_fork(cluster, &[4]);
-        for step in ["prepare", "activate"] {
-            administer(cluster, 5, &["rotate", step]);
-        }
+        administer(cluster, 5, &["rotate", "prepare"]);
+        administer(cluster, 5, &["rotate", "activate", "--immediately"]);
         wait_until("a login has refreshed the credential", || {
             cluster.login("alice", PASSWORD).assert_result("ok");
             fetch_node_status(cluster, 5)["account_counts_by_key_epoch"]["1"] == 1
@@ -267,4 +266,21 @@ fn an_operator_sees_the_attempts_of_one_account() {
     let audit_text = std::fs::read_to_string(cluster.read_config(1, 1).files.audit_log).unwrap();
     assert!(audit_text.contains("get_attempts"), "{audit_text}");
     cluster.run_operator(1, &["show-attempts", "--account", "12"]).assert_error("--account");
+}
+
+#[test]
+fn apply_of_an_argon2_profile_names_the_stopped_owner_of_partition_0() {
+    let options =
+        splitpass_testkit::ClusterOptions { node_counts: [2, 1, 1, 1, 1], ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let path = cluster.build_path("proposal.json");
+    administer(&cluster, 1, &["propose-settings", &path, "--argon2", "65536,4,4"]);
+    for operator in [2, 3] {
+        administer(&cluster, operator, &["sign", &path, "--yes"]);
+    }
+    cluster.kill_node(1, 1);
+    cluster
+        .run_operator(1, &["apply", &path])
+        .assert_error("owns partition 0 at three operators, among them node 1 of this one");
+    administer(&cluster, 2, &["apply", &path]);
 }

@@ -150,9 +150,8 @@ async fn grant_approved_reset_and_refresh_take_effect_once_when_all_nodes_crash_
         let repetition = client.reset(username, &code, "third password", Default::default()).await;
         assert_eq!(repetition, Err(ClientError::InvalidCredentials));
 
-        for step in ["prepare", "activate"] {
-            administer(cluster, 1, &["rotate", step]);
-        }
+        administer(cluster, 1, &["rotate", "prepare"]);
+        administer(cluster, 1, &["rotate", "activate", "--immediately"]);
         client.update_cluster().await.unwrap();
         crasher.schedule_crash(point);
         let log_in = async || {

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use splitpass_testkit::{TestCluster, wait_until};
 
-/// The commands of a rotation that does not wait for tokens to expire.
-pub const ROTATION_STEPS: [&[&str]; 3] =
-    [&["rotate", "prepare"], &["rotate", "activate"], &["rotate", "retire", "--immediately"]];
+/// The commands of a rotation that waits neither for stopped operators nor for tokens to expire.
+pub const ROTATION_STEPS: [&[&str]; 3] = [
+    &["rotate", "prepare"],
+    &["rotate", "activate", "--immediately"],
+    &["rotate", "retire", "--immediately"],
+];
 pub const PASSWORD: &str = "tulip anchor nine";
 pub const NEW_PASSWORD: &str = "walnut harbor seven";
 

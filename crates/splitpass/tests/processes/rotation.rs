@@ -164,10 +164,25 @@ fn a_rotation_waits_for_a_third_operator_that_is_briefly_unreachable() {
         || std::fs::read_to_string(&audit_path).unwrap().matches("update_cluster").count();
     let initial_count = count_updates();
     std::thread::scope(|scope| {
-        scope.spawn(|| administer(&cluster, 1, &["rotate", "activate"]));
+        scope.spawn(|| administer(&cluster, 1, &["rotate", "activate", "--immediately"]));
         wait_until("the command has published cluster.json", || count_updates() > initial_count);
         cluster.start_operators(&[3]);
     });
+}
+
+#[test]
+fn activation_waits_until_every_node_of_all_five_operators_has_the_new_keys() {
+    let options =
+        splitpass_testkit::ClusterOptions { node_counts: [1, 1, 1, 1, 2], ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    cluster.kill_node(5, 2);
+    administer(&cluster, 1, &["rotate", "prepare"]);
+    cluster
+        .run_operator(1, &["rotate", "activate", "--timeout=0"])
+        .assert_error("not confirmed by node 2 of operator 5");
+    assert_eq!(cluster.open_operator(1).get_entry().get_key_epoch(), 0);
+    cluster.start_node(5, 2);
+    administer(&cluster, 1, &["rotate", "activate"]);
 }
 
 #[test]

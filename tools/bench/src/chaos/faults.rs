@@ -263,7 +263,9 @@ impl FaultInjector {
                 self.remove_node(operator, node);
             }
             Fault::KeyRotation => {
-                for step in [&["prepare"][..], &["activate"], &["retire", "--immediately"]] {
+                for step in
+                    [&["prepare"][..], &["activate", "--immediately"], &["retire", "--immediately"]]
+                {
                     self.administer(operator, &[&["rotate"], step].concat());
                 }
             }

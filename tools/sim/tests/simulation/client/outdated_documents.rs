@@ -193,6 +193,21 @@ fn known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_
     log_in_after_missed_rotation(2);
 }
 
+/// `rotate activate` establishes this, unless it is run with `--immediately`.
+#[test]
+fn operator_that_has_only_the_prepared_keys_serves_logins_and_session_checks() {
+    for step in [1, 2] {
+        let fixture = Fixture::new(12);
+        let steps = fixture.prepare_rotation(get_operator(3));
+        fixture.publish_cluster(steps[0].clone());
+        publish_without_fifth_operator(&fixture, steps[step].clone());
+        let session = fixture.log_in(PASSWORD).0.unwrap();
+        verify_session(&fixture, &session, Settings::DEFAULT_AUDIENCE, &fixture.application_key);
+        let result = fixture.block_on(fixture.client.check_session(&session.certified));
+        assert_eq!(result, Ok(true), "step {step}");
+    }
+}
+
 #[test]
 fn login_accepts_no_key_that_two_liars_hold_while_the_honest_operators_are_slow() {
     let fixture = Fixture::new(8);
