@@ -8,6 +8,7 @@ export { handleDeviceCookies } from "./device-cookies.js";
 export type { ExpiringStore } from "./expiring-store.js";
 export { createFileStorage } from "./file-storage.js";
 export * from "./legacy.js";
+export { lookUpAddresses } from "./resolver.js";
 export * from "./ticket-issuer.js";
 export * from "./verifier.js";
 

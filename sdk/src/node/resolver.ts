@@ -108,7 +108,10 @@ export function getCachedAddresses(host: string): LookupAddress[] | undefined {
   return hostName.addresses;
 }
 
-/** `resolveHost` as the `lookup` option of a socket that has `autoSelectFamily`. */
+/**
+ * The `lookup` option of a socket that has `autoSelectFamily`. All its names share one `dns.lookup`, and
+ * may get an outdated address, so use it only for a fixed set of servers that the protocol authenticates.
+ */
 export const lookUpAddresses: LookupFunction = (host, _options, callback) => {
   resolveHost(host).then(
     (addresses) => callback(null, addresses),

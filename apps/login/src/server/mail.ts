@@ -1,6 +1,7 @@
 import { createTransport } from "nodemailer";
 
 import { type Config, isLoopback } from "./config.js";
+import { connectSocket } from "./connections.js";
 
 export const CONNECTION_COUNT = 5;
 /** For a connection, the server's greeting, and each reply. `mail.url` can override them. */
@@ -46,6 +47,13 @@ export interface Message {
   url?: string;
 }
 
+interface SmtpOptions {
+  host?: string;
+  secure?: boolean;
+  localAddress?: string;
+  connectionTimeout?: number;
+}
+
 interface SmtpError {
   code?: string;
   command?: string;
@@ -66,7 +74,22 @@ export class Mailer {
     url.searchParams.set("maxConnections", String(CONNECTION_COUNT));
     // The outbox repeats a message whose connection has closed.
     url.searchParams.set("maxRequeues", "0");
-    this.#transport = createTransport(url.href, { from: config.mail.from });
+    const transport = createTransport(url.href, { from: config.mail.from });
+    // A `proxy` in `mail.url` has set it already.
+    transport.getSocket ||= (options, callback) => {
+      const {
+        host = "localhost",
+        secure,
+        localAddress,
+        connectionTimeout,
+      } = options as SmtpOptions;
+      const port = Number(options.port) || (secure ? 465 : 587);
+      connectSocket({ host, port, localAddress }, Number(connectionTimeout)).then(
+        (connection) => callback(null, { connection }),
+        (error: Error) => callback(error),
+      );
+    };
+    this.#transport = transport;
   }
 
   /** Makes one attempt, and returns its failure, if any. */

@@ -7,8 +7,10 @@ import Provider, {
   interactionPolicy,
   type KoaContextWithOIDC,
 } from "oidc-provider";
+import type { RequestInit } from "undici";
 
 import { ApiError, UNAVAILABLE_PAGE } from "../protocol.js";
+import { sendRequest } from "./connections.js";
 import { createGrant, revokeGrant } from "./grants.js";
 import { logError } from "./log.js";
 import { describeRequest } from "./metrics.js";
@@ -46,7 +48,8 @@ export function createProvider(service: Service, pages: Pages, verifyHint: HintV
       client.redirectUris?.some((uri) => origin !== "null" && URL.parse(uri)?.origin === origin) ??
       false,
     // The default dispatcher refuses private addresses. Here, only `login.json` supplies URLs.
-    fetch: (url, options) => fetch(url, { ...options, dispatcher: undefined } as RequestInit),
+    fetch: (url, options) =>
+      sendRequest(url as string, options as RequestInit) as Promise<unknown> as Promise<Response>,
     jwks: { keys: secrets.signingKeys },
     cookies: { keys: secrets.cookieKeys },
     claims: { openid: ["sub"], email: ["email", "email_verified"] },

@@ -2,6 +2,8 @@ import { pipeline } from "node:stream/promises";
 
 import express, { Router } from "express";
 
+import { sendRequest } from "./connections.js";
+
 const PATH = "/v2/relay";
 const TIMEOUT_MS = 10_000;
 
@@ -15,7 +17,7 @@ export function createRelayRouter(relayUrl: string): Router {
   return Router().post(`/relay${PATH}`, readBody, async (request, response) => {
     response.type("application/octet-stream").set("cache-control", "no-store");
     try {
-      const reply = await fetch(url, {
+      const reply = await sendRequest(url, {
         method: "POST",
         headers: { "x-forwarded-for": request.ip ?? "" },
         body: request.body as Uint8Array<ArrayBuffer>,
