@@ -33,6 +33,8 @@ it("retries a message unless the server refuses its recipient", async () => {
     ["onMailFrom", 553, "the sender is not verified", false],
     ["onRcptTo", 530, "authentication required", false],
     ["onRcptTo", 554, "5.7.1 relay access denied", false],
+    ["onRcptTo", 550, "5.1.0 Sender address rejected", false],
+    ["onRcptTo", 550, "relay not permitted", false],
     ["onData", 554, "the daily quota is exceeded", false],
   ] as const) {
     const refuse = (input: object, _: unknown, callback: (error: Error) => void) => {

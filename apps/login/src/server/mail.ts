@@ -6,6 +6,8 @@ import { connectSocket } from "./connections.js";
 export const CONNECTION_COUNT = 5;
 /** For a connection, the server's greeting, and each reply. `mail.url` can override them. */
 const TIMEOUTS_MS = { connectionTimeout: 10_000, greetingTimeout: 20_000, socketTimeout: 20_000 };
+/** The enhanced status codes of a bad, moved or disabled destination (RFC 3463, RFC 7505). */
+const BAD_RECIPIENT_PATTERN = /^5\d\d[ -]5\.(1\.(1|2|3|6|10)|2\.1)\b/;
 const LINK_FOOTER =
   "The link works once, for an hour. If you did not ask for it, ignore this message.";
 
@@ -106,14 +108,14 @@ export class Mailer {
     } catch (error) {
       const { code, command, response = "", responseCode = 0 } = error as SmtpError;
       const isRefused = code === "EENVELOPE" || code === "EMESSAGE";
-      // Only the recipient differs between users. 530 and 5.7.x are about the service's own rights.
-      const isAboutRecipient = command === "RCPT TO" || command === "API";
-      const isTemporary = /^(4|530|\d+[ -]5\.7\.)/.test(response);
+      // Servers also refuse the sender at `RCPT TO`, so only a status about the recipient is final.
+      const isAboutRecipient =
+        command === "API" || (command === "RCPT TO" && BAD_RECIPIENT_PATTERN.test(response));
       // The text of a refusal can quote the address.
       const summary = new Error(`${code} with the status ${responseCode}`);
       return {
         error: isRefused || responseCode ? summary : (error as Error),
-        isPermanent: isRefused && isAboutRecipient && !isTemporary,
+        isPermanent: isRefused && isAboutRecipient,
       };
     }
   }
