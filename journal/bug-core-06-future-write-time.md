@@ -12,9 +12,9 @@ the four highest write times. Without them, as after an earlier release's write 
 
 **Cost.** Clocks that were fast and are now right look exactly like clocks that were right and are now slow. In the second case the rule would revive voided
 tickets. So it applies only while all five wall clocks agree, and such an account's tickets are `unavailable` while an operator is down. Five clocks
-that are set back together can revive a voided ticket that was never used. On such an account a refresh voids tickets too.
+that were set back together could revive a voided ticket, which has [its own fix](bug-core-06-clocks-set-back.md). On such an account a refresh voids tickets too.
 
-**Tests.** `tickets::write_times`. The two tests of fast clocks failed before the fix. `four_clocks_that_step_back_revive_no_voided_ticket` guards the cost.
+**Tests.** `tickets::write_times`. The two tests of fast clocks failed before the fix.
 The reproduction no longer shows the bug.
 
 **The first fix was wrong.** A language model that tested it showed that a used ticket worked again if the issuer's clock had been fast too. The

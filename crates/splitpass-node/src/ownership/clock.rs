@@ -14,6 +14,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD, Timestamp};
 
+use super::time_ranges::{TIME_RANGES_KEY, TimeRanges};
 use crate::{Environment, Node, NodeParameters, StoreOrigin};
 
 /// How often the clocks are stored. A restart without peers delays aging by up to this much.
@@ -87,8 +88,18 @@ pub(crate) struct Clock {
     /// `aging_offset` plus the downtime that awaits the peers' agreement.
     stamp_offset: AtomicI64,
     anchor: Mutex<Option<Anchor>>,
+    history: Mutex<TimeHistory>,
     /// Two clocks agree if they differ by at most this much.
     tolerance: Duration,
+}
+
+/// The steps of the time, as far as the peers have confirmed them.
+struct TimeHistory {
+    ranges: TimeRanges,
+    /// The time at the last verdict, or the stored one.
+    last_time: i64,
+    /// The aging clock at the last verdict of this process.
+    last_aging_time: Option<i64>,
 }
 
 impl ClockSample {
@@ -119,7 +130,10 @@ impl Clock {
         let row = row.unwrap_or_default();
         let wall_offset = measure_wall_offset(&*parameters.environment);
         let monotonic = parameters.environment.get_monotonic_time();
-        Ok(Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings()))
+        let clock = Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings());
+        let ranges = parameters.store.read(Table::Metadata, TIME_RANGES_KEY)?;
+        clock.history.lock().ranges = ranges.unwrap_or_default();
+        Ok(clock)
     }
 
     fn resume(row: ClockRow, monotonic: Duration, wall_offset: i64, settings: &Settings) -> Self {
@@ -147,6 +161,11 @@ impl Clock {
             aging_offset: AtomicI64::new(row.aging_time - monotonic),
             stamp_offset: AtomicI64::new(row.aging_time + downtime - monotonic),
             anchor: Mutex::new(row.anchor),
+            history: Mutex::new(TimeHistory {
+                ranges: TimeRanges::default(),
+                last_time: row.time,
+                last_aging_time: None,
+            }),
             tolerance,
         }
     }
@@ -171,6 +190,11 @@ impl Clock {
             needs_confirmation: is_corrected || !is_trusted,
             anchor,
         }
+    }
+
+    /// Returns the ranges to store, unless the time has never stepped.
+    pub(super) fn get_time_ranges(&self) -> Option<TimeRanges> {
+        Some(self.history.lock().ranges.clone()).filter(|it| *it != TimeRanges::default())
     }
 
     pub(crate) fn build_report(&self, environment: &dyn Environment) -> ClockReport {
@@ -261,11 +285,31 @@ impl Clock {
         if is_step(self.wall_offset.load(SeqCst), wall_offset) {
             self.steady_since.store(monotonic, SeqCst);
         }
+        let has_stepped =
+            self.record_time(monotonic + verdict.time_offset, monotonic + aging_offset);
         // A reader that sees the new `wall_offset` must also see the new time.
         self.time_offset.store(verdict.time_offset, SeqCst);
         self.wall_offset.store(wall_offset, SeqCst);
         self.needs_confirmation.store(false, SeqCst);
-        is_changed
+        is_changed || has_stepped
+    }
+
+    /// Records the `time` of a verdict, and returns whether that ends a range. Downtime and confirmed
+    /// suspensions have really passed, so they leave no gap.
+    fn record_time(&self, time: i64, aging_time: i64) -> bool {
+        let mut history = self.history.lock();
+        let last_time = std::mem::replace(&mut history.last_time, time);
+        let elapsed = history.last_aging_time.replace(aging_time).map(|last| aging_time - last);
+        let expected_time = last_time + elapsed.unwrap_or(0);
+        let has_stepped = match time < expected_time {
+            true => is_step(time, expected_time),
+            false => elapsed.is_some() && !self.agrees(time, expected_time),
+        };
+        if has_stepped {
+            let unstored = elapsed.map_or(convert_duration(CLOCK_STORE_INTERVAL), |_| 0);
+            history.ranges.record_step(expected_time + unstored, time);
+        }
+        has_stepped
     }
 
     /// Decides the time. Every rule needs three operators to agree, so two cannot move it.
@@ -354,6 +398,13 @@ impl Node {
     /// heartbeats.
     pub(crate) fn is_time_unanimous(&self) -> bool {
         self.ownership.clock.is_unanimous.load(SeqCst)
+    }
+
+    /// Returns the time to which the node's time stepped over `time`, if it has stepped back since and
+    /// had not shown `time` before its last step.
+    pub(crate) fn find_skip_end(&self, time: Timestamp) -> Option<Timestamp> {
+        let end = self.ownership.clock.history.lock().ranges.find_gap_end(convert_timestamp(time));
+        end.map(|end| Timestamp(end as u64))
     }
 
     /// Returns the clock against which attempts expire. It never runs ahead of real time, also

@@ -10,6 +10,7 @@ mod messages;
 pub(crate) mod partitions;
 pub(crate) mod position;
 mod suspension;
+mod time_ranges;
 
 use std::time::Duration;
 

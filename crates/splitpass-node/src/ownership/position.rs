@@ -17,6 +17,7 @@ use splitpass_protocol::{NodeId, OperatorIndex, implement_signable};
 use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL};
 use super::partitions::{DataState, iter_partitions};
+use super::time_ranges::TIME_RANGES_KEY;
 use crate::takeover::{new_cluster, succession};
 use crate::{Environment, Node, NodeParameters};
 
@@ -167,7 +168,16 @@ pub(crate) fn begin_run(node: &Node) -> Result<(), StoreError> {
 pub(crate) fn rewrite_rows(node: &Node) -> Result<(), StoreError> {
     crate::stored_state::record_owner(node)?;
     begin_run(node)?;
-    write_bookkeeping(node, CLOCK_KEY, &node.ownership.clock.build_row(&*node.environment))
+    write_clocks(node)
+}
+
+fn write_clocks(node: &Node) -> Result<(), StoreError> {
+    let row = node.ownership.clock.build_row(&*node.environment);
+    // A time from after a step must not be stored without that step.
+    if let Some(ranges) = node.ownership.clock.get_time_ranges() {
+        write_bookkeeping(node, TIME_RANGES_KEY, &ranges)?;
+    }
+    write_bookkeeping(node, CLOCK_KEY, &row)
 }
 
 pub(crate) fn is_checkpoint_due(node: &Node) -> bool {
@@ -192,7 +202,7 @@ async fn try_write_checkpoint(node: &Node) -> Result<(), StoreError> {
     let positions = &node.ownership.positions;
     if is_clock_due(node) {
         positions.is_clock_changed.store(false, SeqCst);
-        write_bookkeeping(node, CLOCK_KEY, &node.ownership.clock.build_row(&*node.environment))?;
+        write_clocks(node)?;
         positions.checkpoint.lock().clock_stored_at = node.environment.get_monotonic_time();
     }
     let data_batch_count = Some(count_data_batches(node));

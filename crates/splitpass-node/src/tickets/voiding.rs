@@ -32,8 +32,10 @@ impl WriteTerms {
             .filter(|row| row.get_version().version == record.version)
             .ok_or(TicketError::Superseded)?;
         let is_unused = if is_future_dated(node, history.write_time) {
+            // If the node's time has shown `issued_at` before, the present time may be the wrong one.
+            let skip_end = node.find_skip_end(issued_at).ok_or(TicketError::Superseded)?;
             self.is_certainly_unused(node, claims, history, &row)
-                && issued_at > estimate_write_time(node, &row, serving_start)?
+                && issued_at > estimate_write_time(node, &row, serving_start, skip_end)?
         } else {
             // A further refresh would not raise `write_time`, so no lineage would record its ticket.
             self.intent.kind != WriteKind::Refresh
@@ -67,11 +69,13 @@ pub(crate) fn is_future_dated(node: &Node, write_time: Timestamp) -> bool {
 }
 
 /// Returns an upper bound on the true time of the last write in `row`, whose `write_time` is in the
-/// future. `serving_start` is the monotonic time since which the node serves the account.
+/// future. `serving_start` is the monotonic time since which the node serves the account. The fast
+/// clocks began at `skip_end`.
 fn estimate_write_time(
     node: &Node,
     row: &RecordRow,
     serving_start: Duration,
+    skip_end: Timestamp,
 ) -> Result<Timestamp, Refusal> {
     // If the present time is the wrong one, the estimate is too early and revives used tickets.
     if !node.is_time_unanimous() {
@@ -87,6 +91,6 @@ fn estimate_write_time(
     };
     let ballot_time = (row.get_version().decided_at)
         .map(|(_, ballot)| ballot.time)
-        .filter(|time| !is_future_dated(node, *time));
+        .filter(|time| *time + node.get_cluster().get_settings().get_context_lifetime() < skip_end);
     Ok((node.get_time() - age).max(ballot_time.unwrap_or_default()) + MAX_WRITE_LEAD)
 }

@@ -127,16 +127,79 @@ fn tickets_keep_their_order_after_a_write_under_fast_clocks() {
     }
 }
 
-#[test]
-fn four_clocks_that_step_back_revive_no_voided_ticket() {
-    let fixture = Fixture::new(7);
+/// Voids a ticket by a change, and presents it after `operator_count` clocks have stepped back.
+fn present_voided_ticket(
+    fixture: &Fixture,
+    operator_count: u8,
+    delay: Duration,
+) -> Result<WriteReceipt, ClientError> {
     let ticket = fixture.issue_ticket(Action::Reset);
-    fixture.advance_time(200 * SECOND);
+    fixture.advance_time(delay);
     fixture.change_password(None).unwrap();
-    set_wall_offsets(&fixture, 4, -400_000);
-    // The operators' time is now between the ticket's issue time and the write's.
-    fixture.advance_time(250 * SECOND);
-    let result = fixture.write(Action::Reset, &ticket);
+    set_wall_offsets(fixture, operator_count, -(delay.as_millis() as i64) - 200_000);
+    restart_nodes(fixture);
+    // The operators' time is then between the ticket's issue time and the write's.
+    fixture.advance_time(240 * SECOND);
+    fixture.write(Action::Reset, &ticket)
+}
+
+#[test]
+fn clocks_that_step_back_revive_no_voided_ticket() {
+    // The longer delay exceeds the ticket's lifetime.
+    for (operator_count, delay_s, has_been_fast) in
+        itertools::iproduct!([5, 4, 3], [200, 900], [false, true])
+    {
+        let fixture = Fixture::new(7);
+        if has_been_fast {
+            set_wall_offsets(&fixture, 3, DAY_MS);
+            fixture.change_password(None).unwrap();
+            set_wall_offsets(&fixture, 3, 0);
+        }
+        let result = present_voided_ticket(&fixture, operator_count, delay_s * SECOND);
+        assert_eq!(result, Err(SUPERSEDED), "{operator_count}, {delay_s} s, {has_been_fast}");
+    }
+}
+
+#[test]
+fn clocks_that_are_set_back_during_an_outage_revive_no_voided_ticket() {
+    for has_been_fast in [false, true] {
+        let fixture = Fixture::new(9);
+        if has_been_fast {
+            set_wall_offsets(&fixture, 3, DAY_MS);
+            set_wall_offsets(&fixture, 3, 0);
+        }
+        let ticket = fixture.issue_ticket(Action::Reset);
+        fixture.advance_time(200 * SECOND);
+        fixture.change_password(None).unwrap();
+        for name in fixture.list_nodes() {
+            fixture.crash(name);
+            fixture.get_clock(name).set_wall_offset(-400_000);
+        }
+        fixture.list_nodes().into_iter().for_each(|name| fixture.start(name));
+        fixture.advance_time(250 * SECOND);
+        assert_eq!(fixture.write(Action::Reset, &ticket), Err(SUPERSEDED), "{has_been_fast}");
+    }
+}
+
+/// Presents a ticket that is issued while `operator_count` clocks are slow, and voided while they are
+/// correct. To the operators, those clocks were fast during the write.
+fn present_ticket_of_a_skipped_time(operator_count: u8) -> Result<WriteReceipt, ClientError> {
+    let fixture = Fixture::new(10);
+    set_wall_offsets(&fixture, operator_count, -400_000);
+    fixture.advance_time(200 * SECOND);
+    let issue_time = fixture.get_time() + 400 * SECOND;
+    let ticket = fixture.issue_ticket_at(USERNAME, Action::Reset, issue_time);
+    fixture.advance_time(200 * SECOND);
+    set_wall_offsets(&fixture, operator_count, 0);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, operator_count, -400_000);
+    fixture.advance_time(230 * SECOND);
+    fixture.write(Action::Reset, &ticket)
+}
+
+#[test]
+fn one_correct_clock_keeps_a_ticket_void_whose_time_the_others_skipped() {
+    let result = present_ticket_of_a_skipped_time(4);
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
 }
 
@@ -166,4 +229,46 @@ fn ticket_that_was_used_under_fast_clocks_stays_used() {
         let result = fixture.write(action, &ticket);
         assert_eq!(result, Err(SUPERSEDED), "{action}, {write_count}, {is_rebuilt}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a ticket that five slow clocks date after the write works")]
+fn known_issue_write_voids_a_ticket_that_was_issued_while_all_clocks_were_slow() {
+    let result = present_ticket_of_a_skipped_time(5);
+    assert!(result.is_err(), "a ticket that five slow clocks date after the write works");
+}
+
+fn write_under_fast_clocks() -> Fixture {
+    let fixture = Fixture::new(11);
+    set_wall_offsets(&fixture, 3, DAY_MS);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, 3, 0);
+    fixture
+}
+
+#[test]
+#[should_panic(expected = "the ticket needs all five operators")]
+fn known_issue_ticket_after_a_write_under_fast_clocks_works_beside_a_stopped_operator() {
+    let fixture = write_under_fast_clocks();
+    fixture.crash(get_name(5));
+    fixture.advance_time(10 * SECOND);
+    let result = fixture.write_with_new_ticket(Action::Reset);
+    let is_unavailable = matches!(result, Err(ClientError::Unavailable(_)));
+    assert!(!is_unavailable, "the ticket needs all five operators");
+    result.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "rebuilt nodes void a later ticket")]
+fn known_issue_ticket_after_a_write_under_fast_clocks_works_after_three_rebuilds() {
+    let fixture = write_under_fast_clocks();
+    for name in [1, 2, 3].map(get_name) {
+        fixture.wipe(name);
+        fixture.start(name);
+        fixture.block_on(fixture.wait_until_ready());
+    }
+    fixture.advance_time(10 * SECOND);
+    let result = fixture.write_with_new_ticket(Action::Reset);
+    assert_ne!(result, Err(SUPERSEDED), "rebuilt nodes void a later ticket");
+    result.unwrap();
 }
