@@ -191,6 +191,16 @@ export abstract class BaseClient {
     );
   }
 
+  /**
+   * Voids a `reset` ticket, and each ticket for a write to the account that its key has issued before
+   * it. The password stays. It takes at least 4 s.
+   */
+  revokeTickets(username: string, options: TicketOptions): Promise<void> {
+    return this.#runOperation(username, options, (ticket) =>
+      this.#runtime.core.revokeTickets(username, checkText("ticket", ticket)),
+    );
+  }
+
   async #runOperation<T>(
     username: string,
     options: TicketOptions | undefined,

@@ -34,6 +34,7 @@ mod session_login;
 mod shared;
 mod storage;
 mod ticket;
+mod ticket_revocation;
 mod timed_storage;
 mod unicode;
 mod write;

@@ -247,6 +247,9 @@ impl Node {
             }
             Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
             Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,
+            Request::RevokeTickets { account, proof } => {
+                Box::pin(tickets::revocations::revoke_tickets(self, account, proof)).await
+            }
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
             }

@@ -1,6 +1,7 @@
 //! Verification of a provider's tickets, and this operator's cap on its resets and erasures.
 
 mod caps;
+pub(crate) mod revocations;
 mod voiding;
 
 use std::collections::BTreeMap;
@@ -70,11 +71,16 @@ pub(crate) fn verify_ticket(
     if claims.issued_at > now {
         return Err(Refusal::ClockSkew);
     }
-    let ticket_input = claims.build_signing_input(cluster.get_id(), account);
-    let signature = &proof.registrar_signature;
-    let is_signed = node.registrar_keys.is_signed_by(&claims.registrar, &ticket_input, signature)
-        && is_signed_by(&claims.holder, input, &proof.holder_signature);
+    let is_signed = is_ticket_signed(node, proof, account, input);
     is_signed.then_some(()).ok_or(TicketError::InvalidSignature.into())
+}
+
+/// Verifies both signatures of `proof`, whose registrar `cluster.json` must list.
+fn is_ticket_signed(node: &Node, proof: &TicketProof, account: &AccountId, input: &[u8]) -> bool {
+    let TicketProof { claims, registrar_signature, holder_signature } = proof;
+    let ticket_input = claims.build_signing_input(node.get_cluster().get_id(), account);
+    node.registrar_keys.is_signed_by(&claims.registrar, &ticket_input, registrar_signature)
+        && is_signed_by(&claims.holder, input, holder_signature)
 }
 
 pub(crate) fn is_signed_by(key: &PublicSigningKey, message: &[u8], signature: &Signature) -> bool {

@@ -64,6 +64,11 @@ pub fn build_reset_proof_input(
     encode_with_domain("splitpass/1/reset", &(cluster_id, account, intent, expiry))
 }
 
+/// Returns what a ticket's holder signs to revoke that ticket and the earlier ones.
+pub fn build_revocation_input(cluster_id: &ClusterId, account: &AccountId) -> Vec<u8> {
+    encode_with_domain("splitpass/6/ticket-revocation", &(cluster_id, account))
+}
+
 /// Returns what a ticket's holder signs to write one value. `expiry` is the authorization's.
 pub fn build_ticket_proof_input(
     cluster_id: &ClusterId,

@@ -73,6 +73,14 @@ pub enum Request {
         /// The newest first, because a node ignores those after an invalid one.
         proofs: Vec<PasswordProof>,
     },
+    /// Voids a registrar's tickets for writes up to the issue time of this one. Answered by
+    /// [`Response::RevokeTickets`]. Releases before format version 6 refuse it as invalid.
+    RevokeTickets {
+        /// The account.
+        account: AccountId,
+        /// A `reset` ticket, whose holder has signed [`crate::context::build_revocation_input`].
+        proof: TicketProof,
+    },
 }
 
 /// A proof that an attempt has opened the envelope, which needs no handshake to verify.
@@ -256,6 +264,11 @@ pub enum Response {
     },
     /// See [`Request::GetApplicationKey`]. `None` if the settings list no such application.
     ApplicationKey(Option<Element>),
+    /// The revocation is durable at this operator. Replies count together as for [`Response::Write`].
+    RevokeTickets {
+        /// The ownership epochs that the operator has recorded.
+        epochs: Epochs,
+    },
 }
 
 /// The answer to a [`StartRequest`].
@@ -412,7 +425,9 @@ impl Request {
         match self {
             Self::Start(request) | Self::Reserve(request) => Some(request.account),
             Self::Finish(request) => Some(request.account),
-            Self::Release { account, .. } | Self::ProveAttempts { account, .. } => Some(*account),
+            Self::Release { account, .. }
+            | Self::ProveAttempts { account, .. }
+            | Self::RevokeTickets { account, .. } => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),

@@ -284,6 +284,16 @@ impl Core {
         })
     }
 
+    /// Starts [`Client::revoke_tickets`].
+    #[wasm_bindgen(js_name = revokeTickets)]
+    pub fn revoke_tickets(&self, username: String, ticket: String) -> Operation {
+        let (client, ticket) = (self.client.clone(), Ticket::parse(&Zeroizing::new(ticket)));
+        Operation::start(&self.platform, async move {
+            client.revoke_tickets(&username, &ticket?).await?;
+            Ok(JsValue::UNDEFINED)
+        })
+    }
+
     /// Starts [`Client::delete`], or with an `erase` ticket [`Client::erase`].
     #[wasm_bindgen(js_name = deleteAccount)]
     pub fn delete_account(

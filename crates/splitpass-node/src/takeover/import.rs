@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
 use super::source::INSTANCE_PAGE_SIZE;
-use super::{ExportRequest, PeerRequest, PeerResponse, attempts, call, lineages};
+use super::{ExportRequest, PeerRequest, PeerResponse, attempts, call, lineages, revocations};
 use crate::ownership::SourceRule;
 use crate::peer::{build_response_error, build_variant_error};
 use crate::{Node, PeerError, paxos, repair};
@@ -26,11 +27,11 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
-    /// Imports the source's undecided instances, records, lineages and attempts.
+    /// Imports the source's undecided instances, ticket revocations, records, lineages and attempts.
     pub(super) async fn import_state(&self) -> Result<(), PeerError> {
         // Instances precede records, so that one which is decided in between is in the records. The
         // attempts come last, because their pages also prove that the source served throughout.
-        self.import_pages(
+        let instances = self.import_pages(
             PeerRequest::ExportInstances,
             |response| match response {
                 PeerResponse::Instances(page) => Some(page),
@@ -38,8 +39,8 @@ impl Source<'_> {
             },
             (INSTANCE_PAGE_SIZE, |instance: &paxos::ExportedInstance| instance.account),
             |page| paxos::import_instances(self.node, page),
-        )
-        .await?;
+        );
+        try_join(instances, revocations::import_revocations(self)).await?;
         self.copy_records().await?;
         lineages::import_lineages(self).await?;
         attempts::import_remaining(self).await

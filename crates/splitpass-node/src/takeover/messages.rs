@@ -8,6 +8,7 @@ use crate::ownership::{PartitionClaims, PartitionRange, SignedClaim, SourceRule}
 use crate::paxos::ExportedInstance;
 use crate::records::ExportedLineage;
 use crate::tickets::ExportedTicket;
+use crate::tickets::revocations::Revocations;
 
 /// A request from another node.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -78,6 +79,8 @@ pub enum PeerRequest {
         /// The claim of the sender.
         claim: SignedClaim,
     },
+    /// Answered by [`PeerResponse::Revocations`]. Releases before format version 6 refuse it as invalid.
+    ExportRevocations(ExportRequest),
 }
 
 /// The response to a [`PeerRequest`].
@@ -131,6 +134,8 @@ pub enum PeerResponse {
     FirstRecord(Option<Box<crate::records::Record>>),
     /// What the requester has sent in [`PeerRequest::HoldApproval`].
     Approvals(Vec<ApprovalCopy>),
+    /// One page of ticket revocations. A page that is not full is the last.
+    Revocations(Vec<Revocations>),
 }
 
 /// What a fenced node has of a partition, and no other operator.

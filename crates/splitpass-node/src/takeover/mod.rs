@@ -15,6 +15,7 @@ mod own_copies;
 mod pass;
 mod precopy;
 mod release;
+mod revocations;
 mod source;
 mod statistics;
 pub(crate) mod succession;
@@ -96,6 +97,9 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::ExportLineages(request) => {
             lineages::export_lineages(node, sender, request).await
+        }
+        PeerRequest::ExportRevocations(request) => {
+            revocations::export_revocations(node, sender, request).await
         }
         PeerRequest::Succeed { partition, claim } => {
             succession::export_operator_state(node, sender, partition, claim)

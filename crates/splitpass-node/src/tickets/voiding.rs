@@ -8,6 +8,7 @@ use splitpass_protocol::message::{AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFE
 use splitpass_protocol::ticket::{Action, TicketClaims, TicketError};
 
 use super::WriteTerms;
+use super::revocations::is_revoked;
 use crate::Node;
 use crate::records::storage::RecordRow;
 use crate::records::{History, LoginRecord};
@@ -16,13 +17,16 @@ use crate::records::{History, LoginRecord};
 const MAX_WRITE_LEAD: Duration = MAX_AUTHORIZATION_LIFETIME.saturating_sub(AUTHORIZATION_LIFETIME);
 
 impl WriteTerms {
-    /// Fails if a refresh has used the ticket, or another write is at or after its issue time.
+    /// Fails if a refresh has used the ticket, or another write or a revocation is at or after its issue time.
     pub(crate) fn check_unused(
         &self,
         node: &Node,
         claims: &TicketClaims,
         record: &LoginRecord,
     ) -> Result<(), Refusal> {
+        if is_revoked(node, &self.account, claims)? {
+            return Err(TicketError::Superseded.into());
+        }
         let TicketClaims { action, issued_at, .. } = *claims;
         let Some(history) = record.history.filter(|it| issued_at <= it.write_time) else {
             return Ok(());

@@ -138,7 +138,7 @@ impl From<&Request> for RequestKind {
             Request::Finish(_) => Self::Finish,
             Request::Release { .. } => Self::Release,
             Request::Confirm(_) | Request::ProveAttempts { .. } => Self::Confirm,
-            Request::Authorize(_) => Self::Authorize,
+            Request::Authorize(_) | Request::RevokeTickets { .. } => Self::Authorize,
             Request::Write(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
             Request::GetCluster | Request::GetApplicationKey(_) => Self::GetCluster,

@@ -55,6 +55,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<ownership::PeerResponse>("version-5/peer-response-ownership");
     check_encoding::<shares::PeerRequest>("version-5/peer-request-shares");
     check_encoding::<shares::PeerResponse>("version-5/peer-response-shares");
+    check_encoding::<Request>("version-6/request");
+    check_encoding::<Reply>("version-6/reply");
+    check_encoding::<takeover::PeerRequest>("version-6/peer-request-takeover");
+    check_encoding::<takeover::PeerResponse>("version-6/peer-response-takeover");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

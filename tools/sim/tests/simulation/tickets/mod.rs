@@ -7,6 +7,7 @@ mod known_issues;
 mod limits;
 mod precedence;
 mod replays;
+mod revocations;
 mod write_times;
 mod writes;
 
