@@ -20,4 +20,5 @@ node resumes it once two peers answer.
 - A restart forgot the correction, which two fast clocks among four could not restore.
 
 **Left.** A clock that goes wrong while only three operators run still blocks writes, until a fourth returns. The node sees exactly what it would see with a correct
-clock and two liars. `node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change` is expected to fail.
+clock and two liars, so it must not follow them. Nor can the write tolerate the difference: an authorization that clocks 15 s apart accept lasts 18 s, for which an abandoned
+write could commit, and by which its writer could void later tickets. That would weaken the order of 6 s for every account. `node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change` is expected to fail.

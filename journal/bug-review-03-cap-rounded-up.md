@@ -18,4 +18,9 @@ The reproduction no longer shows the bug.
 **Rejected.** Rounding down alone refuses every ticket under a small cap. Giving the remainder to some nodes leaves the other nodes' accounts
 without resets. One counter for the whole cap is exact, but makes every reset depend on one node, also during a rolling upgrade.
 
-**Left.** The total lacks the tickets that nodes accepted while that node did not answer. If the cap or the shard map changes within the hour, they can exceed the cap.
+**The total lacked the tickets that nodes accepted while that node was down**, so a new cap or shard map admitted too many. A node now reports each such ticket every 5 s until it gets an
+answer, or restarts. `new_cap_counts_the_tickets_that_were_accepted_while_the_counter_was_down` failed before that.
+
+**Left.** While that node is down, a small cap admits nothing, and a cap that has just been lowered can be exceeded. With two nodes, no rule avoids both: the running node cannot know whether the stopped
+one has used the cap, so it refuses a ticket that was due or accepts one too many. A majority of three or more nodes could know, but that is a second consensus protocol, and was not built. One such operator
+changes no result, because a write needs three. `tickets::limits` has an expected failure for each case.

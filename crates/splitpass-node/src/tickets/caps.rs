@@ -2,6 +2,7 @@
 //! with its partitions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const CAP_WINDOW: Duration = Duration::from_secs(3600);
 /// no node.
 const COUNTING_PARTITION: Partition = Partition(0);
 const COUNT_TIMEOUT: Duration = Duration::from_millis(500);
+const COUNT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The key of the window that counts against every registrar. It is no valid signing key.
 const UNKNOWN_REGISTRAR: [u8; 32] = [0; 32];
 const ROW_PREFIX: &[u8] = b"tickets/accepted/";
@@ -76,7 +78,7 @@ impl Caps {
     /// remainder of that cap.
     pub(crate) async fn count_ticket(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         account: &AccountId,
         claims: &TicketClaims,
     ) -> Result<(), Refusal> {
@@ -94,9 +96,15 @@ impl Caps {
         let has_share =
             self.lock_windows(node)?.entry(registrar.0).or_default().admits(&ticket, node_cap);
         let is_new = match request_count(node, registrar, Digest(digest), has_share).await {
+            Ok(_) if has_share => self.add_ticket(node, ticket, node_cap),
             // The shares alone keep an unchanged cap, so they do not depend on that node.
-            Ok(_) | Err(Refusal::NotReady(_)) if has_share => {
-                self.add_ticket(node, ticket, node_cap)
+            Err(Refusal::NotReady(_)) if has_share => {
+                let is_new = self.add_ticket(node, ticket, node_cap);
+                if is_new == Ok(true) {
+                    let task = repeat_count_request(Arc::clone(node), registrar, Digest(digest));
+                    node.environment.spawn(Box::pin(task));
+                }
+                is_new
             }
             Err(Refusal::NotReady(_)) if remainder == 0 => Err(TicketError::CapReached.into()),
             result => result,
@@ -329,6 +337,18 @@ async fn request_count(
         Err(error) => error,
     };
     Err(Refusal::NotReady(format!("the node that counts hourly_cap failed: {error}")))
+}
+
+/// Adds a ticket in this node's share to its operator's total, once the counting node answers.
+async fn repeat_count_request(node: Arc<Node>, registrar: PublicSigningKey, digest: Digest) {
+    let end_time = node.environment.get_monotonic_time() + CAP_WINDOW;
+    while node.environment.get_monotonic_time() < end_time {
+        node.environment.sleep(COUNT_RETRY_INTERVAL).await;
+        if !matches!(request_count(&node, registrar, digest, true).await, Err(Refusal::NotReady(_)))
+        {
+            return;
+        }
+    }
 }
 
 fn load_windows(node: &Node) -> Result<Windows, StoreError> {

@@ -31,3 +31,28 @@ fn second_voided_ticket_delays_no_change() {
         "a further voided ticket delays the owner's change"
     );
 }
+
+/// The operators' clocks are 2 s ahead of the provider's.
+#[test]
+#[should_panic(expected = "a write voids a ticket that followed it")]
+fn ticket_that_follows_a_write_by_a_second_works() {
+    let fixture = Fixture::new(3);
+    fixture.change_password(None).unwrap();
+    fixture.advance_time(SECOND);
+    let ticket = fixture.issue_ticket_at(USERNAME, Action::Reset, fixture.get_time() - 2 * SECOND);
+    let result = fixture.write(Action::Reset, &ticket);
+    assert_ne!(result, Err(SUPERSEDED), "a write voids a ticket that followed it");
+    result.unwrap();
+}
+
+/// The provider's clock is 2 s ahead of the operators'.
+#[test]
+#[should_panic(expected = "a ticket that preceded a write works")]
+fn write_voids_a_ticket_that_precedes_it_by_a_second() {
+    let fixture = Fixture::new(4);
+    let ticket = fixture.issue_ticket_at(USERNAME, Action::Reset, fixture.get_time() + 2 * SECOND);
+    fixture.advance_time(SECOND);
+    fixture.change_password(None).unwrap();
+    let result = fixture.write(Action::Reset, &ticket);
+    assert!(result.is_err(), "a ticket that preceded a write works");
+}

@@ -1,7 +1,7 @@
 //! Each operator's own cap on a registrar, and its suspension of one.
 
-use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{NodeAddress, OperatorChange, RegistrarLimits};
+use splitpass_protocol::{NodeId, Partition};
 use splitpass_sim::NodeName;
 
 use super::*;
@@ -184,4 +184,71 @@ fn new_cap_counts_the_tickets_that_all_nodes_accepted_under_the_old_one() {
         let count = (100..116).filter(|index| reset_new_account(&fixture, *index).is_ok()).count();
         assert_eq!(count, (new_cap as usize).saturating_sub(used_count), "{count} under {new_cap}");
     }
+}
+
+/// A cluster with two nodes per operator, whose nodes of partition 0 are down.
+struct StoppedCounters {
+    fixture: Fixture,
+    names: [NodeName; OPERATOR_COUNT],
+}
+
+impl StoppedCounters {
+    fn new(hourly_cap: u32) -> Self {
+        let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+        let fixture = Fixture::with_config(6, config);
+        limit_registrar(&fixture, &ALL, false, hourly_cap);
+        let cluster = fixture.get_cluster();
+        let names = ALL.map(|operator| NodeName {
+            operator,
+            id: cluster.get_owner(operator, Partition(0)).id,
+        });
+        names.into_iter().for_each(|name| fixture.crash(name));
+        Self { fixture, names }
+    }
+
+    /// Resets the first new account from `first_index` on that the stopped nodes own or do not own.
+    fn reset_account(&self, first_index: usize, is_at_counter: bool) -> Result<(), ClientError> {
+        let cluster = self.fixture.get_cluster();
+        let is_match = |index: &usize| {
+            let account = AccountId::derive(cluster.get_id(), &format!("user-{index}"));
+            let owner = cluster.get_owner(ALL[0], cluster.get_partition(&account));
+            (owner.id == self.names[0].id) == is_at_counter
+        };
+        reset_new_account(&self.fixture, (first_index..).find(is_match).unwrap())
+    }
+
+    fn start_nodes(&self) {
+        self.names.into_iter().for_each(|name| self.fixture.start(name));
+        self.fixture.block_on(self.fixture.wait_until_ready());
+    }
+}
+
+#[test]
+fn new_cap_counts_the_tickets_that_were_accepted_while_the_counter_was_down() {
+    let counters = StoppedCounters::new(30);
+    [0, 100].into_iter().for_each(|index| counters.reset_account(index, false).unwrap());
+    counters.start_nodes();
+    counters.fixture.advance_time(10 * SECOND);
+    limit_registrar(&counters.fixture, &ALL, false, 2);
+    assert_eq!(counters.reset_account(200, true), Err(TicketError::CapReached.into()));
+}
+
+#[test]
+#[should_panic(expected = "a ticket exceeds the new cap")]
+fn known_issue_new_cap_holds_while_the_counter_is_down() {
+    let counters @ StoppedCounters { fixture, names } = &StoppedCounters::new(30);
+    counters.start_nodes();
+    [0, 100].into_iter().for_each(|index| counters.reset_account(index, true).unwrap());
+    limit_registrar(fixture, &ALL, false, 2);
+    names.iter().for_each(|name| fixture.crash(*name));
+    assert!(counters.reset_account(200, false).is_err(), "a ticket exceeds the new cap");
+}
+
+#[test]
+#[should_panic(expected = "a small cap needs the node of partition 0")]
+fn known_issue_cap_below_the_node_count_admits_a_ticket_while_the_counter_is_down() {
+    let result = StoppedCounters::new(1).reset_account(0, false);
+    let is_unavailable = matches!(result, Err(ClientError::Unavailable(_)));
+    assert!(!is_unavailable, "a small cap needs the node of partition 0");
+    result.unwrap();
 }
