@@ -24,6 +24,17 @@ registrar, so for an hour a rebuilt node counts those resets against every key. 
 
 **Tests.** `recovery::approvals` and `cap_counts_the_last_hours_resets_after_lost_disks` failed before the fix. The reproduction of KB21 no longer shows the bug.
 
-**Still open.** An approval is lost if one peer misses it, is down during the takeover, or has had a takeover of its own since. Three peers would suffice only if a withdrawal needed all four: two of the three
+## Beside an absent peer
+
+An approval was still lost if one peer had missed it, was down during the takeover, or had had a takeover of its own since.
+
+**Fix.** Every 30 s a node sends its valid approvals again, and fetches the copies that a takeover lacked (`takeover/approval_repair.rs`). An approval or withdrawal that the node has stored
+meanwhile stays. Copies are compared without their dates.
+
+**Cost.** Four requests, and a sync at each peer, for each valid approval and 30 s.
+
+**Tests.** `approval_survives_a_rebuild_beside_a_stopped_operator_...`, `approval_survives_the_rebuilds_of_all_operators_in_turn` and `approval_reaches_an_operator_that_missed_it` failed before the fix.
+
+**Still open.** An approval is lost if one peer lacks it when its disk is lost. Three peers would suffice only if a withdrawal needed all four: two of the three
 may be liars that hide it, and a revived approval is worse than a lost one. Signatures do not help, because a liar can withhold the later one. The expected failure is
-`known_issue_approval_survives_a_rebuild_beside_a_stopped_operator`.
+`known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers`. A node also forgets, in a restart, which partitions still lack their copies. Storing that was not tried.

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use splitpass_crypto::{Digest, Signature};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, NodeAddress};
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
+use splitpass_protocol::store::LogPosition;
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Partition, THRESHOLD};
 
 use super::clock::{ClockSample, is_step, measure_wall_offset};
 use super::partitions::{DataState, iter_partitions};
@@ -23,6 +25,9 @@ use crate::{Node, repair};
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the longest that an unreachable peer delays a starting node.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Three rounds beside a silent peer: one that is in progress, one to sign and one to deliver.
+const POSITION_TIMEOUT: Duration = Duration::from_secs(8);
 
 type LinkKey = (OperatorIndex, NodeId);
 
@@ -43,6 +48,8 @@ struct Link {
     /// The peer's revision whose claims are recorded, for this node's `cluster.json` of that time.
     claims_revision: Option<(Digest, u64)>,
     checked_position: Option<Signature>,
+    /// The last position of this process that the peer has stored.
+    held_position: Option<LogPosition>,
 }
 
 struct Target<'a> {
@@ -69,6 +76,21 @@ impl Node {
         let by_node = self.ownership.links.by_node.lock();
         let links = by_node.iter().filter(|((operator, _), _)| *operator != self.operator);
         links.filter_map(|(_, link)| link.contact_time).collect()
+    }
+
+    /// Returns whether, within [`POSITION_TIMEOUT`], three peers hold a signed position at or after
+    /// `position`. Any of them then proves a rollback of that batch.
+    pub(crate) async fn wait_for_position_holders(&self, position: LogPosition) -> bool {
+        let count_holders = || {
+            let by_node = self.ownership.links.by_node.lock();
+            let holders = by_node.iter().filter(|(_, link)| link.held_position >= Some(position));
+            holders.map(|((operator, _), _)| *operator).collect::<OperatorSet>().count()
+        };
+        let end_time = self.environment.get_monotonic_time() + POSITION_TIMEOUT;
+        while count_holders() < THRESHOLD && self.environment.get_monotonic_time() < end_time {
+            self.environment.sleep(HEARTBEAT_INTERVAL / 10).await;
+        }
+        count_holders() >= THRESHOLD
     }
 
     /// Returns false if node `id` of `operator` failed to answer this node's last heartbeat.
@@ -178,13 +200,14 @@ async fn send_heartbeat(
     let key = (operator, target.address.id);
     let mut link = state.links.by_node.lock().get(&key).copied().unwrap_or_default();
     let cluster_digest = *node.get_cluster().get_digest();
+    let offered = state.positions.get_signed_position().filter(|_| operator != node.operator);
     let request = PeerRequest::Heartbeat(Box::new(HeartbeatRequest {
         node: node.id,
         partitions: target.partitions,
         claims_revision: link
             .claims_revision
             .and_then(|(digest, revision)| (digest == cluster_digest).then_some(revision)),
-        position: state.positions.get_signed_position().filter(|_| operator != node.operator),
+        position: offered.clone(),
         checked_position: link.checked_position,
     }));
     let sent_at = node.environment.get_monotonic_time();
@@ -199,6 +222,9 @@ async fn send_heartbeat(
             && let Err(error) = membership::exchange_cluster(node, operator, target.address).await
         {
             tracing::debug!(%operator, %error, "the exchange of cluster.json failed");
+        }
+        if let Some(offered) = offered.filter(|it| response.position.as_ref() == Some(it)) {
+            link.held_position = Some(offered.position.log_position);
         }
         link.checked_position = response
             .position

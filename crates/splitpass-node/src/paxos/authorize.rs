@@ -41,7 +41,7 @@ const PLACEHOLDER_KEY: PublicSigningKey = {
 pub(crate) struct Approval {
     reset_key: PublicSigningKey,
     generation: u64,
-    expiry: Timestamp,
+    pub(crate) expiry: Timestamp,
     /// The approval ends with a write that sets or deletes this key, whose adoption deletes the row,
     /// and with no change. `None` in format version 1, whose approvals end with their `generation`.
     recovery_key: Option<PublicSigningKey>,
@@ -161,7 +161,7 @@ pub(crate) async fn authorize(
 /// A thief who keeps writing voids every ticket before it arrives. So a second ticket that only the
 /// user's secrets have voided still takes precedence, under which the provider's next one works.
 async fn admit_provider_write(
-    node: &Node,
+    node: &Arc<Node>,
     terms: WriteTerms,
     claims: &TicketClaims,
     record: &LoginRecord,
@@ -229,24 +229,26 @@ impl Node {
         };
         self.environment.write_audit_event(&emit_event).await?;
         let approval = Approval { reset_key, generation, expiry, recovery_key };
-        let (epochs, issued_at, earlier) = {
+        let (epochs, issued_at, earlier, position) = {
             let guard = self.lock_account(&account);
             let (epochs, mut batch) = (guard.check_serving()?, WriteBatch::default());
             let earlier: Option<Approval> = self.store.read(Table::Approvals, &account.0)?;
             batch.put(Table::Approvals, &account.0, &approval);
-            self.store.write(batch)?;
-            (epochs, self.get_time(), earlier)
+            let position = self.store.write(batch)?;
+            (epochs, self.get_time(), earlier, position)
         };
         self.store.flush().await?;
         let approval = ExportedApproval { account, version, row: encode(&approval) };
         let copy = ApprovalCopy { issued_at, approval };
         let is_stored = takeover::send_approval_copy(self, epochs.get(self.operator), copy).await;
+        // The peers may hold another approval than `earlier`, if the command that stored it failed.
         let is_withdrawal = lifetime.is_zero()
-            || earlier.is_some_and(|it| it.reset_key != reset_key || it.expiry > expiry);
-        if is_withdrawal && !is_stored {
+            || earlier.is_some()
+            || takeover::has_pending_approvals(self, self.get_partition(&account));
+        if is_withdrawal && !(is_stored && self.wait_for_position_holders(position).await) {
             return Err(Refusal::NotReady(
-                "this node has ended the earlier approval, but a rebuild could restore it; repeat \
-                 the command when three other operators are ready"
+                "the command has taken effect at this node, but a rebuild or rollback could restore \
+                 an earlier approval; repeat it when three other operators are ready"
                     .to_owned(),
             ));
         }

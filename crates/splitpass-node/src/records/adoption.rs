@@ -183,6 +183,7 @@ fn store_records(
             new_writes.extend(write_vote);
         }
         if held.is_some() {
+            crate::takeover::advance_approval_copies(node, record, &mut changes.batch);
             node.records.write_times.insert(record, node.environment.get_monotonic_time());
         }
         // A takeover copies records whose writes the previous owner logged.

@@ -65,6 +65,12 @@ impl AccountState {
             .any(|write| !matches!(write.kind, WriteKind::Change | WriteKind::Refresh))
     }
 
+    /// Returns whether all writes after `version` are recent, and none has set or deleted the recovery key.
+    pub(crate) fn has_kept_recovery_key_since(&self, version: u64) -> bool {
+        self.version.saturating_sub(version) <= MAX_RECENT_WRITES as u64
+            && !self.has_set_recovery_key_since(version)
+    }
+
     /// Returns the next version, given the authorization's `time`. It depends only on the arguments.
     ///
     /// Fails for a registration of a live account, another write to a free name, and a refresh that

@@ -16,6 +16,7 @@ use super::pass::list_reachable_peers;
 use super::{ApprovalCopy, ExportedApproval, PeerRequest, PeerResponse, call};
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};
 use crate::paxos::{Approval, MAX_APPROVAL_LIFETIME};
+use crate::records::Record;
 use crate::{Node, PeerError};
 
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,18 +50,17 @@ pub(crate) async fn send_approval_copy(node: &Node, epoch: u32, copy: ApprovalCo
     join_all(calls).await.into_iter().filter(is_done).count() >= THRESHOLD
 }
 
-/// Returns the approvals in `partition` on which all four peers agree.
+/// Returns the approvals in `partition` on which all four peers agree, or `None` if one did not answer.
 pub(super) async fn fetch_copies(
     node: &Node,
     partition: Partition,
     claim: &SignedClaim,
-) -> Vec<ExportedApproval> {
-    let (cluster, peers) = (node.get_cluster(), list_reachable_peers(node, partition));
+) -> Option<Vec<ExportedApproval>> {
+    let (cluster, peers) = (&node.get_cluster(), list_reachable_peers(node, partition));
     if peers.len() <= THRESHOLD {
-        return Vec::new();
+        return None;
     }
     // The first empty list ends the wait, so that a slow peer rarely delays a takeover.
-    let cluster = &cluster;
     let fetch_list = |peer| async move {
         let request = PeerRequest::GetApprovals { partition, claim: claim.clone() };
         match call(node, peer, node.get_holder(cluster, peer, partition), request, COPY_TIMEOUT)
@@ -69,15 +69,23 @@ pub(super) async fn fetch_copies(
             Ok(PeerResponse::Approvals(list)) if (1..=MAX_COPY_COUNT).contains(&list.len()) => {
                 Ok(list)
             }
-            _ => Err(()),
+            Ok(_) | Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Err(Some(Vec::new())),
+            Err(_) => Err(None),
         }
     };
-    let mut lists = try_join_all(peers.into_iter().map(fetch_list)).await.unwrap_or_default();
-    let copies = lists.pop().into_iter().flatten();
-    copies
-        .filter(|copy| lists.iter().all(|list| list.contains(copy)))
-        .map(|it| it.approval)
-        .collect()
+    let lists = match try_join_all(peers.into_iter().map(fetch_list)).await {
+        Ok(lists) => lists,
+        Err(result) => return result,
+    };
+    // The peers may have different repetitions of one approval. The lowest version is the strictest.
+    let find_common = |ApprovalCopy { approval, .. }| {
+        lists[1..].iter().try_fold(approval, |common: ExportedApproval, list| {
+            let mut others = list.iter().map(|copy| &copy.approval);
+            let other = others.find(|it| it.account == common.account && it.row == common.row)?;
+            Some(ExportedApproval { version: common.version.min(other.version), ..common })
+        })
+    };
+    Some(lists[0].iter().cloned().filter_map(find_common).collect())
 }
 
 /// Answers [`PeerRequest::HoldApproval`].
@@ -140,6 +148,21 @@ pub(super) fn export_copies(
     let rows = scan_copies(node, sender, partition)?.into_iter();
     let copies = rows.filter(|row| row.oldest_active_epoch == epoch).map(|row| row.copy);
     Ok(PeerResponse::Approvals(copies.collect()))
+}
+
+/// Adds to `batch` that no write up to `record` has ended the copies for its account, where that holds.
+/// A takeover can check only the last few writes itself. The caller holds the account's lock.
+pub(crate) fn advance_approval_copies(node: &Node, record: &Record, batch: &mut WriteBatch) {
+    for peer in node.operator.iter_peers() {
+        let key = build_row_key(peer, &record.account);
+        if let Ok(Some(mut row)) = node.store.read::<CopyRow>(Table::Metadata, &key)
+            && row.copy.approval.version < record.state.version
+            && record.state.has_kept_recovery_key_since(row.copy.approval.version)
+        {
+            row.copy.approval.version = record.state.version;
+            batch.put(Table::Metadata, &key, &row);
+        }
+    }
 }
 
 /// Deletes the copies in `partition`. A node that takes it over may have missed their withdrawals.

@@ -85,14 +85,17 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition)
             && let Ok(state) = predecessor.fetch_operator_state(node, partition).await
         {
-            return (Some(state), Vec::new());
+            return (Some(state), Some(Vec::new()));
         }
         (None, approval_copies::fetch_copies(node, partition, signed).await)
     };
     let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
     let (result, (operator_state, copies)) = join(transfers, fetch_own_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
-    succession::import_operator_state(node, partition, operator_state, copies)?;
+    if copies.is_none() {
+        node.takeover.approval_repair.add_partition(partition, signed);
+    }
+    succession::import_operator_state(node, partition, operator_state, copies.unwrap_or_default())?;
 
     let takeovers = &node.takeover.takeovers;
     takeovers.unsynced_count.fetch_add(1, SeqCst);

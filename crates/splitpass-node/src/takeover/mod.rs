@@ -3,6 +3,7 @@
 //! `docs/internals/recovery.md` states the rules and why they are safe.
 
 mod approval_copies;
+mod approval_repair;
 mod attempts;
 mod damage;
 mod fence;
@@ -30,7 +31,8 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
-pub(crate) use self::approval_copies::send_approval_copy;
+pub(crate) use self::approval_copies::{advance_approval_copies, send_approval_copy};
+pub(crate) use self::approval_repair::has_pending_approvals;
 pub(crate) use self::loss_epoch::SigningContext;
 pub use self::messages::{
     ApprovalCopy, AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest,
@@ -45,12 +47,14 @@ use crate::shares;
 
 pub(super) struct State {
     takeovers: pass::Takeovers,
+    approval_repair: approval_repair::ApprovalRepair,
     attempt_copies: attempts::Copies,
     predecessors: succession::Predecessors,
     detection_times: damage::DetectionTimes,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
     is_storing: AtomicBool,
+    is_repairing_approvals: AtomicBool,
     /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
     is_recovering_shares: AtomicBool,
@@ -64,11 +68,13 @@ impl State {
         }
         Ok(Self {
             takeovers: pass::Takeovers::default(),
+            approval_repair: approval_repair::ApprovalRepair::default(),
             attempt_copies: attempts::Copies::default(),
             predecessors: succession::Predecessors::load(parameters)?,
             detection_times: damage::DetectionTimes::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
+            is_repairing_approvals: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
             is_recovering_shares: AtomicBool::new(false),
             is_examining_shares: AtomicBool::new(false),
@@ -146,6 +152,13 @@ async fn run_maintenance(node: Arc<Node>) {
             node.store.confirm_complete();
             // The next round repeats a deletion that the store refuses.
             new_cluster::delete_declaration(&*node.store).ok();
+        }
+        if approval_repair::is_pass_due(&node) {
+            spawn_exclusive(
+                &node,
+                |state| &state.is_repairing_approvals,
+                approval_repair::run_pass,
+            );
         }
         if shares::is_examination_due(&node) {
             spawn_exclusive(

@@ -23,7 +23,6 @@ use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::{PartitionRange, SignedClaim, SourceRule, heartbeat};
 use crate::paxos::Approval;
 use crate::peer::{build_response_error, build_variant_error};
-use crate::records::MAX_RECENT_WRITES;
 use crate::records::storage::{parse_key, read_version};
 use crate::{NetworkError, Node, NodeParameters, PeerError, StoreOrigin, records};
 
@@ -212,15 +211,26 @@ pub(super) fn import_operator_state(
     }
     let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
     node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)?;
+    add_approvals(node, partition, approvals)
+}
+
+/// Stores those of `approvals` that no write has ended. A stored approval or withdrawal is later, and
+/// stays. The caller holds the lock of `partition`.
+pub(super) fn add_approvals(
+    node: &Node,
+    partition: Partition,
+    approvals: Vec<ExportedApproval>,
+) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
     for ExportedApproval { account, version, row } in approvals {
-        if !accounts.contains(&account) {
+        // A corrupt row may have been a withdrawal.
+        if node.get_partition(&account) != partition
+            || node.store.get(Table::Approvals, &account.0) != Ok(None)
+        {
             continue;
         }
         let state = records::read_record(node, &account)?.state;
-        if state.version.saturating_sub(version) <= MAX_RECENT_WRITES as u64
-            && !state.has_set_recovery_key_since(version)
-        {
+        if state.has_kept_recovery_key_since(version) {
             batch.put(Table::Approvals, &account.0, &decode::<Approval>(&row)?);
         }
     }

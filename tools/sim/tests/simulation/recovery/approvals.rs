@@ -1,6 +1,8 @@
 //! Approvals of resets across takeovers without a predecessor.
 
 use splitpass_client_core::RecoveryCode;
+use splitpass_node::records::MAX_RECENT_WRITES;
+use splitpass_node::takeover;
 use splitpass_protocol::AccountId;
 
 use super::*;
@@ -90,11 +92,98 @@ fn rebuild_restores_no_approval_from_before_a_retirement_or_replacement_of_keys(
 }
 
 #[test]
-#[should_panic(expected = "the approval is lost")]
-fn known_issue_approval_survives_a_rebuild_beside_a_stopped_operator() {
-    let fixture = Fixture::new(4);
+fn approval_survives_a_rebuild_beside_a_stopped_operator_unless_it_is_withdrawn_meanwhile() {
+    for is_withdrawn in [false, true] {
+        let fixture = Fixture::new(4);
+        crash_nodes(&fixture.simulation, &[5]);
+        fixture.rebuild_operator(1);
+        if is_withdrawn {
+            // No peer learns of the withdrawal, so all four still hold the approval.
+            drop_peer_requests(&fixture.simulation, |_, _, request| {
+                matches!(request, PeerRequest::Takeover(takeover::PeerRequest::HoldApproval { .. }))
+            });
+            assert!(matches!(fixture.approve_reset(1, Duration::ZERO), Err(Refusal::NotReady(_))));
+        }
+        start_nodes(&fixture.simulation, &[5]);
+        fixture.simulation.advance_time(MINUTE);
+        assert_eq!(
+            fixture.reset_password(),
+            if is_withdrawn { "invalid_credentials" } else { "ok" }
+        );
+    }
+}
+
+#[test]
+fn approval_survives_the_rebuilds_of_all_operators_in_turn() {
+    let fixture = Fixture::new(5);
+    for operator in (1..=5).rev() {
+        fixture.rebuild_operator(operator);
+        fixture.simulation.advance_time(MINUTE);
+    }
+    assert_eq!(fixture.reset_password(), "ok");
+}
+
+/// Operator 5 is down during the last approval of operator 1, and returns `delay` before its rebuild.
+fn rebuild_after_a_missed_approval(delay: Duration) -> &'static str {
+    let fixture = Fixture::new(6);
     crash_nodes(&fixture.simulation, &[5]);
-    fixture.rebuild_operator(1);
+    assert_eq!(fixture.approve_reset(1, 120 * MINUTE), Ok(()));
     start_nodes(&fixture.simulation, &[5]);
-    assert_eq!(fixture.reset_password(), "ok", "the approval is lost");
+    fixture.simulation.advance_time(delay);
+    fixture.rebuild_operator(1);
+    fixture.simulation.advance_time(MINUTE);
+    fixture.reset_password()
+}
+
+#[test]
+fn approval_reaches_an_operator_that_missed_it() {
+    assert_eq!(rebuild_after_a_missed_approval(MINUTE), "ok");
+}
+
+#[test]
+#[should_panic(expected = "the approval is lost")]
+fn known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers() {
+    assert_eq!(rebuild_after_a_missed_approval(Duration::ZERO), "ok", "the approval is lost");
+}
+
+#[test]
+fn repeated_replacement_of_an_approval_fails_until_three_peers_have_it() {
+    let fixture = Fixture::new(7);
+    drop_peer_requests(&fixture.simulation, |sender, _, _| sender == get_name(1));
+    for _ in 0..2 {
+        assert!(matches!(fixture.approve_reset(1, MINUTE), Err(Refusal::NotReady(_))));
+    }
+    fixture.simulation.network.clear_interceptor();
+    assert_eq!(fixture.approve_reset(1, MINUTE), Ok(()));
+    fixture.rebuild_operator(1);
+    fixture.simulation.advance_time(2 * MINUTE);
+    assert_eq!(fixture.reset_password(), "invalid_credentials");
+}
+
+#[test]
+fn withdrawal_survives_an_immediate_rollback_of_the_machine() {
+    for stopped_operators in [&[][..], &[5]] {
+        let fixture @ Fixture { simulation, .. } = &Fixture::new(8);
+        stopped_operators.iter().for_each(|it| simulation.partition(&[get_name(*it)]));
+        simulation.advance_time(5 * SECOND);
+        let image = simulation.get_disk(get_name(1)).copy_image();
+        assert_eq!(fixture.approve_reset(1, Duration::ZERO), Ok(()));
+        simulation.replace_disk(get_name(1), image, StoreOrigin::Intact);
+        simulation.start(get_name(1));
+        simulation.advance_time(20 * SECOND);
+        assert_eq!(fixture.reset_password(), "invalid_credentials");
+    }
+}
+
+#[test]
+fn approval_survives_many_changes_and_a_rebuild() {
+    let fixture @ Fixture { simulation, .. } = &Fixture::new(9);
+    let client = simulation.create_client();
+    for _ in 0..=MAX_RECENT_WRITES {
+        let change =
+            client.change_password(USERNAME, OLD_PASSWORD, OLD_PASSWORD, Default::default());
+        assert_eq!(get_code(simulation.block_on(change)), "ok");
+    }
+    fixture.rebuild_operator(1);
+    assert_eq!(fixture.reset_password(), "ok");
 }

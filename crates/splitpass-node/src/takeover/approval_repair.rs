@@ -1,0 +1,105 @@
+//! Repeats what an absent peer has missed of [`super::approval_copies`]: the copies, and their return.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::store::Table;
+use splitpass_protocol::{AccountId, Partition, THRESHOLD};
+
+use super::approval_copies::{fetch_copies, send_approval_copy};
+use super::pass::list_reachable_peers;
+use super::{ApprovalCopy, ExportedApproval, succession};
+use crate::Node;
+use crate::ownership::SignedClaim;
+use crate::paxos::Approval;
+use crate::records::storage::{parse_key, read_version};
+
+const PASS_INTERVAL: Duration = Duration::from_secs(30);
+/// The most partitions or approvals with requests in progress.
+const MAX_CONCURRENCY: usize = 16;
+
+#[derive(Default)]
+pub(super) struct ApprovalRepair {
+    /// The claim to each partition whose takeover lacked a peer's copies.
+    pending_claims: Mutex<BTreeMap<Partition, SignedClaim>>,
+    /// On the monotonic clock.
+    next_pass_time: Mutex<Duration>,
+}
+
+impl ApprovalRepair {
+    /// Makes later passes fetch the copies for `partition`, while it is served under `claim`.
+    pub(super) fn add_partition(&self, partition: Partition, claim: &SignedClaim) {
+        self.pending_claims.lock().insert(partition, claim.clone());
+    }
+}
+
+/// Returns whether the peers may hold approvals in `partition` that this node has yet to restore.
+pub(crate) fn has_pending_approvals(node: &Node, partition: Partition) -> bool {
+    node.takeover.approval_repair.pending_claims.lock().contains_key(&partition)
+}
+
+pub(super) fn is_pass_due(node: &Node) -> bool {
+    node.environment.get_monotonic_time() >= *node.takeover.approval_repair.next_pass_time.lock()
+}
+
+/// Restores the approvals that takeovers lacked, and sends each valid one to the peers again. The next
+/// pass repeats whatever fails.
+pub(super) async fn run_pass(node: Arc<Node>) {
+    let (node, repair) = (&*node, &node.takeover.approval_repair);
+    *repair.next_pass_time.lock() = node.environment.get_monotonic_time() + PASS_INTERVAL;
+    let pending_claims = repair.pending_claims.lock().clone();
+    stream::iter(pending_claims)
+        .for_each_concurrent(MAX_CONCURRENCY, |(partition, claim)| async move {
+            if restore_approvals(node, partition, &claim).await.is_some() {
+                let mut claims = repair.pending_claims.lock();
+                if claims.get(&partition) == Some(&claim) {
+                    claims.remove(&partition);
+                }
+            }
+        })
+        .await;
+
+    let rows = node.store.scan_remaining(Table::Approvals, &[0; 32], &[0xff; 32]);
+    let now = node.get_time();
+    let accounts: Vec<_> = (rows.unwrap_or_default().iter())
+        .filter(|(_, value)| decode::<Approval>(value).is_ok_and(|it| now < it.expiry))
+        .filter_map(|(key, _)| parse_key(key).ok().map(AccountId))
+        .collect();
+    stream::iter(accounts)
+        .for_each_concurrent(MAX_CONCURRENCY, |account| async move {
+            // Without their heartbeats, the approval may be from a rollback that they could prove.
+            if list_reachable_peers(node, node.get_partition(&account)).len() >= THRESHOLD
+                && let Ok(Some((epoch, copy))) = build_copy(node, account)
+            {
+                send_approval_copy(node, epoch, copy).await;
+            }
+        })
+        .await;
+}
+
+/// Returns `None` if it needs to be repeated.
+async fn restore_approvals(node: &Node, partition: Partition, claim: &SignedClaim) -> Option<()> {
+    let epoch = claim.claim.epoch;
+    if node.lock_partition(partition).get_epochs().get(node.operator) != epoch {
+        return Some(());
+    }
+    let approvals = fetch_copies(node, partition, claim).await?;
+    let guard = node.lock_partition(partition);
+    (guard.check_serving().ok()?.get(node.operator) == epoch).then_some(())?;
+    succession::add_approvals(node, partition, approvals).ok()
+}
+
+/// Returns the approval for `account`, dated before any later withdrawal, and the epoch that serves it.
+fn build_copy(node: &Node, account: AccountId) -> Result<Option<(u32, ApprovalCopy)>, Refusal> {
+    let guard = node.lock_account(&account);
+    let (epoch, issued_at) = (guard.check_serving()?.get(node.operator), node.get_trusted_time()?);
+    let version = read_version(node, &account)?.map_or(0, |it| it.version);
+    let approval: Option<Approval> = node.store.read(Table::Approvals, &account.0)?;
+    let approval = approval.map(|it| ExportedApproval { account, version, row: encode(&it) });
+    Ok(approval.map(|approval| (epoch, ApprovalCopy { issued_at, approval })))
+}
