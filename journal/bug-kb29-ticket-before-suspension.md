@@ -7,10 +7,17 @@
 - **Fix:** After a suspension or `set-address`, every reset by ticket needs a browser that has used a link. The token's `rst` claim
   shows such a reset.
 - **Cost:** A column. For those accounts, an interrupted reset that is finished in another browser needs one more link.
-- **Test:** `apps/login/test/transitions.test.ts`, "admits no reset by a ticket from before a suspension, also after the owner's link".
+- **Test:** `apps/login/test/transitions.test.ts`, "admits no reset by a ticket that a suspension has not revoked, also after the owner's link".
 - **Rerun:** It has no script.
-- **Still open:** For five minutes the ticket can replace the password at the operators (`scripts/known-issues/login/ticket-from-before-a-suspension.mjs`).
-  They verify it without the provider, and only a write voids it. The only writes that the service can authorize are a reset and an erasure,
-  and either would destroy the owner's password at every suspension. The service admits no login with the ticket's password, and the owner's
-  reset by link voids the ticket. A reviewing model proposed a revocation that the registrar signs and three operators keep for five minutes. That is a
-  new request and a new stored row, and was not tried.
+
+## The ticket still replaced the password
+
+For five minutes the ticket worked at the operators, which verify it without the provider. After an owner's own change of address, the service also admitted its password.
+
+- **Fix:** A `reset` ticket's holder can sign a revocation in place of a write (`tickets/revocations.rs`). Three operators store it, and takeovers copy it. The service sends one
+  at a suspension and at both kinds of address change.
+- **Cost:** A request, a peer request in each takeover, and a permanent row of 300 bytes for each such account. The three actions take 4 s longer. A key without `reset` cannot revoke.
+- **Tests:** `tickets::revocations`, and the three tests "keeps the password against a ticket from before ..." in `transitions.test.ts`.
+- **Rejected:** The only writes that the service can authorize would destroy the owner's password. A revocation in memory would end with a restart. Short-lived tickets
+  would fail on slow devices, and whenever the service's clock is seconds behind.
+- **Left:** Without three operators of this release, the revocation fails. The command then says so, and the service logs it for an owner's change.

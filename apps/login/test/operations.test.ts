@@ -166,7 +166,7 @@ function defineTests(database: DatabaseName): void {
     });
 
     for (const command of ["suspend-account", "set-address"]) {
-      it(`admits no password that a ticket from before ${command} sets`, async () => {
+      it(`admits no password that a ticket sets which ${command} has not revoked`, async () => {
         const user = await deployment.createUser();
         const [thief, owner] = [new UserAgent(deployment), new UserAgent(deployment)];
         const claimReset = async (agent: UserAgent) => {
@@ -175,7 +175,9 @@ function defineTests(database: DatabaseName): void {
           const { username, tickets } = await agent.post("link/claim", { link });
           return async (password: string) => {
             const client = await deployment.createClient();
-            await client.reset(username, undefined, password, { ticket: tickets.reset });
+            const ticket =
+              agent === thief ? await deployment.issueTicket(username, "reset") : tickets.reset;
+            await client.reset(username, undefined, password, { ticket });
             return agent.post("login", await prove(user, password));
           };
         };

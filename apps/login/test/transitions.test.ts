@@ -175,18 +175,45 @@ function defineTests(database: DatabaseName): void {
       assert.equal((await flow.agent.post("account/code-ticket", {})).code, "link_required");
     });
 
-    it("admits no reset by a ticket from before a suspension, also after the owner's link", async () => {
+    for (const command of ["suspend-account", "set-address"]) {
+      it(`keeps the password against a ticket from before ${command}`, async () => {
+        const { email } = await deployment.createUser();
+        const thief = await claimLink("forgot-password", email);
+        const operands = command === "set-address" ? [email, createAddress()] : [email];
+        await deployment.runCommand(command, ...operands);
+        await assert.rejects(thief.reset("the thief's own"), { subcode: "ticket_superseded" });
+        await deployment.prove(thief.username, PASSWORD);
+      });
+    }
+
+    it("keeps the password against a ticket from before the owner's new address", async () => {
+      const { email, username, agent } = await deployment.createConfirmedLogin();
+      const thief = await claimLink("forgot-password", email);
+      const newEmail = createAddress();
+      const proof = await deployment.prove(username, PASSWORD);
+      await agent.post("account/address", { ...proof, email: newEmail });
+      const link = new URL(await deployment.waitForLink(newEmail, 0)).hash.slice(1);
+      const reply = await agent.post("login", {
+        ...(await deployment.prove(username, PASSWORD)),
+        link,
+      });
+      assert.equal(reply.email, newEmail);
+      await assert.rejects(thief.reset("the thief's own"), { subcode: "ticket_superseded" });
+    });
+
+    it("admits no reset by a ticket that a suspension has not revoked, also after the owner's link", async () => {
       const { email } = await deployment.createUser();
       const username = await deployment.getUsername(email);
       await (await deployment.createClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
       const thief = await claimLink("forgot-password", email);
       for (const name of ["suspend-account", "resume-account"])
         await deployment.runCommand(name, email);
+      const ticket = await deployment.issueTicket(username, "reset");
       const link = await deployment.requestLinkToken("login", email);
       const login = { ...(await deployment.prove(username, NEW_PASSWORD)), ...link };
       assert.equal((await new UserAgent(deployment).post("login", login)).email, email);
 
-      await thief.reset("the thief's own");
+      await (await deployment.createClient()).reset(username, undefined, "the thief's own", { ticket });
       const proof = await deployment.prove(username, "the thief's own");
       assert.equal((await thief.agent.post("login", proof)).code, "link_required");
     });

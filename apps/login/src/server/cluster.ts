@@ -64,14 +64,22 @@ export async function openCluster(config: Config, database: Database) {
     return isUsable ? issuer.issueTicket(username, action, TICKET_OPTIONS) : undefined;
   }
 
-  let eraser: Promise<Client> | undefined;
-  /** Succeeds also if `username` is free. */
-  async function eraseAccount(username: string, ticket: string): Promise<void> {
-    eraser ??= Client.create({
+  let client: Promise<Client> | undefined;
+  const getClient = () =>
+    (client ??= Client.create({
       cluster: document,
       storage: { get: () => undefined, set: () => undefined },
-    });
-    await (await eraser).delete(username, undefined, { ticket }).catch((error: unknown) => {
+    }));
+
+  /** Voids the account's earlier tickets for writes. Does nothing if the key lacks `reset`. */
+  async function revokeTickets(username: string): Promise<void> {
+    const ticket = issueTicket(username, "reset");
+    if (ticket) await (await getClient()).revokeTickets(username, { ticket });
+  }
+
+  /** Succeeds also if `username` is free. */
+  async function eraseAccount(username: string, ticket: string): Promise<void> {
+    await (await getClient()).delete(username, undefined, { ticket }).catch((error: unknown) => {
       const isFree =
         error instanceof SplitpassError && error.code === "invalid_credentials" && !error.subcode;
       if (!isFree) throw error;
@@ -92,6 +100,7 @@ export async function openCluster(config: Config, database: Database) {
     adoptUpdates,
     isGranted,
     issueTicket,
+    revokeTickets,
     eraseAccount,
   };
 }

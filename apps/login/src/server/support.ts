@@ -33,7 +33,7 @@ interface Context {
 
 const END_SESSIONS = { session_epoch: incrementColumn("session_epoch") };
 const END_LINKS = { link_epoch: incrementColumn("link_epoch") };
-/** Operators accept a ticket until its expiry, so the service refuses the password that it sets. */
+/** A ticket can be used before its revocation arrives, so the service refuses the password that it sets. */
 const DISTRUST_TICKETS = { is_link_required: 1, is_reset_guarded: 1 } as const;
 
 /** Each command's first operand is the account's address. */
@@ -107,7 +107,7 @@ function parseAddress(text: string): string {
 }
 
 async function changeAccount(
-  { accounts, account, database }: Context,
+  { accounts, account, config, database }: Context,
   changes: Parameters<Accounts["update"]>[1],
   event: EventType,
   text: string,
@@ -115,7 +115,18 @@ async function changeAccount(
   const row = await accounts.update(account.id, changes);
   if (!row) throw new Error("the account has just been deleted");
   await recordEvent({ accounts, database }, row.id, event, "support");
-  return { json: { result: event, subject: row.id, email: row.email }, text };
+  const json = { result: event, subject: row.id, email: row.email };
+  try {
+    if (changes.is_reset_guarded) {
+      await (await openCluster(config, database)).revokeTickets(row.username);
+    }
+    return { json, text };
+  } catch (error) {
+    const warning =
+      "The account's tickets are not revoked, and can replace its password for five minutes. " +
+      `Run suspend-account to try again. Cause: ${(error as Error).message}`;
+    return { json: { ...json, warning }, text: `${text}\n${warning}` };
+  }
 }
 
 async function showAccount({

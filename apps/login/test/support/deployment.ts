@@ -7,7 +7,7 @@ import { availableParallelism } from "node:os";
 import { join, resolve } from "node:path";
 
 import type { Browser, BrowserContextOptions } from "playwright-core";
-import { Client } from "splitpass";
+import { Client, type TicketAction, TicketIssuer } from "splitpass";
 
 import { launchBrowser } from "../../../../sdk/test/support/browser.js";
 import {
@@ -269,6 +269,13 @@ export class Deployment {
 
   createDevice(options?: BrowserContextOptions): Promise<Device> {
     return Device.create(this, options);
+  }
+
+  /** Returns a ticket under the service's key, which no earlier revocation covers. */
+  async issueTicket(username: string, action: TicketAction): Promise<string> {
+    const cluster = this.cluster.readFile("cluster.json");
+    const registrarKey = this.cluster.readFile("registrar.key");
+    return (await TicketIssuer.create({ cluster, registrarKey })).issueTicket(username, action);
   }
 
   /** Returns a client of the cluster on a new device. */

@@ -2,7 +2,7 @@ import type { Request } from "express";
 import { type Claims, SplitpassError } from "splitpass";
 import { z } from "zod";
 
-import { ApiError, FAILURE_REPORTS } from "../../protocol.js";
+import { ApiError, FAILURE_REPORTS, type LinkPurpose } from "../../protocol.js";
 import {
   type Account,
   createAddressChanges,
@@ -99,6 +99,7 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
   api.addRoute("login", loginSchema, async (body, request, response) => {
     const { token, claims } = await cluster.verifier.verify(body);
     const lostGeneration = await findLostGeneration(service, body.username, { token, claims });
+    let linkPurpose: LinkPurpose | undefined;
     const session = await admitAccount(request, body.username, async (transaction, row) => {
       const { addEvent, links, sessions } = transaction;
       const claim = body.link ? await links.claim(request, body.link) : undefined;
@@ -116,12 +117,19 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
       if (body.link && claim) {
         account = await applyLink(transaction, request, account, claim.link);
         await links.spend(request, body.link, account.username);
+        linkPurpose = claim.link.purpose;
       }
       addEvent(account.id, "login");
       return sessions.start(request, account, token);
     });
     session.writeCookies(response);
     const { account } = session;
+    // The holder of the previous mailbox may have claimed a link.
+    if (linkPurpose === "address") {
+      await cluster
+        .revokeTickets(account.username)
+        .catch((error) => logError("cannot revoke the tickets of a previous address", error));
+    }
     if (account.has_legacy_account) {
       finishMigration(service, account.id, body.deletionKey).catch((error) =>
         logError("cannot delete a legacy account yet", error),
